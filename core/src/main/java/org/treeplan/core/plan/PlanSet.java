@@ -1,0 +1,85 @@
+package org.treeplan.core.plan;
+
+/**
+ * One agent's candidate plans for one day. Immutable and private to that agent: it is not a record,
+ * so the wire codec cannot encode it.
+ */
+public final class PlanSet {
+  public static final int MAX_PLAN_COUNT = 256;
+  public static final int MAX_SLOT_COUNT = 1440;
+
+  /** The largest magnitude of a slot's value. The difference of two values fits an {@code int}. */
+  public static final int MAX_WATTS = 1_000_000_000;
+
+  /** The largest magnitude of a local cost, in millionths. */
+  public static final long MAX_LOCAL_COST = 1_000_000 * Aggregate.LOCAL_COST_SCALE;
+
+  private final int[][] watts;
+  private final long[] localCosts;
+  private final int defaultIndex;
+
+  /**
+   * Takes ownership of the arrays.
+   *
+   * @param watts indexed by plan, then slot
+   * @param localCosts one per plan, in millionths
+   */
+  public PlanSet(int[][] watts, long[] localCosts, int defaultIndex) {
+    requireRange("plan count", watts.length, 1, MAX_PLAN_COUNT);
+    requireRange("slot count", watts[0].length, 1, MAX_SLOT_COUNT);
+    requireRange("local cost count", localCosts.length, watts.length, watts.length);
+    requireRange("default index", defaultIndex, 0, watts.length - 1);
+    for (int plan = 0; plan < watts.length; plan++) {
+      requireRange("slot count", watts[plan].length, watts[0].length, watts[0].length);
+      requireRange("local cost", localCosts[plan], -MAX_LOCAL_COST, MAX_LOCAL_COST);
+      for (int value : watts[plan]) {
+        requireRange("watts", value, -MAX_WATTS, MAX_WATTS);
+      }
+    }
+    this.watts = watts;
+    this.localCosts = localCosts;
+    this.defaultIndex = defaultIndex;
+  }
+
+  public int getPlanCount() {
+    return watts.length;
+  }
+
+  public int getSlotCount() {
+    return watts[0].length;
+  }
+
+  public int getDefaultIndex() {
+    return defaultIndex;
+  }
+
+  /** Returns the backing array of one plan, which the caller must not modify. */
+  public int[] getWatts(int planIndex) {
+    return watts[planIndex];
+  }
+
+  public long getLocalCost(int planIndex) {
+    return localCosts[planIndex];
+  }
+
+  /**
+   * Adds {@code sign} (1 or -1) times a plan to the {@link Aggregate} at the start of {@code sum}.
+   */
+  public void addTo(long[] sum, int planIndex, int sign) {
+    int[] plan = watts[planIndex];
+    for (int slot = 0; slot < plan.length; slot++) {
+      sum[slot] += (long) sign * plan[slot];
+    }
+    long cost = localCosts[planIndex];
+    sum[plan.length] += sign * cost;
+    sum[plan.length + 1] += sign * Math.round((double) cost * cost / Aggregate.LOCAL_COST_SCALE);
+    sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
+  }
+
+  private static void requireRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(
+          name + " is " + value + ", expected " + min + " to " + max);
+    }
+  }
+}

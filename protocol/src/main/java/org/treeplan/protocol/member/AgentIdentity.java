@@ -1,0 +1,52 @@
+package org.treeplan.protocol.member;
+
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.crypto.MaskKey;
+
+/** An agent's credentials and privacy floor. Not a record, so the wire codec cannot encode it. */
+public final class AgentIdentity {
+  public static final int SECRET_BYTES = 32;
+
+  private final int number;
+  private final byte[] secret;
+  private final int minMoversFloor;
+
+  /**
+   * Creates an identity.
+   *
+   * @param number assigned by the ledger at enrollment
+   * @param minMoversFloor the agent refuses a run whose {@code min_movers} is lower
+   */
+  public AgentIdentity(int number, byte[] secret, int minMoversFloor) {
+    this.number = number;
+    this.secret = secret.clone();
+    this.minMoversFloor = minMoversFloor;
+  }
+
+  /** Returns the X25519 public key that an agent with {@code secret} enrolls. */
+  public static byte[] derivePublicKey(byte[] secret) {
+    return Keys.computePublicKey(derivePrivateKey(secret));
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  public int getMinMoversFloor() {
+    return minMoversFloor;
+  }
+
+  /** Returns the mask key of {@code member} and {@code holder}; this agent is one of the two. */
+  public MaskKey agreeMaskKey(byte[] peerPublicKey, long runNonce, int member, int holder) {
+    byte[] sharedSecret = Keys.agreeSecret(derivePrivateKey(secret), peerPublicKey);
+    return new MaskKey(Keys.deriveKey(sharedSecret, "mask", runNonce, member, holder));
+  }
+
+  byte[] deriveKey(String label, long... context) {
+    return Keys.deriveKey(secret, label, context);
+  }
+
+  private static byte[] derivePrivateKey(byte[] secret) {
+    return Keys.deriveKey(secret, "x25519");
+  }
+}

@@ -1,0 +1,33 @@
+package org.treeplan.protocol.runtime;
+
+import java.util.Objects;
+
+/** A request that was not carried out, with a message for the user. */
+public final class RefusedException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Why the request failed. Only {@code UNAVAILABLE} leaves the outcome of a command unknown. */
+  public enum Reason {
+    INVALID,
+    FORBIDDEN,
+    NOT_FOUND,
+    CONFLICT,
+    UNAVAILABLE
+  }
+
+  private final Reason reason;
+
+  public RefusedException(Reason reason, String message) {
+    super(message);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNull(super.getMessage());
+  }
+}

@@ -1,0 +1,37 @@
+package org.treeplan.protocol.runtime;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The consensus log under the ledger, as one replica sees it. Thread-safe. */
+public interface ReplicatedLog {
+  /** The deterministic state that every replica builds from the log. Calls are serial. */
+  interface StateMachine {
+    /** Applies a committed command, which the leader stamped with its wall clock. */
+    byte[] apply(byte[] command, long leaderTimeMillis);
+
+    void writeSnapshot(OutputStream output) throws IOException;
+
+    /** Replaces the whole state. */
+    void readSnapshot(InputStream input) throws IOException;
+  }
+
+  /**
+   * Appends {@code command} through the current leader, and completes with the state machine's
+   * result once a quorum has synced it. Fails within a few seconds otherwise; the outcome is then
+   * unknown. A command may be applied more than once, so commands are idempotent.
+   */
+  CompletableFuture<byte[]> append(byte[] command);
+
+  /**
+   * Completes once this replica has applied every command that was committed before this call,
+   * which makes a following local read linearizable. Fails within a few seconds without a quorum.
+   */
+  CompletableFuture<@Nullable Void> awaitReadBarrier();
+
+  /** Returns whether this replica believes that it leads. A hint, never a basis for safety. */
+  boolean isLeader();
+}
