@@ -1,0 +1,92 @@
+package org.treeplan.core.calendar;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * The public load at which an agent is counted until it joins a run: a residential load shape
+ * scaled by the agent's declared daily energy.
+ *
+ * <p>A shape holds, for each slot, microwatts per watt-hour of daily energy.
+ */
+public final class StandardProfile {
+  private static final long MICROWATTS_PER_WATT = 1_000_000;
+  private static final int SECONDS_PER_HOUR = 3600;
+  private static final int SECONDS_PER_DAY = 86_400;
+
+  /** Relative load by local hour: a synthetic curve with a morning and an evening peak. */
+  private static final int[] HOURLY_WEIGHTS = {
+    78, 68, 63, 62, 63, 70, 88, 108, 108, 100, 96, 98, 100, 96, 94, 98, 112, 132, 144, 142, 132,
+    120, 106, 90
+  };
+
+  private StandardProfile() {}
+
+  /**
+   * Returns the shape of a calendar day. Each slot takes the weight of its local hour, so a DST
+   * transition omits or repeats one hour; the shape is then scaled to the full daily energy.
+   */
+  public static int[] createShape(DeliveryDay day) {
+    var start = day.getStart().atZone(day.timeZone());
+    return createShape(
+        day.getSlotCount(),
+        day.getSlotCount() * day.slotSeconds(),
+        slot -> start.plusSeconds((long) slot * day.slotSeconds()).getHour());
+  }
+
+  /** Returns the shape for plans without a calendar, whose slots are taken to span 24 hours. */
+  public static int[] createShape(int slotCount) {
+    return createShape(
+        slotCount, SECONDS_PER_DAY, slot -> slot * HOURLY_WEIGHTS.length / slotCount);
+  }
+
+  private static int[] createShape(int slotCount, int daySeconds, IntUnaryOperator slotToHour) {
+    int[] weights =
+        IntStream.range(0, slotCount).map(slotToHour).map(hour -> HOURLY_WEIGHTS[hour]).toArray();
+    return scaleValues(
+        weights,
+        MICROWATTS_PER_WATT * SECONDS_PER_HOUR * slotCount,
+        (long) daySeconds * Arrays.stream(weights).sum());
+  }
+
+  /** Scales {@code shape} to {@code dailyWattHours}, which is negative for a net producer. */
+  public static int[] computeWatts(int[] shape, long dailyWattHours) {
+    return scaleValues(shape, dailyWattHours, MICROWATTS_PER_WATT);
+  }
+
+  /**
+   * Returns the energy of a plan that spans 24 hours, rounded up to whole kWh so that the profile
+   * never holds less energy than the plan that replaces it.
+   */
+  public static long estimateDailyWattHours(int[] defaultPlanWatts) {
+    return estimateDailyWattHours(defaultPlanWatts, SECONDS_PER_DAY);
+  }
+
+  /** Like {@link #estimateDailyWattHours(int[])}, for a plan that spans {@code daySeconds}. */
+  public static long estimateDailyWattHours(int[] defaultPlanWatts, int daySeconds) {
+    long wattSum = Arrays.stream(defaultPlanWatts).asLongStream().sum();
+    return 1000
+        * divideCeiling(wattSum * daySeconds, 1000L * SECONDS_PER_HOUR * defaultPlanWatts.length);
+  }
+
+  /** Rounds up the prefix sums, not the values, so that rounding errors do not accumulate. */
+  private static int[] scaleValues(int[] values, long numerator, long denominator) {
+    int[] scaled = new int[values.length];
+    long prefixSum = 0;
+    long previous = 0;
+    for (int i = 0; i < values.length; i++) {
+      prefixSum += values[i];
+      long current = divideCeiling(Math.multiplyExact(prefixSum, numerator), denominator);
+      scaled[i] =
+          (int) Math.max(-PlanSet.MAX_WATTS, Math.min(PlanSet.MAX_WATTS, current - previous));
+      previous = current;
+    }
+    return scaled;
+  }
+
+  private static long divideCeiling(long dividend, long divisor) {
+    return -Math.floorDiv(-dividend, divisor);
+  }
+}
