@@ -1,0 +1,93 @@
+package org.treeplan.node.storage;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** File operations whose effect survives a power loss once they return. */
+public final class DurableFiles {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** Produces the content of a file. It does not close {@code output}. */
+  public interface ContentWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  private DurableFiles() {}
+
+  /** Replaces {@code file} with {@code content}, as the streaming overload does. */
+  public static void writeAtomically(Path file, byte[] content) throws IOException {
+    writeAtomically(file, output -> output.write(content));
+  }
+
+  /**
+   * Replaces {@code file}, creating its parent directories. A crash leaves the old or the new
+   * content, and possibly a {@code .tmp} file beside it. Only the owner can read the file.
+   */
+  public static void writeAtomically(Path file, ContentWriter writer) throws IOException {
+    Path directory = getParent(file);
+    createDirectories(directory);
+    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+    try {
+      try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+        var output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+        writer.writeTo(output);
+        output.flush();
+        channel.force(true);
+      }
+      moveAtomically(temporaryFile, file);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** Renames a file or directory and syncs the parent of {@code target}. */
+  public static void moveAtomically(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(getParent(target));
+  }
+
+  /** Creates {@code directory} and its missing ancestors, syncing each new entry. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      syncDirectory(getParent(directory));
+    }
+  }
+
+  /**
+   * Deletes a file or a directory tree if it exists. Not atomic; symbolic links are not followed.
+   */
+  public static void deleteRecursively(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      return;
+    }
+    try (Stream<Path> entries = Files.walk(path)) {
+      for (Path entry : entries.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(entry);
+      }
+    }
+    syncDirectory(getParent(path));
+  }
+
+  /** Makes the creations, renames and deletions in {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}
