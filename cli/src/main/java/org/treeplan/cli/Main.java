@@ -1,0 +1,99 @@
+package org.treeplan.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The entry point of the CLI. The exit status is 0 on success, 2 for bad input or usage (a
+ * subcommand throws {@link IllegalArgumentException}, or a path is unusable) and 1 otherwise.
+ */
+@Command(
+    name = "treeplan",
+    description = "Selects one plan per agent so that the total is near-optimal.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private static final Map<Class<?>, String> PATH_ERRORS =
+      Map.of(
+          NoSuchFileException.class, "no such file or directory",
+          NotDirectoryException.class, "not a directory",
+          FileAlreadyExistsException.class, "file already exists",
+          AccessDeniedException.class, "permission denied");
+
+  @Option(
+      names = "--stack-trace",
+      scope = ScopeType.INHERIT,
+      description = "Print the stack trace of an error.")
+  private boolean printsStackTrace;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the command tree with its error handlers. */
+  public static CommandLine createCommandLine() {
+    Main main = new Main();
+    return new CommandLine(main)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((error, arguments) -> reportUsageError(error))
+        .setExecutionExceptionHandler((error, command, parsed) -> main.reportError(error, command));
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("treeplan: " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, command.getErr());
+    command
+        .getErr()
+        .printf("Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+    return ExitCode.USAGE;
+  }
+
+  private int reportError(Throwable error, CommandLine command) {
+    boolean isWrapper =
+        error instanceof CompletionException
+            || error instanceof ExecutionException
+            || error instanceof UncheckedIOException;
+    if (isWrapper && error.getCause() != null) {
+      return reportError(error.getCause(), command);
+    }
+    String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
+    String pathError = PATH_ERRORS.get(error.getClass());
+    command.getErr().println("treeplan: " + message + (pathError == null ? "" : ": " + pathError));
+    if (printsStackTrace) {
+      error.printStackTrace(command.getErr());
+    }
+    return error instanceof IllegalArgumentException || pathError != null
+        ? ExitCode.USAGE
+        : ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"treeplan " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}
