@@ -1,0 +1,19 @@
+package org.treeplan.core.optimize;
+
+import java.util.List;
+
+/**
+ * What the root knows at the end of an iteration.
+ *
+ * @param total the working total after approval
+ * @param proposals the deltas that were offered at the root
+ * @param statistics summed over {@code replyCount} members, approved or not
+ * @param activeAgentCount the agents that have joined the run
+ */
+public record IterationOutcome(
+    long[] total,
+    List<long[]> proposals,
+    int replyCount,
+    int moverCount,
+    long[] statistics,
+    int activeAgentCount) {}
