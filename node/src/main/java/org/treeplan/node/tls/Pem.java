@@ -1,0 +1,94 @@
+package org.treeplan.node.tls;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** PEM text and files for X.509 certificates and PKCS #8 private keys. */
+public final class Pem {
+  private Pem() {}
+
+  public static String encode(X509Certificate certificate) {
+    try {
+      return encode("CERTIFICATE", certificate.getEncoded());
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException("the certificate cannot be encoded", e);
+    }
+  }
+
+  public static String encode(PrivateKey privateKey) {
+    return encode("PRIVATE KEY", privateKey.getEncoded());
+  }
+
+  private static String encode(String type, byte[] content) {
+    StringWriter text = new StringWriter();
+    try (PemWriter writer = new PemWriter(text)) {
+      writer.writeObject(new PemObject(type, content));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
+  }
+
+  /** Parses a certificate; throws IllegalArgumentException if {@code text} holds none. */
+  public static X509Certificate decodeCertificate(String text) {
+    try {
+      return parseCertificate(text.getBytes(StandardCharsets.UTF_8));
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException("the text is not a PEM certificate", e);
+    }
+  }
+
+  public static X509Certificate readCertificate(Path file) throws IOException {
+    try {
+      return parseCertificate(Files.readAllBytes(file));
+    } catch (CertificateException e) {
+      throw new IOException(file + " is not a PEM certificate in ASCII without a BOM", e);
+    }
+  }
+
+  public static PrivateKey readPrivateKey(Path file) throws IOException {
+    String problem = file + " is not a PEM PKCS #8 EC private key in ASCII without a BOM";
+    try (PemReader reader =
+        new PemReader(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+      PemObject object = reader.readPemObject();
+      if (object == null) {
+        throw new IOException(problem);
+      }
+      return KeyFactory.getInstance("EC")
+          .generatePrivate(new PKCS8EncodedKeySpec(object.getContent()));
+    } catch (GeneralSecurityException | DecoderException e) {
+      throw new IOException(problem, e);
+    }
+  }
+
+  /** Writes a file that only its owner can read. */
+  static void writeFile(Path file, String text) throws IOException {
+    Files.createDirectories(file.toAbsolutePath().getParent());
+    Files.deleteIfExists(file);
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, text);
+  }
+
+  private static X509Certificate parseCertificate(byte[] text) throws CertificateException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(text));
+  }
+}
