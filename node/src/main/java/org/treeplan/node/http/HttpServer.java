@@ -1,0 +1,115 @@
+package org.treeplan.node.http;
+
+import io.javalin.Javalin;
+import io.javalin.config.JavalinConfig;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.HttpResponseException;
+import io.javalin.json.JavalinJackson;
+import java.io.Closeable;
+import java.net.InetSocketAddress;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/**
+ * Serves an {@link HttpApi} over TLS, together with {@code /health}, {@code /metrics} and {@code
+ * /openapi.yaml}. Those three need no token, so they must hold no power values or agent ids.
+ */
+public final class HttpServer implements Closeable {
+  private static final int MIN_THREADS = 2;
+  private static final int MAX_THREADS = 16;
+
+  /** A connection carries one request at a time, so this also bounds the request queue. */
+  private static final int MAX_CONNECTIONS = 4096;
+
+  private final Javalin javalin;
+
+  private HttpServer(Javalin javalin) {
+    this.javalin = javalin;
+  }
+
+  /** Returns once the server accepts connections. Port 0 selects an ephemeral port. */
+  public static HttpServer start(InetSocketAddress address, SSLContext sslContext, HttpApi api) {
+    return new HttpServer(
+        Javalin.start(
+            config -> {
+              config.startup.showJavalinBanner = false;
+              config.startup.showOldJavalinVersionWarning = false;
+              config.startup.startupWatcherEnabled = false;
+              config.http.prefer405over404 = true;
+              config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
+              configureJetty(config, address, sslContext);
+              registerCommonRoutes(config.routes, api);
+              api.registerRoutes(config.routes);
+            }));
+  }
+
+  public int getPort() {
+    return javalin.port();
+  }
+
+  /** Returns every route in the form {@code GET /v1/runs/{id}}. */
+  public List<String> listRoutes() {
+    return javalin.unsafe.internalRouter.allHttpHandlers().stream()
+        .filter(route -> route.endpoint.method.isHttpMethod())
+        .map(route -> route.endpoint.method.name() + " " + route.endpoint.path)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    javalin.stop();
+  }
+
+  private static void configureJetty(
+      JavalinConfig config, InetSocketAddress address, SSLContext sslContext) {
+    QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
+    threads.setName("http");
+    threads.setReservedThreads(0);
+    config.jetty.threadPool = threads;
+    config.jetty.modifyServer(
+        server -> server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server)));
+    config.jetty.addConnector(
+        (server, http) -> {
+          SslContextFactory.Server tls = new SslContextFactory.Server();
+          tls.setSslContext(sslContext);
+          // There is one certificate and no virtual host; clients verify the host name.
+          http.addCustomizer(new SecureRequestCustomizer(false));
+          ServerConnector connector =
+              new ServerConnector(
+                  server,
+                  0,
+                  1,
+                  new SslConnectionFactory(tls, "http/1.1"),
+                  new HttpConnectionFactory(http));
+          connector.setHost(address.getHostString());
+          connector.setPort(address.getPort());
+          connector.setAcceptQueueSize(MAX_CONNECTIONS);
+          return connector;
+        });
+  }
+
+  private static void registerCommonRoutes(RoutesConfig routes, HttpApi api) {
+    routes.exception(Exception.class, Problem::sendError);
+    routes.exception(HttpResponseException.class, Problem::sendError);
+    routes.before(
+        context ->
+            context
+                .header("Cache-Control", "no-store")
+                .header("X-Content-Type-Options", "nosniff"));
+    routes.get("/health", context -> Requests.sendJson(context, api.checkHealth()));
+    routes.get("/metrics", new MetricsHandler(api));
+    routes.get(
+        "/openapi.yaml",
+        context ->
+            context
+                .contentType("application/yaml; charset=utf-8")
+                .result(Resources.readText(api.getOpenApiResource())));
+  }
+}

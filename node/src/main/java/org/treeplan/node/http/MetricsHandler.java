@@ -1,0 +1,44 @@
+package org.treeplan.node.http;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Serves Prometheus metrics. A process that is never scraped never loads the registry. */
+final class MetricsHandler implements Handler {
+  private final HttpApi api;
+  private @Nullable PrometheusMeterRegistry registry;
+
+  MetricsHandler(HttpApi api) {
+    this.api = api;
+  }
+
+  @Override
+  public void handle(Context context) {
+    context.contentType("text/plain; version=0.0.4; charset=utf-8").result(getRegistry().scrape());
+  }
+
+  private synchronized PrometheusMeterRegistry getRegistry() {
+    if (registry == null) {
+      registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      new JvmMemoryMetrics().bindTo(registry);
+      new UptimeMetrics().bindTo(registry);
+      FunctionCounter.builder(
+              "process.cpu",
+              ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class),
+              system -> system.getProcessCpuTime() / 1e9)
+          .description("User and system CPU time of this process")
+          .baseUnit("seconds")
+          .register(registry);
+      api.registerMetrics(registry);
+    }
+    return registry;
+  }
+}

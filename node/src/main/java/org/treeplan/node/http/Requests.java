@@ -1,0 +1,86 @@
+package org.treeplan.node.http;
+
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.UnauthorizedResponse;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
+/** Request handling that every route shares. Failures become {@link Problem} responses. */
+public final class Requests {
+  /** The body limit of a route that states no other. */
+  public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
+
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  private Requests() {}
+
+  /**
+   * Returns the principal that {@code findPrincipal} gives for the bearer token, or responds 401.
+   */
+  public static <P> P authenticateBearer(
+      Context context, Function<String, Optional<P>> findPrincipal) {
+    String header = context.header(Header.AUTHORIZATION);
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      throw new UnauthorizedResponse("the header 'Authorization: Bearer <token>' is missing");
+    }
+    return findPrincipal
+        .apply(header.substring(BEARER_PREFIX.length()).strip())
+        .orElseThrow(() -> new UnauthorizedResponse("the bearer token is unknown or revoked"));
+  }
+
+  /** Returns the body, or responds 413 if it exceeds {@code maxBytes}, whether chunked or not. */
+  public static byte[] readBody(Context context, int maxBytes) {
+    try {
+      if (context.req().getContentLengthLong() <= maxBytes) {
+        byte[] body = context.req().getInputStream().readNBytes(maxBytes + 1);
+        if (body.length <= maxBytes) {
+          return body;
+        }
+      }
+    } catch (IOException e) {
+      throw new RefusedException(
+          Reason.INVALID, "the request body is incomplete: " + e.getMessage());
+    }
+    throw new HttpResponseException(
+        HttpStatus.CONTENT_TOO_LARGE.getCode(),
+        "the request body exceeds the limit of " + maxBytes + " bytes");
+  }
+
+  /** Parses a body of at most {@link #DEFAULT_MAX_BODY_BYTES}, or responds 400 or 413. */
+  public static <T> T readJson(Context context, Class<T> type) {
+    return Json.parse(readBody(context, DEFAULT_MAX_BODY_BYTES), type);
+  }
+
+  /** Parses the path or query parameter {@code name}, or responds 400. */
+  public static int parseNonNegativeInt(String name, String value) {
+    if (!value.matches("[0-9]{1,9}")) {
+      throw new RefusedException(
+          Reason.INVALID, name + " is '" + value + "', expected a non-negative integer");
+    }
+    return Integer.parseInt(value);
+  }
+
+  /** Parses the path or query parameter {@code name}, or responds 400. */
+  public static LocalDate parseDate(String name, String value) {
+    try {
+      return LocalDate.parse(value);
+    } catch (DateTimeParseException e) {
+      throw new RefusedException(Reason.INVALID, name + " is '" + value + "', expected YYYY-MM-DD");
+    }
+  }
+
+  /** Responds with the JSON of {@code result} once it completes, without blocking a thread. */
+  public static void sendJson(Context context, CompletableFuture<?> result) {
+    context.future(() -> result.thenAccept(context::json));
+  }
+}
