@@ -1,0 +1,37 @@
+package org.treeplan.protocol.registry;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.treeplan.protocol.crypto.Keys;
+
+/**
+ * One host's agents in number order, stored by column.
+ *
+ * @param publicKeys the concatenated X25519 public keys
+ */
+public record AgentTable(List<String> ids, byte[] publicKeys, long[] dailyWattHours) {
+  /** One agent of a table. */
+  public record Row(String id, byte[] publicKey, long dailyWattHours) {}
+
+  public static AgentTable of(List<Row> rows) {
+    ByteBuffer publicKeys = ByteBuffer.allocate(rows.size() * Keys.KEY_BYTES);
+    for (Row row : rows) {
+      Checks.requireValid(
+          row.publicKey().length == Keys.KEY_BYTES,
+          "public_key of agent '%s' has %d bytes, expected %d",
+          row.id(),
+          row.publicKey().length,
+          Keys.KEY_BYTES);
+      publicKeys.put(row.publicKey());
+    }
+    return new AgentTable(
+        rows.stream().map(Row::id).toList(),
+        publicKeys.array(),
+        rows.stream().mapToLong(Row::dailyWattHours).toArray());
+  }
+
+  byte[] getPublicKey(int index) {
+    return Arrays.copyOfRange(publicKeys, index * Keys.KEY_BYTES, (index + 1) * Keys.KEY_BYTES);
+  }
+}

@@ -1,0 +1,69 @@
+package org.treeplan.protocol.registry;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
+/** The API credentials. Revoked hashes are kept so that a replayed command cannot restore one. */
+final class CredentialStore {
+  private static final int MAX_CREDENTIAL_COUNT = 1000;
+
+  private final Map<String, ApiCredential> credentialsByHash = new TreeMap<>();
+  private final Set<String> revokedHashes;
+
+  CredentialStore(List<ApiCredential> credentials, List<String> revokedHashes) {
+    credentials.forEach(credential -> credentialsByHash.put(credential.tokenHash(), credential));
+    this.revokedHashes = new TreeSet<>(revokedHashes);
+  }
+
+  void addCredential(ApiCredential credential) {
+    String hash = credential.tokenHash();
+    if (credentialsByHash.containsKey(hash) || revokedHashes.contains(hash)) {
+      return;
+    }
+    Checks.requireName("name", credential.name());
+    Checks.require(
+        credentialsByHash.values().stream()
+            .noneMatch(other -> other.name().equals(credential.name())),
+        Reason.CONFLICT,
+        "credential '%s' already exists",
+        credential.name());
+    Checks.require(
+        credentialsByHash.size() < MAX_CREDENTIAL_COUNT,
+        Reason.CONFLICT,
+        "the limit of %d credentials is reached; revoke one first",
+        MAX_CREDENTIAL_COUNT);
+    credentialsByHash.put(hash, credential);
+  }
+
+  void revokeCredential(String hash) {
+    if (!credentialsByHash.containsKey(hash)) {
+      return;
+    }
+    Checks.require(
+        credentialsByHash.values().stream()
+            .anyMatch(
+                other ->
+                    other.role() == ApiCredential.Role.OPERATOR && !other.tokenHash().equals(hash)),
+        Reason.CONFLICT,
+        "cannot revoke the last operator credential; create another first");
+    credentialsByHash.remove(hash);
+    revokedHashes.add(hash);
+  }
+
+  Optional<ApiCredential> findCredential(String hash) {
+    return Optional.ofNullable(credentialsByHash.get(hash));
+  }
+
+  List<ApiCredential> listCredentials() {
+    return List.copyOf(credentialsByHash.values());
+  }
+
+  List<String> listRevokedHashes() {
+    return List.copyOf(revokedHashes);
+  }
+}

@@ -1,0 +1,297 @@
+package org.treeplan.protocol.registry;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+import org.treeplan.protocol.topology.Roster;
+
+/**
+ * The replicated enrollment state: hosts, agents, invitations and API credentials. Deterministic;
+ * not thread-safe. Host and agent numbers count from 0 and are never reused.
+ */
+public final class Registry {
+  /** A host and its agents, which are numbered consecutively from {@code firstAgent}. */
+  public record HostEntry(HostRecord host, int firstAgent, AgentTable agents) {
+    /** Returns the number after that of the host's last agent. */
+    int getEndAgent() {
+      return firstAgent + agents.ids().size();
+    }
+  }
+
+  /** The whole state. It shares only immutable data with the registry. */
+  public record Snapshot(
+      List<HostEntry> hosts,
+      BitSet removedAgents,
+      List<String> revokedKeys,
+      List<Invitation> pendingInvitations,
+      List<Invitation> closedInvitations,
+      List<ApiCredential> credentials,
+      List<String> revokedCredentials) {}
+
+  private final List<HostEntry> hosts = new ArrayList<>();
+  private final NavigableMap<Integer, Integer> hostsByFirstAgent = new TreeMap<>();
+  private final Map<String, Integer> hostsByKey = new HashMap<>();
+  private final Map<String, Integer> agentsById = new HashMap<>();
+  private final BitSet removedAgents;
+  private final Set<String> revokedKeys;
+  private final InvitationStore invitations;
+  private final CredentialStore credentials;
+  private int nextAgent;
+
+  public Registry() {
+    this(
+        new Snapshot(
+            List.of(), new BitSet(), List.of(), List.of(), List.of(), List.of(), List.of()));
+  }
+
+  public Registry(Snapshot snapshot) {
+    removedAgents = (BitSet) snapshot.removedAgents().clone();
+    revokedKeys = new TreeSet<>(snapshot.revokedKeys());
+    invitations = new InvitationStore(snapshot.pendingInvitations(), snapshot.closedInvitations());
+    credentials = new CredentialStore(snapshot.credentials(), snapshot.revokedCredentials());
+    snapshot.hosts().forEach(this::insertHost);
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(
+        List.copyOf(hosts),
+        (BitSet) removedAgents.clone(),
+        List.copyOf(revokedKeys),
+        invitations.listPending(),
+        invitations.listClosed(),
+        credentials.listCredentials(),
+        credentials.listRevokedHashes());
+  }
+
+  /** Applies {@code command}, or throws {@link RefusedException} and changes nothing. */
+  public void apply(RegistryCommand command, long nowMillis) {
+    if (command instanceof RegistryCommand.AddHost add) {
+      addHost(add);
+    } else if (command instanceof RegistryCommand.Invite invite) {
+      addInvitations(invite.invitations(), nowMillis);
+    } else if (command instanceof RegistryCommand.Redeem redeem) {
+      redeemInvitation(redeem, nowMillis);
+    } else if (command instanceof RegistryCommand.RemoveAgent remove) {
+      removeAgent(getAgent(remove.agent()));
+    } else if (command instanceof RegistryCommand.RevokeKey revoke) {
+      revokeKey(revoke.keyFingerprint());
+    } else if (command instanceof RegistryCommand.AddCredential add) {
+      credentials.addCredential(add.credential());
+    } else {
+      credentials.revokeCredential(((RegistryCommand.RevokeCredential) command).tokenHash());
+    }
+  }
+
+  /** Returns all agents that are not removed. */
+  public Roster createRoster() {
+    List<Roster.Range> ranges = new ArrayList<>();
+    for (HostEntry entry : hosts) {
+      int start = removedAgents.nextClearBit(entry.firstAgent());
+      while (start < entry.getEndAgent()) {
+        int nextRemoved = removedAgents.nextSetBit(start);
+        int end =
+            nextRemoved < 0 ? entry.getEndAgent() : Math.min(nextRemoved, entry.getEndAgent());
+        ranges.add(
+            new Roster.Range(
+                start, end - start, entry.host().number(), entry.host().address().isPresent()));
+        start = removedAgents.nextClearBit(end);
+      }
+    }
+    return new Roster(ranges);
+  }
+
+  /** Returns the agent with {@code number}, even if it is removed. */
+  public AgentRecord getAgent(int number) {
+    Checks.require(
+        number >= 0 && number < nextAgent,
+        Reason.NOT_FOUND,
+        "agent number %d is not enrolled",
+        number);
+    HostEntry entry =
+        hosts.get(Objects.requireNonNull(hostsByFirstAgent.floorEntry(number)).getValue());
+    AgentTable agents = entry.agents();
+    int index = number - entry.firstAgent();
+    return new AgentRecord(
+        number,
+        agents.ids().get(index),
+        entry.host().number(),
+        agents.getPublicKey(index),
+        agents.dailyWattHours()[index]);
+  }
+
+  /** Returns the agent that is currently enrolled as {@code agentId}. */
+  public Optional<AgentRecord> findAgent(String agentId) {
+    return Optional.ofNullable(agentsById.get(agentId)).map(this::getAgent);
+  }
+
+  /** Returns up to {@code limit} enrolled agents with numbers from {@code firstNumber}. */
+  public List<AgentRecord> listAgents(int firstNumber, int limit) {
+    return IntStream.range(firstNumber, nextAgent)
+        .filter(number -> !removedAgents.get(number))
+        .limit(limit)
+        .mapToObj(this::getAgent)
+        .toList();
+  }
+
+  public int getAgentCount() {
+    return agentsById.size();
+  }
+
+  public Optional<HostRecord> findHost(int number) {
+    return number >= 0 && number < hosts.size()
+        ? Optional.of(hosts.get(number).host())
+        : Optional.empty();
+  }
+
+  /** Returns the host for which the TLS key with {@code keyFingerprint} currently speaks. */
+  public Optional<HostEntry> findHostByKey(String keyFingerprint) {
+    return Optional.ofNullable(hostsByKey.get(keyFingerprint)).map(hosts::get);
+  }
+
+  /** Returns the valid credential whose bearer token is {@code token}. */
+  public Optional<ApiCredential> findCredential(String token) {
+    return credentials.findCredential(Fingerprints.hashToken(token));
+  }
+
+  public List<ApiCredential> listCredentials() {
+    return credentials.listCredentials();
+  }
+
+  private void addHost(RegistryCommand.AddHost command) {
+    if (isKnownKey(command.keyFingerprint())) {
+      return;
+    }
+    Checks.requireName("name", command.name());
+    AgentTable agents = command.agents();
+    Checks.requireValid(!agents.ids().isEmpty(), "host '%s' has no agents", command.name());
+    Set<String> distinctIds = new HashSet<>();
+    for (int index = 0; index < agents.ids().size(); index++) {
+      String agentId = agents.ids().get(index);
+      Checks.requireAgent(agentId, agents.dailyWattHours()[index]);
+      Checks.requireValid(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
+      requireEnrollment(agentId, false);
+    }
+    agents.ids().forEach(invitations::closeInvitation);
+    HostRecord host =
+        new HostRecord(
+            hosts.size(), command.name(), command.address(), Optional.of(command.keyFingerprint()));
+    insertHost(new HostEntry(host, nextAgent, agents));
+  }
+
+  private void insertHost(HostEntry entry) {
+    int host = entry.host().number();
+    hosts.add(entry);
+    hostsByFirstAgent.put(entry.firstAgent(), host);
+    entry.host().keyFingerprint().ifPresent(key -> hostsByKey.put(key, host));
+    for (String agentId : entry.agents().ids()) {
+      if (!removedAgents.get(nextAgent)) {
+        agentsById.put(agentId, nextAgent);
+      }
+      nextAgent++;
+    }
+  }
+
+  private void addInvitations(List<Invitation> requested, long nowMillis) {
+    List<Invitation> added =
+        requested.stream()
+            .filter(
+                invitation ->
+                    invitation.expiresAtMillis() > nowMillis
+                        && !invitations.containsHash(invitation.tokenHash()))
+            .toList();
+    Set<String> distinctIds = new HashSet<>();
+    for (Invitation invitation : added) {
+      String agentId = invitation.agentId();
+      Checks.requireAgent(agentId, invitation.dailyWattHours());
+      Checks.requireValid(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
+      requireEnrollment(agentId, invitation.replacesDevice());
+    }
+    invitations.removeExpired(nowMillis);
+    added.forEach(invitations::addInvitation);
+  }
+
+  private void redeemInvitation(RegistryCommand.Redeem command, long nowMillis) {
+    String key = command.keyFingerprint();
+    if (isKnownKey(key)) {
+      return;
+    }
+    Invitation invitation = invitations.getPending(command.tokenHash(), nowMillis);
+    String agentId = invitation.agentId();
+    AgentTable agents =
+        AgentTable.of(
+            List.of(new AgentTable.Row(agentId, command.publicKey(), invitation.dailyWattHours())));
+    Optional<AgentRecord> previous = findAgent(agentId);
+    if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
+      replaceKey(previous.get(), command.address(), key);
+      invitations.closeInvitation(agentId);
+    } else {
+      previous.ifPresent(this::removeAgent);
+      addHost(new RegistryCommand.AddHost(agentId, command.address(), key, agents));
+    }
+  }
+
+  /** Keeps the host number, because the frozen rosters of existing runs refer to it. */
+  private void replaceKey(AgentRecord agent, Optional<String> address, String keyFingerprint) {
+    HostEntry entry = hosts.get(agent.host());
+    Checks.require(
+        entry.agents().ids().size() == 1,
+        Reason.CONFLICT,
+        "agent '%s' shares host '%s' with other agents; enroll it with a new secret",
+        agent.id(),
+        entry.host().name());
+    entry.host().keyFingerprint().ifPresent(this::revokeKey);
+    updateHost(agent.host(), address, Optional.of(keyFingerprint));
+    hostsByKey.put(keyFingerprint, agent.host());
+  }
+
+  private void removeAgent(AgentRecord agent) {
+    if (!agentsById.remove(agent.id(), agent.number())) {
+      return;
+    }
+    removedAgents.set(agent.number());
+    invitations.closeInvitation(agent.id());
+    HostEntry entry = hosts.get(agent.host());
+    if (removedAgents.nextClearBit(entry.firstAgent()) >= entry.getEndAgent()) {
+      entry.host().keyFingerprint().ifPresent(this::revokeKey);
+    }
+  }
+
+  private void revokeKey(String keyFingerprint) {
+    Integer host = hostsByKey.remove(keyFingerprint);
+    if (host != null) {
+      revokedKeys.add(keyFingerprint);
+      updateHost(host, Optional.empty(), Optional.empty());
+    }
+  }
+
+  private void updateHost(int number, Optional<String> address, Optional<String> keyFingerprint) {
+    HostEntry entry = hosts.get(number);
+    HostRecord host = new HostRecord(number, entry.host().name(), address, keyFingerprint);
+    hosts.set(number, new HostEntry(host, entry.firstAgent(), entry.agents()));
+  }
+
+  private boolean isKnownKey(String keyFingerprint) {
+    return hostsByKey.containsKey(keyFingerprint) || revokedKeys.contains(keyFingerprint);
+  }
+
+  private void requireEnrollment(String agentId, boolean expected) {
+    Checks.require(
+        agentsById.containsKey(agentId) == expected,
+        expected ? Reason.NOT_FOUND : Reason.CONFLICT,
+        "agent '%s' is %s enrolled",
+        agentId,
+        expected ? "not" : "already");
+  }
+}

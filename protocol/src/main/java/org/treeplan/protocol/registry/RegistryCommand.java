@@ -1,0 +1,30 @@
+package org.treeplan.protocol.registry;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A change to the {@link Registry}. Applying a command again, at any later time, changes nothing.
+ */
+public sealed interface RegistryCommand {
+  /** Gives a host the next host number, and its agents the next agent numbers. Both start at 0. */
+  record AddHost(String name, Optional<String> address, String keyFingerprint, AgentTable agents)
+      implements RegistryCommand {}
+
+  /** Stores invitations. Each invalidates the earlier ones for its agent id. */
+  record Invite(List<Invitation> invitations) implements RegistryCommand {}
+
+  /** Consumes an invitation for the device with the given TLS key and agent public key. */
+  record Redeem(String tokenHash, Optional<String> address, String keyFingerprint, byte[] publicKey)
+      implements RegistryCommand {}
+
+  /** Excludes an agent from later rosters, and revokes its host if that has no other agent. */
+  record RemoveAgent(int agent) implements RegistryCommand {}
+
+  /** Revokes a TLS key. The host's agents stay in the roster, unreachable. */
+  record RevokeKey(String keyFingerprint) implements RegistryCommand {}
+
+  record AddCredential(ApiCredential credential) implements RegistryCommand {}
+
+  record RevokeCredential(String tokenHash) implements RegistryCommand {}
+}
