@@ -1,0 +1,40 @@
+package org.treeplan.node.config;
+
+import org.treeplan.protocol.member.AgentIdentity;
+
+/**
+ * An agent's private configuration.
+ *
+ * @param apiToken grants access to this agent alone at its host's HTTP API
+ * @param powerLimitWatts the largest magnitude that the host accepts in this agent's plans
+ * @param minMoversFloor the agent refuses a run whose {@code min_movers} is lower
+ */
+public record AgentConfig(
+    String id,
+    int number,
+    byte[] secret,
+    String apiToken,
+    int powerLimitWatts,
+    int minMoversFloor) {
+  public AgentConfig {
+    ConfigFiles.requireField("id", id);
+    ConfigFiles.requireField("api_token", apiToken);
+    ConfigFiles.requireField("secret", secret);
+    ConfigFiles.requirePositive("power_limit_watts", powerLimitWatts);
+    ConfigFiles.requirePositive("min_movers_floor", minMoversFloor);
+    if (secret.length != AgentIdentity.SECRET_BYTES) {
+      throw new IllegalArgumentException(
+          "secret has " + secret.length + " bytes, expected " + AgentIdentity.SECRET_BYTES);
+    }
+  }
+
+  public AgentIdentity toIdentity() {
+    return new AgentIdentity(number, secret, minMoversFloor);
+  }
+
+  /** Omits the secret and the token. */
+  @Override
+  public String toString() {
+    return "AgentConfig[" + id + "]";
+  }
+}

@@ -1,0 +1,41 @@
+package org.treeplan.node.config;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.tls.Pem;
+
+/**
+ * The file {@code client.json}: where the ledger's HTTP API is, and a bearer token for it. The CA
+ * certificate lies beside it.
+ */
+public record ClientConfig(int version, List<Endpoint> replicas, String token) {
+  public static final String FILE_NAME = "client.json";
+
+  public ClientConfig {
+    ConfigFiles.requireField("token", token);
+    ConfigFiles.requireField("replicas", replicas);
+    ConfigFiles.requirePositive("the number of replicas", replicas.size());
+  }
+
+  public static ClientConfig read(Path directory) throws IOException {
+    return ConfigFiles.readFile(directory.resolve(FILE_NAME), ClientConfig.class);
+  }
+
+  public void write(Path directory, X509Certificate authority) throws IOException {
+    DurableFiles.writeAtomically(
+        directory.resolve(Credentials.AUTHORITY_FILE),
+        Pem.encode(authority).getBytes(StandardCharsets.US_ASCII));
+    ConfigFiles.writeFile(directory.resolve(FILE_NAME), this);
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "ClientConfig" + replicas;
+  }
+}

@@ -1,0 +1,47 @@
+package org.treeplan.node.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file {@code host.json}, which lies beside the host's TLS credentials in its configuration
+ * directory.
+ *
+ * @param transportAddress where other hosts connect; null if this host only dials out
+ * @param apiAddress the exact interface and port of the HTTP API
+ * @param apiToken grants access to all agents of this host
+ */
+public record HostConfig(
+    int version,
+    int number,
+    String name,
+    ClusterConfig cluster,
+    @Nullable Endpoint transportAddress,
+    Endpoint apiAddress,
+    String apiToken,
+    List<AgentConfig> agents) {
+  public static final String FILE_NAME = "host.json";
+
+  public HostConfig {
+    ConfigFiles.requireField("cluster", cluster);
+    ConfigFiles.requireField("api_address", apiAddress);
+    ConfigFiles.requireField("api_token", apiToken);
+    ConfigFiles.requireField("agents", agents);
+  }
+
+  public static HostConfig read(Path configDirectory) throws IOException {
+    return ConfigFiles.readFile(configDirectory.resolve(FILE_NAME), HostConfig.class);
+  }
+
+  public void write(Path configDirectory) throws IOException {
+    ConfigFiles.writeFile(configDirectory.resolve(FILE_NAME), this);
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "HostConfig[" + name + "]";
+  }
+}

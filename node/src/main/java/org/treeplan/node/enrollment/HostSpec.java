@@ -1,0 +1,53 @@
+package org.treeplan.node.enrollment;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.Secrets;
+
+/**
+ * A host to be enrolled.
+ *
+ * @param transportAddress where other hosts connect; null if the host only dials out
+ * @param minMoversFloor the privacy floor of each of its agents
+ */
+public record HostSpec(
+    String name,
+    @Nullable Endpoint transportAddress,
+    Endpoint apiAddress,
+    int minMoversFloor,
+    List<Agent> agents) {
+  /** An agent to be enrolled. */
+  public record Agent(String id, long dailyWattHours, int powerLimitWatts) {}
+
+  /** Returns the configuration, with new API tokens, once the ledger has assigned the numbers. */
+  public HostConfig createConfig(
+      ClusterConfig cluster, int host, int firstAgent, List<byte[]> secrets) {
+    List<AgentConfig> configs = new ArrayList<>();
+    for (int index = 0; index < agents.size(); index++) {
+      Agent agent = agents.get(index);
+      configs.add(
+          new AgentConfig(
+              agent.id(),
+              firstAgent + index,
+              secrets.get(index),
+              Secrets.generateToken(),
+              agent.powerLimitWatts(),
+              minMoversFloor));
+    }
+    return new HostConfig(
+        ConfigFiles.VERSION,
+        host,
+        name,
+        cluster,
+        transportAddress,
+        apiAddress,
+        Secrets.generateToken(),
+        configs);
+  }
+}
