@@ -1,0 +1,80 @@
+package org.treeplan.node.dashboard;
+
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.http.Resources;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
+
+/**
+ * Renders the live dashboard and the offline report. Each is one self-contained HTML file, and both
+ * draw a run with {@code run.html} and {@code run.js}.
+ */
+public final class Pages {
+  private static final String DIRECTORY = "/org/treeplan/node/dashboard/";
+  private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/uPlot";
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{\\{(\\w+)}}");
+
+  private Pages() {}
+
+  /** Returns the dashboard, which holds no data: its script polls the ledger's API. */
+  public static String renderDashboard() {
+    return renderPage("dashboard", Map.of());
+  }
+
+  /** Returns {@code report.html} for the committed {@code rounds} of {@code run}, oldest first. */
+  public static String renderReport(RunView run, List<RoundView> rounds) {
+    return renderPage("report", Map.of("run", run, "rounds", rounds));
+  }
+
+  private static String renderPage(String name, Object data) {
+    String script =
+        String.join(
+                "\n",
+                Resources.readText(UPLOT + ".iife.min.js"),
+                readAsset("format.js"),
+                readAsset("charts.js"),
+                readAsset("run.js"),
+                readAsset(name + ".js"))
+            // Browsers hash a script after they have normalized its line endings.
+            .replace("\r\n", "\n");
+    return fillTemplate(
+        "page.html",
+        Map.of(
+            "style", Resources.readText(UPLOT + ".min.css") + readAsset("style.css"),
+            "body", fillTemplate(name + ".html", Map.of("run", readAsset("run.html"))),
+            // An escaped '<' cannot close the script element that holds the data.
+            "data", Json.format(data).replace("<", "\\u003c"),
+            "script", script,
+            "script_hash", hashScript(script)));
+  }
+
+  private static String fillTemplate(String name, Map<String, String> values) {
+    return PLACEHOLDER
+        .matcher(readAsset(name))
+        .replaceAll(
+            match -> Matcher.quoteReplacement(Objects.requireNonNull(values.get(match.group(1)))));
+  }
+
+  private static String readAsset(String name) {
+    return Resources.readText(DIRECTORY + name);
+  }
+
+  private static String hashScript(String script) {
+    try {
+      return Base64.getEncoder()
+          .encodeToString(
+              MessageDigest.getInstance("SHA-256").digest(script.getBytes(StandardCharsets.UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.treeplan.node.ledgerapi;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.run.TreeSettings;
+
+/**
+ * A run and the summary of its latest committed round, as JSON.
+ *
+ * @param state {@code joining}, {@code optimizing} or {@code final}
+ * @param waitingCount late joiners that are recorded but not yet counted at their own plans
+ * @param baselinePeakWatts the peak of round 0
+ * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound)
+ */
+public record RunView(
+    String id,
+    String state,
+    LocalDate date,
+    ZoneId timeZone,
+    OffsetDateTime dayStart,
+    int slotSeconds,
+    int slotCount,
+    OffsetDateTime startAt,
+    OffsetDateTime cutoff,
+    @JsonProperty("finalize") OpenRunBody.Finalization finalization,
+    @Nullable OffsetDateTime startedAt,
+    @Nullable OffsetDateTime finalizedAt,
+    String cost,
+    int agentCount,
+    int joinedCount,
+    int waitingCount,
+    @Nullable Integer latestRound,
+    @Nullable Long baselinePeakWatts,
+    @Nullable Long peakWatts,
+    @Nullable Long lowerBoundWatts,
+    @Nullable Double certifiedGap,
+    TreeSettings settings,
+    Tree tree) {
+  /** The response of {@code GET /v1/runs}, newest first. */
+  public record Listing(List<RunView> runs) {}
+
+  /**
+   * The tree as its root last reported it.
+   *
+   * @param rootAgentId null before the first report
+   * @param offlineCount joined agents whose reply was missing from the last reported iteration
+   * @param maskedJoinerCount joiners whose sum stays masked until there are {@code min_movers}
+   */
+  public record Tree(
+      int epoch,
+      @Nullable String rootAgentId,
+      List<String> rootChildAgentIds,
+      int cohortCount,
+      int failedCohortCount,
+      int replyCount,
+      int offlineCount,
+      int maskedJoinerCount,
+      long latencyMicros,
+      int iterationCount,
+      boolean converged) {}
+
+  @JsonIgnore
+  public boolean isFinal() {
+    return state.equals("final");
+  }
+}
