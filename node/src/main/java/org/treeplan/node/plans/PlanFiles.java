@@ -1,0 +1,134 @@
+package org.treeplan.node.plans;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * Reads I-EPOS plan files: {@code agent_<id>.plans}, with one {@code local_cost:v0,v1,...} per
+ * line. The first plan is the default. Invalid input throws a {@link RefusedException} that names
+ * the file, the line and the cause.
+ */
+public final class PlanFiles {
+  /** The largest magnitude of a value: five times a large industrial site of 20 MW. */
+  public static final int MAX_WATTS = 100_000_000;
+
+  private static final String PREFIX = "agent_";
+  private static final String SUFFIX = ".plans";
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  private PlanFiles() {}
+
+  public static Path getFile(Path directory, String agentId) {
+    return directory.resolve(PREFIX + agentId + SUFFIX);
+  }
+
+  /** Returns the plan files of {@code directory} by agent id; numeric ids are in numeric order. */
+  public static Map<String, Path> listFiles(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      throw InputErrors.createError(directory + " is not a directory");
+    }
+    var files =
+        new TreeMap<String, Path>(
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+    try (var entries = Files.newDirectoryStream(directory, PREFIX + "?*" + SUFFIX)) {
+      for (Path file : entries) {
+        String name = file.getFileName().toString();
+        files.put(name.substring(PREFIX.length(), name.length() - SUFFIX.length()), file);
+      }
+    } catch (IOException e) {
+      throw InputErrors.createError(directory + " cannot be read: " + e);
+    }
+    if (files.isEmpty()) {
+      throw InputErrors.createError(directory + " contains no agent_<id>.plans files");
+    }
+    return files;
+  }
+
+  /** Reads one file, multiplying each value by {@code wattsPerUnit} and rounding it once. */
+  public static PlanSet readPlans(Path file, double wattsPerUnit) {
+    var watts = new ArrayList<int[]>();
+    var costs = LongStream.builder();
+    int lineNumber = 0;
+    for (String line : readText(file).lines().toList()) {
+      lineNumber++;
+      if (line.isBlank()) {
+        continue;
+      }
+      try {
+        PlanValues.checkPlanCount(watts.size() + 1);
+        int colon = line.indexOf(':');
+        if (colon < 0) {
+          throw InputErrors.createError("missing ':', expected local_cost:v0,v1,...");
+        }
+        costs.add(
+            InputErrors.parseAt(
+                "local cost",
+                () -> PlanValues.scaleLocalCost(PlanValues.parseNumber(line.substring(0, colon)))));
+        int[] plan = parseValues(line.substring(colon + 1).toCharArray(), wattsPerUnit);
+        if (!watts.isEmpty() && plan.length != watts.get(0).length) {
+          throw InputErrors.createError(
+              "found "
+                  + plan.length
+                  + " values, expected "
+                  + watts.get(0).length
+                  + " as in the first plan");
+        }
+        watts.add(plan);
+      } catch (RefusedException e) {
+        throw InputErrors.addLocation(file + ", line " + lineNumber, e);
+      }
+    }
+    if (watts.isEmpty()) {
+      throw InputErrors.createError(
+          file + ", line 1: found no plans, expected local_cost:v0,v1,...");
+    }
+    return new PlanSet(watts.toArray(int[][]::new), costs.build().toArray(), 0);
+  }
+
+  private static String readText(Path file) {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw InputErrors.createError(file + " exceeds the limit of " + MAX_FILE_BYTES + " bytes");
+      }
+      return PlanValues.decodeText(Files.readAllBytes(file));
+    } catch (IOException e) {
+      throw InputErrors.createError(file + " cannot be read: " + e);
+    }
+  }
+
+  private static int[] parseValues(char[] text, double wattsPerUnit) {
+    int slotCount = 1;
+    for (char character : text) {
+      slotCount += character == ',' ? 1 : 0;
+    }
+    if (slotCount > PlanSet.MAX_SLOT_COUNT) {
+      throw InputErrors.createError(
+          "found " + slotCount + " values, expected at most " + PlanSet.MAX_SLOT_COUNT);
+    }
+    int[] watts = new int[slotCount];
+    int start = 0;
+    for (int slot = 0; slot < slotCount; slot++) {
+      int end = start;
+      while (end < text.length && text[end] != ',') {
+        end++;
+      }
+      try {
+        watts[slot] =
+            PlanValues.roundWatts(
+                PlanValues.parseNumber(text, start, end) * wattsPerUnit, MAX_WATTS);
+      } catch (RefusedException e) {
+        throw InputErrors.addLocation("slot " + slot, e);
+      }
+      start = end + 1;
+    }
+    return watts;
+  }
+}

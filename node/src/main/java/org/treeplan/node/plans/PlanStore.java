@@ -1,0 +1,150 @@
+package org.treeplan.node.plans;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * The durable plan sets of a host's agents, in one subdirectory per date. A version is synced to
+ * disk before it is visible. Thread-safe.
+ */
+public final class PlanStore implements PlanSource {
+  static final int MAX_VERSION_COUNT = 16;
+  static final int MAX_DATE_COUNT = 128;
+  static final Duration RETENTION = Duration.ofDays(35);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PlanStore.class);
+
+  private final Path directory;
+  private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
+  private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
+
+  public PlanStore(Path directory) throws IOException {
+    this.directory = directory;
+    DurableFiles.createDirectories(directory);
+    try (var entries = Files.newDirectoryStream(directory)) {
+      for (Path entry : entries) {
+        try {
+          dates.put(
+              LocalDate.parse(entry.getFileName().toString()).toString(), new DateStore(entry));
+        } catch (DateTimeParseException e) {
+          LOG.warn("Ignoring {}: its name is not a date", entry);
+        }
+      }
+    }
+  }
+
+  @Override
+  public List<PlanSet> getVersions(int agent, String date) {
+    DateStore store = dates.get(date);
+    return store == null ? List.of() : store.pinVersions(agent);
+  }
+
+  /** Returns the stored submission that has {@code plans}, for its annotations. */
+  public Optional<Submission> findSubmission(int agent, String date, PlanSet plans) {
+    return Stream.ofNullable(dates.get(date))
+        .flatMap(store -> store.getSubmissions(agent).stream())
+        .filter(submission -> submission.hasPlans(plans))
+        .findFirst();
+  }
+
+  /**
+   * Durably makes {@code submission} the agent's newest version. Repeating the newest version
+   * writes nothing, and a failure leaves the earlier versions in place.
+   */
+  public void submitPlans(int agent, String date, Submission submission) throws IOException {
+    DateStore store = openDate(date);
+    synchronized (agentLocks[Math.floorMod(agent, agentLocks.length)]) {
+      if (store.getSubmissions(agent).stream()
+          .limit(1)
+          .anyMatch(
+              newest ->
+                  newest.hasPlans(submission.plans())
+                      && newest.annotations().equals(submission.annotations()))) {
+        return;
+      }
+      if (store.countRetainedVersions(agent, submission.plans()) >= MAX_VERSION_COUNT) {
+        throw new RefusedException(
+            RefusedException.Reason.CONFLICT,
+            "The agent has reached the limit of "
+                + MAX_VERSION_COUNT
+                + " plan sets that runs for "
+                + date
+                + " may count; only one of those can be submitted again");
+      }
+      store.writeSegment(Map.of(agent, submission), false);
+    }
+  }
+
+  /**
+   * Stores the plan sets of many agents in one synced file, before the host accepts submissions.
+   * Plan sets that are already stored are skipped, so a repeated import never supersedes a later
+   * submission.
+   */
+  public void importPlans(String date, Map<Integer, PlanSet> plansByAgent) throws IOException {
+    var missing = new TreeMap<Integer, Submission>();
+    plansByAgent.forEach(
+        (agent, plans) -> {
+          if (findSubmission(agent, date, plans).isEmpty()) {
+            missing.put(agent, new Submission(plans, List.of()));
+          }
+        });
+    if (!missing.isEmpty()) {
+      openDate(date).writeSegment(missing, true);
+    }
+  }
+
+  /** Returns the files in which damage was found while loading. */
+  public List<Path> getDamagedFiles() {
+    return dates.values().stream()
+        .flatMap(store -> store.getDamagedFiles().stream())
+        .sorted()
+        .toList();
+  }
+
+  /** Frees the memory of the dates that were not used since the previous call. */
+  public void unloadIdleDates() {
+    dates.values().forEach(DateStore::unloadIfIdle);
+  }
+
+  /** Deletes each date whose delivery day and last write both precede the retention period. */
+  public synchronized void pruneDates(Instant now) throws IOException {
+    Instant threshold = now.minus(RETENTION);
+    for (String date : List.copyOf(dates.keySet())) {
+      Path path = directory.resolve(date);
+      if (LocalDate.parse(date).isBefore(LocalDate.ofInstant(threshold, ZoneOffset.UTC))
+          && (!Files.exists(path)
+              || Files.getLastModifiedTime(path).toInstant().isBefore(threshold))) {
+        dates.remove(date);
+        DurableFiles.deleteRecursively(path);
+      }
+    }
+  }
+
+  private synchronized DateStore openDate(String date) {
+    if (!dates.containsKey(date) && dates.size() >= MAX_DATE_COUNT) {
+      throw new RefusedException(
+          RefusedException.Reason.CONFLICT,
+          "The host has reached the limit of " + MAX_DATE_COUNT + " dates with stored plans");
+    }
+    return dates.computeIfAbsent(
+        date, key -> new DateStore(directory.resolve(LocalDate.parse(key).toString())));
+  }
+}

@@ -1,0 +1,146 @@
+package org.treeplan.node.plans;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.storage.DurableFiles;
+
+/**
+ * The immutable file that holds the submissions of one write, as a sequence of frames. A reader
+ * skips a damaged frame by scanning for the next magic number, so other agents keep their plans.
+ *
+ * <pre>
+ * frame: | "TPS" (3) | format version (1) | entry length (4) | CRC-32C of entry (4) | entry |
+ * entry: | entries in file (4) | agent (4) | plan count (4) | slot count (4) | default index (4) |
+ *        | per plan: local cost (8), watts (4 each) | annotations, if any |
+ * annotation: | id length (4; -1 if absent) | UTF-8 id | payload length (4) | UTF-8 payload |
+ * </pre>
+ */
+final class SegmentFile {
+  private static final int MAGIC_AND_VERSION = 0x54505301;
+  private static final int HEADER_BYTES = 12;
+
+  private SegmentFile() {}
+
+  static void writeEntries(Path file, Map<Integer, Submission> submissions) throws IOException {
+    DurableFiles.writeAtomically(
+        file,
+        stream -> {
+          var output = new DataOutputStream(stream);
+          for (var submission : submissions.entrySet()) {
+            byte[] entry =
+                encodeEntry(submissions.size(), submission.getKey(), submission.getValue());
+            output.writeInt(MAGIC_AND_VERSION);
+            output.writeInt(entry.length);
+            output.writeInt(computeChecksum(ByteBuffer.wrap(entry)));
+            output.write(entry);
+          }
+        });
+  }
+
+  /** Passes each intact entry to {@code consumer}, and returns whether the file is undamaged. */
+  static boolean readEntries(Path file, BiConsumer<Integer, Submission> consumer)
+      throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    int readCount = 0;
+    int expectedCount = -1;
+    int offset = 0;
+    while (offset + HEADER_BYTES < content.limit()) {
+      if (!isIntactFrame(content, offset)) {
+        offset++;
+        continue;
+      }
+      int start = offset + HEADER_BYTES;
+      offset = start + content.getInt(offset + 4);
+      ByteBuffer entry = content.slice(start, offset - start);
+      expectedCount = entry.getInt();
+      consumer.accept(entry.getInt(), decodeSubmission(entry));
+      readCount++;
+    }
+    return readCount == expectedCount;
+  }
+
+  private static byte[] encodeEntry(int entryCount, int agent, Submission submission)
+      throws IOException {
+    PlanSet plans = submission.plans();
+    var bytes = new ByteArrayOutputStream();
+    var output = new DataOutputStream(bytes);
+    for (int field :
+        new int[] {
+          entryCount, agent, plans.getPlanCount(), plans.getSlotCount(), plans.getDefaultIndex()
+        }) {
+      output.writeInt(field);
+    }
+    byte[] row = new byte[Long.BYTES + Integer.BYTES * plans.getSlotCount()];
+    for (int plan = 0; plan < plans.getPlanCount(); plan++) {
+      ByteBuffer.wrap(row)
+          .putLong(plans.getLocalCost(plan))
+          .asIntBuffer()
+          .put(plans.getWatts(plan));
+      output.write(row);
+    }
+    for (Submission.Annotation annotation : submission.annotations()) {
+      writeText(output, annotation.id());
+      writeText(output, annotation.payload());
+    }
+    return bytes.toByteArray();
+  }
+
+  private static Submission decodeSubmission(ByteBuffer entry) {
+    int[][] watts = new int[entry.getInt()][entry.getInt()];
+    int defaultIndex = entry.getInt();
+    long[] localCosts = new long[watts.length];
+    for (int plan = 0; plan < watts.length; plan++) {
+      localCosts[plan] = entry.getLong();
+      entry.asIntBuffer().get(watts[plan]);
+      entry.position(entry.position() + Integer.BYTES * watts[plan].length);
+    }
+    var annotations = new ArrayList<Submission.Annotation>();
+    while (entry.hasRemaining()) {
+      annotations.add(new Submission.Annotation(readText(entry), readText(entry)));
+    }
+    return new Submission(new PlanSet(watts, localCosts, defaultIndex), List.copyOf(annotations));
+  }
+
+  private static void writeText(DataOutputStream output, Optional<String> text) throws IOException {
+    byte[] bytes = text.orElse("").getBytes(StandardCharsets.UTF_8);
+    output.writeInt(text.isPresent() ? bytes.length : -1);
+    output.write(bytes);
+  }
+
+  private static Optional<String> readText(ByteBuffer entry) {
+    int length = entry.getInt();
+    if (length < 0) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[length];
+    entry.get(bytes);
+    return Optional.of(new String(bytes, StandardCharsets.UTF_8));
+  }
+
+  private static boolean isIntactFrame(ByteBuffer content, int offset) {
+    int length = content.getInt(offset + 4);
+    return content.getInt(offset) == MAGIC_AND_VERSION
+        && length > 0
+        && length <= content.limit() - offset - HEADER_BYTES
+        && content.getInt(offset + 8)
+            == computeChecksum(content.slice(offset + HEADER_BYTES, length));
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

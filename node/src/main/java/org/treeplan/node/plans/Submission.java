@@ -1,0 +1,38 @@
+package org.treeplan.node.plans;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * A plan set with the annotations that its owner attached.
+ *
+ * @param annotations one per plan, or empty if the input format has none
+ */
+public record Submission(PlanSet plans, List<Annotation> annotations) {
+  /**
+   * Client data that is returned with the selected plan.
+   *
+   * @param payload JSON text
+   */
+  public record Annotation(Optional<String> id, Optional<String> payload) {
+    public static final Annotation NONE = new Annotation(Optional.empty(), Optional.empty());
+  }
+
+  public Annotation getAnnotation(int planIndex) {
+    return annotations.isEmpty() ? Annotation.NONE : annotations.get(planIndex);
+  }
+
+  /** Returns whether {@code other} has the same values, local costs and default plan. */
+  boolean hasPlans(PlanSet other) {
+    return plans.getPlanCount() == other.getPlanCount()
+        && plans.getDefaultIndex() == other.getDefaultIndex()
+        && IntStream.range(0, plans.getPlanCount())
+            .allMatch(
+                plan ->
+                    plans.getLocalCost(plan) == other.getLocalCost(plan)
+                        && Arrays.equals(plans.getWatts(plan), other.getWatts(plan)));
+  }
+}
