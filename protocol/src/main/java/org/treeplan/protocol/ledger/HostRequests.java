@@ -1,0 +1,158 @@
+package org.treeplan.protocol.ledger;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.FORBIDDEN;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.Request;
+import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TopologyCache;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
+final class HostRequests {
+  private static final int MAX_BACKUP_BYTES = 64 + Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
+
+  private final Ledger ledger;
+  private final LedgerState state;
+  private final LongSupplier wallClockMillis;
+
+  /** Guarded by the lock of {@code state}. */
+  private final TopologyCache rosters = new TopologyCache();
+
+  HostRequests(Ledger ledger, LongSupplier wallClockMillis) {
+    this.ledger = ledger;
+    this.state = ledger.getLocalState();
+    this.wallClockMillis = wallClockMillis;
+  }
+
+  CompletableFuture<Reply> serve(int host, Request request) {
+    if (request instanceof Query.Linearizable query) {
+      return ledger.read(unused -> answer(host, query));
+    }
+    if (request instanceof Query query) {
+      return readLocalFirst(() -> answer(host, query));
+    }
+    return readLocalFirst(() -> authorize(host, (Command) request)).thenCompose(ledger::execute);
+  }
+
+  /** A refusal may be due to a stale local state, so it counts only after a read barrier. */
+  private <T> CompletableFuture<T> readLocalFirst(Supplier<T> reader) {
+    try {
+      return CompletableFuture.completedFuture(reader.get());
+    } catch (RefusedException e) {
+      return ledger.read(unused -> reader.get());
+    }
+  }
+
+  private Command authorize(int host, Command command) {
+    if (command instanceof Command.Fenced fenced) {
+      int root =
+          state.readRuns(
+              runs -> {
+                RunRecord run = runs.getByKey(fenced.run());
+                run.requireEpoch(fenced.epoch());
+                return run.getClaim().agent();
+              });
+      requireOwner(host, root);
+    } else if (command instanceof Command.ClaimEpoch claim) {
+      requireOwner(host, claim.agent());
+    } else if (command instanceof Command.StoreBackups store
+        && store.backups().stream()
+            .allMatch(backup -> backup.ciphertext().length <= MAX_BACKUP_BYTES)) {
+      store.backups().forEach(backup -> requireOwner(host, backup.agent()));
+    } else {
+      throw new RefusedException(
+          FORBIDDEN, "a host may not send this " + command.getClass().getSimpleName());
+    }
+    return command;
+  }
+
+  private Reply answer(int host, Query query) {
+    return state.readRuns(
+        runs -> {
+          if (query instanceof Query.GetTokens tokens) {
+            return readTokens(host, tokens, runs);
+          }
+          if (query instanceof Query.GetAgents agents) {
+            return new Reply.Agents(
+                Arrays.stream(agents.agents())
+                    .mapToObj(this::getAgent)
+                    .map(
+                        agent ->
+                            new Reply.PublicAgent(
+                                agent.number(), agent.publicKey(), agent.dailyWattHours()))
+                    .toList());
+          }
+          if (query instanceof Query.GetHosts hosts) {
+            return new Reply.Hosts(
+                state.readRegistry(
+                    registry ->
+                        Arrays.stream(hosts.hosts())
+                            .mapToObj(registry::findHost)
+                            .flatMap(Optional::stream)
+                            .toList()));
+          }
+          if (query instanceof Query.GetSpec spec) {
+            RunRecord run = runs.getByKey(spec.run());
+            run.requireUnfinished();
+            return new Reply.Spec(run.getSpec());
+          }
+          if (query instanceof Query.GetProgress progress) {
+            return runs.getByKey(progress.run()).getProgress(wallClockMillis.getAsLong());
+          }
+          if (query instanceof Query.GetRootState root) {
+            return runs.getByKey(root.run()).getRootState(wallClockMillis.getAsLong());
+          }
+          Query.GetBackups backups = (Query.GetBackups) query;
+          Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));
+          return new Reply.Backups(runs.getByKey(backups.run()).getBackups(backups.agents()));
+        });
+  }
+
+  private Reply readTokens(int host, Query.GetTokens query, RunCatalog runs) {
+    Query.RoundSelector selector = query.selector();
+    RunRecord run =
+        selector.byDate() ? runs.getByDate(selector.name()) : runs.getById(selector.name());
+    Round round = run.getRoundWithTokens(selector.round());
+    RunSpec spec = run.getSpec();
+    RosterIndex roster = rosters.getRoster(spec);
+    List<AgentRecord> agents =
+        Arrays.stream(query.agents())
+            .filter(agent -> roster.findIndex(agent) >= 0)
+            .mapToObj(this::getAgent)
+            .filter(agent -> agent.host() == host)
+            .toList();
+    int[] numbers = agents.stream().mapToInt(AgentRecord::number).toArray();
+    return new Reply.Tokens(
+        spec.key(),
+        spec.id(),
+        spec.request(),
+        round.number(),
+        round.isFinal(),
+        numbers,
+        agents.stream().mapToLong(AgentRecord::dailyWattHours).toArray(),
+        run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray()));
+  }
+
+  private AgentRecord getAgent(int number) {
+    return state.readRegistry(registry -> registry.getAgent(number));
+  }
+
+  private void requireOwner(int host, int agent) {
+    if (getAgent(agent).host() != host) {
+      throw new RefusedException(FORBIDDEN, "agent " + agent + " is not on host " + host);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.treeplan.protocol.ledger;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.wire.MalformedDataException;
+
+/**
+ * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
+ * Codec}.
+ *
+ * <pre>
+ * entry:    | version (1 byte) | Command |
+ * snapshot: | version (1 byte) | length, Head | run count | length, run | length, run | ...
+ * </pre>
+ */
+public final class LedgerFormat {
+  record Head(Registry.Snapshot registry, List<Command.PutSetting> settings) {}
+
+  record Snapshot(Head head, List<RunRecord.Snapshot> runs) {}
+
+  static final Codec<Reply> REPLY = Codec.of(Reply.class);
+
+  private static final byte VERSION = 1;
+  private static final Codec<Command> COMMAND = Codec.of(Command.class);
+  private static final Codec<Head> HEAD = Codec.of(Head.class);
+  private static final Codec<RunRecord.Snapshot> RUN = Codec.of(RunRecord.Snapshot.class);
+
+  private LedgerFormat() {}
+
+  public static byte[] encodeCommand(Command command) {
+    byte[] body = COMMAND.encode(command);
+    return ByteBuffer.allocate(1 + body.length).put(VERSION).put(body).array();
+  }
+
+  public static Command decodeCommand(byte[] entry) {
+    ByteBuffer input = ByteBuffer.wrap(entry);
+    requireVersion(input.get());
+    return COMMAND.read(input);
+  }
+
+  static void writeSnapshot(Snapshot snapshot, OutputStream stream) throws IOException {
+    DataOutputStream output = new DataOutputStream(stream);
+    output.writeByte(VERSION);
+    writeBlock(output, HEAD.encode(snapshot.head()));
+    output.writeInt(snapshot.runs().size());
+    for (RunRecord.Snapshot run : snapshot.runs()) {
+      writeBlock(output, RUN.encode(run));
+    }
+    output.flush();
+  }
+
+  static Snapshot readSnapshot(InputStream stream) throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+    requireVersion(input.readByte());
+    Head head = HEAD.decode(input.readNBytes(input.readInt()));
+    List<RunRecord.Snapshot> runs = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      runs.add(RUN.decode(input.readNBytes(input.readInt())));
+    }
+    return new Snapshot(head, runs);
+  }
+
+  private static void writeBlock(DataOutputStream output, byte[] block) throws IOException {
+    output.writeInt(block.length);
+    output.write(block);
+  }
+
+  private static void requireVersion(byte version) {
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "ledger format version is " + version + "; this release reads version " + VERSION);
+    }
+  }
+}

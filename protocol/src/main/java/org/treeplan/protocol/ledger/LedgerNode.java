@@ -1,0 +1,162 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.Scheduler;
+
+/** The side of a ledger replica that talks to hosts. Runs on one {@link Scheduler}. */
+public final class LedgerNode {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
+  private static final long ACTIVE_TICK_NANOS = 25_000_000;
+  private static final long IDLE_TICK_NANOS = 100_000_000;
+  private static final long WATCH_EXPIRY_NANOS = 30_000_000_000L;
+  private static final int MAX_PENDING_REQUESTS = 100_000;
+
+  private final Ledger ledger;
+  private final LedgerState state;
+  private final Scheduler scheduler;
+  private final Network<Message> network;
+  private final LongSupplier wallClockMillis;
+  private final HostRequests requests;
+  private final Map<Long, RunSupervisor> supervisors = new HashMap<>();
+  private final Map<Integer, Long> watchNanosByHost = new HashMap<>();
+  private List<Message.RunSummary> announcedRuns = List.of();
+  private int pendingRequestCount;
+
+  public LedgerNode(
+      Ledger ledger, Scheduler scheduler, Network<Message> network, LongSupplier wallClockMillis) {
+    this.ledger = ledger;
+    this.state = ledger.getLocalState();
+    this.scheduler = scheduler;
+    this.network = network;
+    this.wallClockMillis = wallClockMillis;
+    this.requests = new HostRequests(ledger, wallClockMillis);
+  }
+
+  /** Starts supervising runs. Thread-safe. */
+  public void start() {
+    scheduler.execute(this::checkRuns);
+  }
+
+  public void receive(int peer, Message message) {
+    if (message instanceof Message.LedgerRequest request) {
+      serve(peer, request);
+    } else if (message instanceof Message.Heartbeat heartbeat) {
+      receiveHeartbeat(peer, heartbeat);
+    } else if (message instanceof Message.Watch) {
+      watchNanosByHost.put(peer, scheduler.getNanoTime());
+      sendRunList(peer);
+    }
+  }
+
+  private void serve(int host, Message.LedgerRequest request) {
+    if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
+      return;
+    }
+    var unused =
+        requests
+            .serve(host, request.request())
+            .exceptionally(LedgerNode::toRefusal)
+            .thenAcceptAsync(
+                reply -> {
+                  pendingRequestCount--;
+                  network.send(host, new Message.LedgerResponse(request.id(), reply));
+                },
+                scheduler);
+    pendingRequestCount++;
+  }
+
+  private static Reply toRefusal(Throwable failure) {
+    if (failure.getCause() instanceof RefusedException refused) {
+      return new Reply.Refused(refused.getReason(), refused.getMessage());
+    }
+    LOG.error("A host's request failed unexpectedly", failure);
+    return new Reply.Refused(
+        RefusedException.Reason.UNAVAILABLE, "internal error at the ledger replica");
+  }
+
+  private void receiveHeartbeat(int host, Message.Heartbeat heartbeat) {
+    Message.RunSummary run =
+        state.readRuns(runs -> runs.findByKey(heartbeat.run()).map(state::summarize)).orElse(null);
+    if (run == null) {
+      return;
+    }
+    if (run.epoch() > heartbeat.epoch() || run.phase().compareTo(heartbeat.phase()) > 0) {
+      network.send(host, new Message.RunChanged(run));
+    }
+    if (run.epoch() == heartbeat.epoch() && isRootHost(host, run)) {
+      state.recordHeartbeat(heartbeat);
+      Optional.ofNullable(supervisors.get(run.run())).ifPresent(RunSupervisor::renewLease);
+    }
+  }
+
+  private boolean isRootHost(int host, Message.RunSummary run) {
+    return run.epoch() > 0 && getRootHost(run) == host;
+  }
+
+  private int getRootHost(Message.RunSummary run) {
+    int root = state.readRuns(runs -> runs.getByKey(run.run()).getClaim().agent());
+    return state.readRegistry(registry -> registry.getAgent(root).host());
+  }
+
+  private void checkRuns() {
+    scheduler.schedule(
+        supervisors.isEmpty() ? IDLE_TICK_NANOS : ACTIVE_TICK_NANOS, this::checkRuns);
+    long nowMillis = wallClockMillis.getAsLong();
+    List<Message.RunSummary> current =
+        state.readRuns(
+            runs ->
+                runs.getAll().stream()
+                    .filter(
+                        run ->
+                            run.getPhase() != RunPhase.FINAL || runs.acceptsBackups(run, nowMillis))
+                    .map(state::summarize)
+                    .toList());
+    List<Message.RunSummary> unfinished =
+        current.stream().filter(run -> run.phase() != RunPhase.FINAL).toList();
+    supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList());
+    for (Message.RunSummary run : unfinished) {
+      supervisors
+          .computeIfAbsent(
+              run.run(),
+              key ->
+                  new RunSupervisor(
+                      state.readRuns(runs -> runs.getByKey(key).getSpec()),
+                      ledger,
+                      scheduler,
+                      network))
+          .check(run, state.readRuns(runs -> runs.getByKey(run.run()).isDeadlineDue(nowMillis)));
+    }
+    boolean changed = !getHostView(current).equals(getHostView(announcedRuns));
+    announcedRuns = current;
+    if (changed) {
+      watchNanosByHost
+          .values()
+          .removeIf(watchNanos -> scheduler.getNanoTime() - watchNanos > WATCH_EXPIRY_NANOS);
+      watchNanosByHost.keySet().forEach(this::sendRunList);
+    }
+  }
+
+  /**
+   * Returns the fields whose change is worth a message to every host. Epochs concern only roots.
+   */
+  private static List<?> getHostView(List<Message.RunSummary> runs) {
+    return runs.stream()
+        .map(run -> List.of(run.run(), run.layout(), run.phase() == RunPhase.FINAL))
+        .toList();
+  }
+
+  private void sendRunList(int host) {
+    network.send(host, new Message.RunList(announcedRuns, wallClockMillis.getAsLong()));
+  }
+}

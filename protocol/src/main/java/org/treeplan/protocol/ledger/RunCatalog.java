@@ -1,0 +1,175 @@
+package org.treeplan.protocol.ledger;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.protocol.topology.Topology;
+
+/** All runs in the order of opening: admission, lookup and retention. */
+final class RunCatalog {
+  private static final int MAX_UNFINISHED_RUNS = 4;
+  private static final long BACKUP_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+  private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
+  private static final long MAX_RETAINED_BYTES = 256L << 20;
+
+  private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
+
+  Collection<RunRecord> getAll() {
+    return runsByKey.values();
+  }
+
+  void add(RunRecord run) {
+    runsByKey.put(run.getSpec().key(), run);
+  }
+
+  Optional<RunRecord> findByKey(long key) {
+    return Optional.ofNullable(runsByKey.get(key));
+  }
+
+  RunRecord getByKey(long key) {
+    return findByKey(key)
+        .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has key " + key));
+  }
+
+  RunRecord getById(String id) {
+    return findNewest(run -> run.getSpec().id().equals(id))
+        .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has id " + id));
+  }
+
+  /**
+   * Returns the run that stands for {@code date}: a repeat run replaces a result only once final.
+   */
+  RunRecord getByDate(String date) {
+    return findNewest(date, RunPhase.FINAL)
+        .or(() -> findNewest(date, RunPhase.OPTIMIZING))
+        .orElseThrow(() -> new RefusedException(NOT_FOUND, "no round is committed for " + date));
+  }
+
+  /** Returns whether {@code run} is the final result of a date that has not passed. */
+  boolean acceptsBackups(RunRecord run, long nowMillis) {
+    return run.getPhase() == RunPhase.FINAL
+        && nowMillis - run.getExpiryMillis() < BACKUP_RETENTION_MILLIS
+        && getByDate(run.getSpec().request().date()).equals(run);
+  }
+
+  /** Opens a run over the current roster, or returns the run that this request opened before. */
+  RunRecord open(RunRequest request, Registry registry, long nowMillis) {
+    Optional<RunRecord> existing =
+        findNewest(run -> run.getSpec().request().nonce() == request.nonce());
+    if (existing.isPresent()) {
+      return existing.get();
+    }
+    Roster roster = registry.createRoster();
+    validate(request, roster, nowMillis);
+    long[] standardTotal = new long[Aggregate.getWidth(request.getSlotCount())];
+    roster
+        .streamAgents()
+        .forEach(
+            agent -> {
+              int[] watts =
+                  StandardProfile.computeWatts(
+                      request.profileShape(), registry.getAgent(agent).dailyWattHours());
+              for (int slot = 0; slot < watts.length; slot++) {
+                standardTotal[slot] += watts[slot];
+              }
+            });
+    long earlierCount =
+        getAll().stream()
+            .filter(run -> run.getSpec().request().date().equals(request.date()))
+            .count();
+    int number = runsByKey.size() + 1;
+    RunRecord run =
+        new RunRecord(
+            new RunSpec(
+                (nowMillis << 20) + number,
+                number,
+                request.date() + "-" + (earlierCount + 1),
+                earlierCount > 0,
+                nowMillis,
+                request,
+                roster),
+            standardTotal);
+    add(run);
+    return run;
+  }
+
+  /** Discards old details of final runs. Every final round is kept. */
+  void applyRetention(long nowMillis) {
+    List<RunRecord> newestFirst = new ArrayList<>(getAll());
+    Collections.reverse(newestFirst);
+    long retainedBytes = 0;
+    for (RunRecord run : newestFirst) {
+      if (run.getPhase() != RunPhase.FINAL) {
+        continue;
+      }
+      long ageMillis = nowMillis - run.getExpiryMillis();
+      boolean inUse = acceptsBackups(run, nowMillis);
+      boolean overBudget = retainedBytes > MAX_RETAINED_BYTES;
+      retainedBytes += run.estimateBytes();
+      if (!inUse) {
+        run.discardBackups();
+      }
+      if (overBudget || ageMillis > ROUND_RETENTION_MILLIS) {
+        run.discardEarlierRounds();
+      }
+      if ((overBudget && !inUse) || ageMillis > SELECTION_RETENTION_MILLIS) {
+        run.discardSelections();
+      }
+    }
+  }
+
+  private void validate(RunRequest request, Roster roster, long nowMillis) {
+    if (request.cutoffMillis() <= nowMillis) {
+      throw new RefusedException(
+          INVALID,
+          "cutoff "
+              + Instant.ofEpochMilli(request.cutoffMillis())
+              + " is not after the ledger's time, "
+              + Instant.ofEpochMilli(nowMillis));
+    }
+    if (getAll().stream().filter(run -> run.getPhase() != RunPhase.FINAL).count()
+        >= MAX_UNFINISHED_RUNS) {
+      throw new RefusedException(
+          CONFLICT,
+          MAX_UNFINISHED_RUNS
+              + " runs are unfinished, which is the limit; wait until one is final");
+    }
+    try {
+      request.search().objective().validate(request.getSlotCount());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(INVALID, String.valueOf(e.getMessage()));
+    }
+    Topology topology = new Topology(new RosterIndex(roster), request.tree(), 0);
+    topology.requireTeams(topology.getRootCandidate(0));
+  }
+
+  private Optional<RunRecord> findNewest(String date, RunPhase phase) {
+    return findNewest(
+        run -> run.getSpec().request().date().equals(date) && run.getPhase() == phase);
+  }
+
+  private Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {
+    return getAll().stream().filter(filter).reduce((older, newer) -> newer);
+  }
+}

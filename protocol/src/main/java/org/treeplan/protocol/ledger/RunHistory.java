@@ -1,0 +1,70 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.treeplan.protocol.run.JoinBatch;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
+
+/** The committed rounds and recorded joins of one run, from which any round's tokens follow. */
+record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
+  /** A round with the tokens that changed in it. */
+  record Entry(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {}
+
+  RunHistory copy() {
+    return new RunHistory(new ArrayList<>(entries), new ArrayList<>(joinBatches));
+  }
+
+  Optional<Entry> findLatest() {
+    return entries.isEmpty() ? Optional.empty() : Optional.of(entries.get(entries.size() - 1));
+  }
+
+  int countJoiners(int batchCount) {
+    return joinBatches.stream()
+        .limit(batchCount)
+        .mapToInt(batch -> batch.tokens().ciphertexts().length)
+        .sum();
+  }
+
+  /** Returns the tokens at the roster {@code indexes} as of round {@code roundNumber}. */
+  TokenTable replayTokens(int roundNumber, int[] indexes) {
+    int from = Arrays.stream(indexes).min().orElse(0);
+    int to = Arrays.stream(indexes).max().orElse(0) + 1;
+    TokenTable tokens = TokenTable.create(to - from);
+    int batchIndex = 0;
+    for (Entry entry : entries.subList(0, roundNumber + 1)) {
+      for (; batchIndex < entry.admittedBatchCount(); batchIndex++) {
+        tokens.apply(joinBatches.get(batchIndex).tokens(), from, to, index -> index - from);
+      }
+      entry.updates().forEach(update -> tokens.apply(update, from, to, index -> index - from));
+    }
+    return tokens.select(Arrays.stream(indexes).map(index -> index - from).toArray());
+  }
+
+  long estimateBytes() {
+    long roundBytes =
+        entries.stream().mapToLong(entry -> (long) Long.BYTES * entry.round().total().length).sum();
+    return roundBytes
+        + Stream.concat(
+                joinBatches.stream().map(JoinBatch::tokens),
+                entries.stream().flatMap(entry -> entry.updates().stream()))
+            .mapToLong(
+                update ->
+                    update.agents().length() / Byte.SIZE
+                        + update.ciphertexts().length
+                        + (long) Long.BYTES * update.digests().length)
+            .sum();
+  }
+
+  /** Keeps only the public part of the latest round. */
+  void discardEarlierRounds() {
+    Entry latest = findLatest().orElseThrow();
+    entries.clear();
+    entries.add(new Entry(latest.round(), latest.id(), 0, List.of()));
+    joinBatches.clear();
+  }
+}

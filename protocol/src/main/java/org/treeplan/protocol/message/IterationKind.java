@@ -1,0 +1,38 @@
+package org.treeplan.protocol.message;
+
+/** What the members are asked for. One iteration per lane can be in progress at a time. */
+public enum IterationKind {
+  /** Choose a plan. */
+  MOVE(0),
+  /** Reply with a zero delta, which sets up keys, connections, token caches and compiled code. */
+  WARM_UP(0),
+  /** Replace the standard profile with the default plan. */
+  JOIN(1),
+  /**
+   * Join, a private tenth of the members at a random plan. Used when a similar sum may have been
+   * opened before, so that the difference of the two is not one agent's plan.
+   */
+  RANDOMIZED_JOIN(1),
+  /** Reply with a zero delta, which tells an idle root that the member has returned. */
+  PROBE(2);
+
+  public static final int LANE_COUNT = 3;
+
+  private final int lane;
+
+  IterationKind(int lane) {
+    this.lane = lane;
+  }
+
+  public int getLane() {
+    return lane;
+  }
+
+  public boolean isJoin() {
+    return lane == JOIN.lane;
+  }
+
+  public boolean needsTokens() {
+    return lane == MOVE.lane;
+  }
+}

@@ -1,0 +1,32 @@
+package org.treeplan.protocol.message;
+
+import java.util.Optional;
+
+/** A host's read of the ledger. Agents are named by agent number. */
+public sealed interface Query extends Request {
+  /** A query that waits for a read barrier. The others are served from one replica's state. */
+  sealed interface Linearizable extends Query {}
+
+  record GetSpec(long run) implements Query {}
+
+  record GetAgents(int[] agents) implements Query {}
+
+  record GetHosts(int[] hosts) implements Query {}
+
+  record GetProgress(long run) implements Linearizable {}
+
+  record GetRootState(long run) implements Linearizable {}
+
+  record GetTokens(RoundSelector selector, int[] agents) implements Linearizable {}
+
+  record GetBackups(long run, int[] agents) implements Linearizable {}
+
+  /**
+   * Names a committed round.
+   *
+   * @param name a run id, or with {@code byDate} a date, which stands for its newest final run if
+   *     it has one and otherwise for its newest run with a round
+   * @param round empty for the latest
+   */
+  record RoundSelector(String name, boolean byDate, Optional<Integer> round) {}
+}

@@ -1,0 +1,11 @@
+package org.treeplan.protocol.run;
+
+import org.treeplan.protocol.token.TokenUpdate;
+
+/**
+ * An opened sum of joins.
+ *
+ * @param delta an {@link Aggregate}: the joiners' plans minus their standard profiles
+ * @param tokens indexed by roster index
+ */
+public record JoinBatch(long[] delta, TokenUpdate tokens) {}

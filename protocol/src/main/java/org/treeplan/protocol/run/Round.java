@@ -1,0 +1,35 @@
+package org.treeplan.protocol.run;
+
+import java.util.Optional;
+import org.treeplan.core.optimize.Certificate;
+
+/**
+ * The public part of a committed round.
+ *
+ * @param iteration the number of iterations that led to it
+ * @param elapsedMillis time since the commit of round 0
+ * @param total an {@link Aggregate} over the whole roster
+ */
+public record Round(
+    String runId,
+    int number,
+    int iteration,
+    boolean isFinal,
+    long elapsedMillis,
+    long[] total,
+    Optional<Certificate> certificate,
+    int agentCount,
+    int standardProfileCount) {
+  public Round toFinal() {
+    return new Round(
+        runId,
+        number,
+        iteration,
+        true,
+        elapsedMillis,
+        total,
+        certificate,
+        agentCount,
+        standardProfileCount);
+  }
+}

@@ -1,0 +1,26 @@
+package org.treeplan.protocol.run;
+
+import org.treeplan.protocol.topology.Roster;
+
+/**
+ * The immutable definition of a run.
+ *
+ * @param key identifies the run in messages and key derivation; unlike {@code id}, it is not reused
+ *     after the ledger is restored from a backup
+ * @param repeat whether an earlier run exists for the same date
+ */
+public record RunSpec(
+    long key,
+    int number,
+    String id,
+    boolean repeat,
+    long openedAtMillis,
+    RunRequest request,
+    Roster roster) {
+  /** Returns when the ledger finalizes the run: early enough to survive a leader election. */
+  public long getFinalizeAtMillis() {
+    long window = request.cutoffMillis() - openedAtMillis;
+    long margin = Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, 60_000));
+    return request.cutoffMillis() - margin;
+  }
+}

@@ -1,0 +1,27 @@
+package org.treeplan.protocol.runtime;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A map that evicts its least recently used entry. Not thread-safe. */
+public final class LruCache<K, V> {
+  private final int capacity;
+  private final Map<K, V> entries = new LinkedHashMap<>(4, 0.75f, true);
+
+  public LruCache(int capacity) {
+    this.capacity = capacity;
+  }
+
+  public V computeIfAbsent(K key, Function<K, V> loader) {
+    V value = entries.computeIfAbsent(key, loader);
+    if (entries.size() > capacity) {
+      entries.remove(entries.keySet().iterator().next());
+    }
+    return value;
+  }
+
+  public boolean containsKey(K key) {
+    return entries.containsKey(key);
+  }
+}

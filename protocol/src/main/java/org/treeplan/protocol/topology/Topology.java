@@ -1,0 +1,215 @@
+package org.treeplan.protocol.topology;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * One draw of a run's cohorts and roles, which every party derives from the seed. Agents are named
+ * by roster index. Not thread-safe.
+ *
+ * <p>Each reachable host belongs to one of two sides, and a team takes one mask holder from each.
+ * No host can therefore hold both masks of a sum, however masks are pooled up the tree.
+ */
+public final class Topology {
+  /** Candidate teams per cohort, and candidate roots per run. */
+  public static final int TEAM_COUNT = 64;
+
+  /** Candidate relays per group. A host behind NAT keeps a connection to each. */
+  public static final int RELAY_COUNT = 8;
+
+  private static final int ANY_SIDE = -1;
+  private static final int NO_HOST = -1;
+
+  private final RosterIndex roster;
+  private final TreeSettings settings;
+  private final long seed;
+  private final CohortTree tree;
+  private final int[] agentsByPosition;
+  private final int[] positionsByAgent;
+  private final int[] reachableAgents;
+  private final BitSet secondSideHosts = new BitSet();
+  private final int groupCount;
+  private final Map<Long, Team> teams = new HashMap<>();
+
+  /**
+   * Draws layout number {@code layout}, or throws {@link RefusedException} if the roster is too
+   * small.
+   */
+  public Topology(RosterIndex roster, TreeSettings settings, int layout) {
+    int size = roster.getSize();
+    int cohortCount = Math.max(2, size / settings.cohortSize());
+    if (size / cohortCount < settings.minMovers()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "min_movers is "
+              + settings.minMovers()
+              + ", which needs at least "
+              + 2L * settings.minMovers()
+              + " agents and a cohort_size of at least min_movers; there are "
+              + size
+              + " agents and cohort_size is "
+              + settings.cohortSize());
+    }
+    this.roster = roster;
+    this.settings = settings;
+    seed = mix(settings.seed(), layout);
+    tree = new CohortTree(cohortCount, settings.fanout());
+    groupCount = settings.relays() ? (int) Math.round(Math.sqrt((double) size / cohortCount)) : 1;
+    agentsByPosition = shuffle(IntStream.range(0, size).toArray(), seed);
+    positionsByAgent = new int[size];
+    for (int position = 0; position < size; position++) {
+      positionsByAgent[agentsByPosition[position]] = position;
+    }
+    reachableAgents =
+        shuffle(IntStream.range(0, size).filter(roster::isReachable).toArray(), ~seed);
+    int[] hosts = Arrays.stream(reachableAgents).map(roster::getHost).distinct().toArray();
+    if (hosts.length < 3) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "masking needs agents on at least 3 hosts that accept connections; hosts is "
+              + hosts.length);
+    }
+    for (int i = 1; i < hosts.length; i += 2) {
+      secondSideHosts.set(hosts[i]);
+    }
+  }
+
+  /** Throws {@link RefusedException} unless every cohort has a team under {@code root}. */
+  public void requireTeams(int root) {
+    for (int cohort = 0; cohort < tree.getCohortCount(); cohort++) {
+      getTeam(cohort, 0, root);
+    }
+  }
+
+  public CohortTree getTree() {
+    return tree;
+  }
+
+  public int getCohort(int agent) {
+    return positionsByAgent[agent] % tree.getCohortCount();
+  }
+
+  /** Returns an agent's offset in its cohort. */
+  public int getOffset(int agent) {
+    return positionsByAgent[agent] / tree.getCohortCount();
+  }
+
+  public int getMember(int cohort, int offset) {
+    return agentsByPosition[offset * tree.getCohortCount() + cohort];
+  }
+
+  public int getMemberCount(int cohort) {
+    return (roster.getSize() - cohort - 1) / tree.getCohortCount() + 1;
+  }
+
+  public int[] getMembers(int cohort) {
+    return IntStream.range(0, getMemberCount(cohort))
+        .map(offset -> getMember(cohort, offset))
+        .toArray();
+  }
+
+  /** Returns the number of relay groups per cohort. */
+  public int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns the first offset of a group, which extends to the first offset of the next. */
+  public int getGroupStart(int cohort, int group) {
+    return (int) (((long) group * getMemberCount(cohort) + groupCount - 1) / groupCount);
+  }
+
+  public int getGroup(int agent) {
+    return (int) ((long) getOffset(agent) * groupCount / getMemberCount(getCohort(agent)));
+  }
+
+  public int getRelay(int cohort, int group, int candidate) {
+    long rank = ((long) candidate * tree.getCohortCount() + cohort) * groupCount + group;
+    int index =
+        candidate == 0
+            ? (int) (rank % reachableAgents.length)
+            : Math.floorMod(mix(seed, ~rank), reachableAgents.length);
+    return reachableAgents[index];
+  }
+
+  /** Returns every agent that may poll {@code agent}. */
+  public IntStream streamPollers(int agent) {
+    int cohort = getCohort(agent);
+    return settings.relays()
+        ? IntStream.range(0, RELAY_COUNT)
+            .map(candidate -> getRelay(cohort, getGroup(agent), candidate))
+        : IntStream.range(0, TEAM_COUNT).map(team -> drawTeam(cohort, team).collector());
+  }
+
+  public int getRootCandidate(int candidate) {
+    return drawTeam(0, candidate).collector();
+  }
+
+  /** Returns a cohort's team. The collector of cohort 0 is always {@code root}. */
+  public Team getTeam(int cohort, int team, int root) {
+    long key =
+        (cohort == 0 ? ~(long) root : cohort) * TEAM_COUNT + Objects.checkIndex(team, TEAM_COUNT);
+    Team drawn = teams.get(key);
+    if (drawn == null) {
+      int host = roster.getHost(root);
+      drawn =
+          cohort == 0
+              ? new Team(
+                  root, drawRole(0, team, 0, host, NO_HOST), drawRole(0, team, 1, host, NO_HOST))
+              : drawTeam(Objects.checkIndex(cohort, tree.getCohortCount()), team);
+      teams.put(key, drawn);
+    }
+    return drawn;
+  }
+
+  private Team drawTeam(int cohort, int team) {
+    int first = drawRole(cohort, team, 0, NO_HOST, NO_HOST);
+    int second = drawRole(cohort, team, 1, NO_HOST, NO_HOST);
+    return new Team(
+        drawRole(cohort, team, ANY_SIDE, roster.getHost(first), roster.getHost(second)),
+        first,
+        second);
+  }
+
+  private int drawRole(int cohort, int team, int side, int excludedHost, int otherExcludedHost) {
+    int start = Math.floorMod(mix(mix(mix(seed, cohort), team), side), reachableAgents.length);
+    for (int step = 0; step < reachableAgents.length; step++) {
+      int agent = reachableAgents[(start + step) % reachableAgents.length];
+      int host = roster.getHost(agent);
+      if (getCohort(agent) != cohort
+          && host != excludedHost
+          && host != otherExcludedHost
+          && (side == ANY_SIDE || secondSideHosts.get(host) == (side == 1))) {
+        return agent;
+      }
+    }
+    throw new RefusedException(
+        RefusedException.Reason.INVALID,
+        "cohort "
+            + cohort
+            + " has no collector and mask holders on 3 hosts outside it; add hosts that accept connections, or lower cohort_size");
+  }
+
+  private static int[] shuffle(int[] values, long shuffleSeed) {
+    for (int i = values.length - 1; i > 0; i--) {
+      int other = Math.floorMod(mix(shuffleSeed, i), i + 1);
+      int value = values[other];
+      values[other] = values[i];
+      values[i] = value;
+    }
+    return values;
+  }
+
+  /** SplitMix64, spelled out because hosts on different JDKs must draw the same topology. */
+  private static long mix(long state, long index) {
+    long bits = state + (index + 1) * 0x9E3779B97F4A7C15L;
+    bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return bits ^ (bits >>> 31);
+  }
+}

@@ -1,0 +1,16 @@
+package org.treeplan.protocol.wire;
+
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Writes and reads the values of one type. */
+record Encoding(BiConsumer<WireWriter, Object> writer, Function<ByteBuffer, ?> reader) {
+  void write(WireWriter output, Object value) {
+    writer.accept(output, value);
+  }
+
+  Object read(ByteBuffer input) {
+    return reader.apply(input);
+  }
+}
