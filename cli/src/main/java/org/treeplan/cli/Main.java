@@ -9,6 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.treeplan.cli.command.ExportCommand;
+import org.treeplan.cli.command.RunCommand;
+import org.treeplan.cli.command.ScheduleCommand;
+import org.treeplan.cli.command.StatusCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,6 +34,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpWidth = 100,
     subcommands = {
+      RunCommand.class,
+      ScheduleCommand.class,
+      StatusCommand.class,
+      ExportCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

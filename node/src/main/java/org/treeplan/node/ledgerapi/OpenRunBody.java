@@ -1,11 +1,8 @@
 package org.treeplan.node.ledgerapi;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The body of {@code POST /v1/runs}. {@code date} and {@code cutoff} are required. */
@@ -25,8 +22,4 @@ public final class OpenRunBody extends RunOptions {
   public @Nullable OffsetDateTime cutoff;
   public @Nullable OffsetDateTime startAt;
   public @Nullable Finalization finalize;
-
-  /** The idempotency key: a retry with the same nonce returns the run that the first try opened. */
-  @JsonSetter(nulls = Nulls.SKIP)
-  public long nonce = ThreadLocalRandom.current().nextLong();
 }

@@ -58,14 +58,14 @@ function renderHealth(run) {
   renderRows("homes", [
     ["Joined", formatNumber(run.joined_count)],
     ["Joined, but offline", formatNumber(tree.offline_count)],
-    ["Waiting to be counted", formatNumber(run.waiting_count + tree.masked_joiner_count)],
+    ["Waiting to be counted", formatNumber(run.waiting_count)],
     ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
   ]);
   renderRows("tree", [
     ["Healthy cohorts", `${tree.cohort_count - tree.failed_cohort_count} of ${tree.cohort_count}`],
     ["Root agent", `${tree.root_agent_id ?? MISSING} (epoch ${tree.epoch})`],
     ["Iterations", `${formatNumber(tree.iteration_count)}${tree.converged ? ", converged" : ""}`],
-    ["Last iteration", formatDuration(tree.latency_micros / 1000)],
+    ["Reply latency", formatDuration(tree.latency_micros / 1000)],
   ]);
 }
 

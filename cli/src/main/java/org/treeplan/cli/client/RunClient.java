@@ -1,0 +1,45 @@
+package org.treeplan.cli.client;
+
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
+
+/** Typed calls of the ledger's run routes. */
+public final class RunClient {
+  private final ApiClient api;
+
+  public RunClient(ApiClient api) {
+    this.api = api;
+  }
+
+  /** Returns the id of the new run. */
+  public String openRun(OpenRunBody body) throws IOException, InterruptedException {
+    return api.sendJson("POST", "/v1/runs", body, OpenRunBody.Opened.class).id();
+  }
+
+  public RunView getRun(String id) throws IOException, InterruptedException {
+    return api.sendJson("GET", getRunPath(id), null, RunView.class);
+  }
+
+  /** Returns the runs for the delivery day {@code date}, newest first. */
+  public List<RunView> listRuns(LocalDate date) throws IOException, InterruptedException {
+    return api.sendJson("GET", "/v1/runs?date=" + date, null, RunView.Listing.class).runs();
+  }
+
+  public Optional<RunView> findNewestRun() throws IOException, InterruptedException {
+    return api.sendJson("GET", "/v1/runs?limit=1", null, RunView.Listing.class).runs().stream()
+        .findFirst();
+  }
+
+  public RoundView getLatestRound(String id) throws IOException, InterruptedException {
+    return api.sendJson("GET", getRunPath(id) + "/rounds/latest", null, RoundView.class);
+  }
+
+  private static String getRunPath(String id) {
+    return "/v1/runs/" + ApiClient.encodeSegment(id);
+  }
+}

@@ -1,0 +1,105 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RunView;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code treeplan run}. */
+@Command(
+    name = "run",
+    description = "Open a run for one delivery day and print its id.",
+    footer =
+        "%nTIME is a time today in the ledger's time zone (15:00), a duration from now (PT10M),%nor an instant with an offset (2027-01-11T15:00+01:00).")
+public final class RunCommand implements Callable<Integer> {
+  private static final long POLL_MILLIS = 500;
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Option(names = "--date", paramLabel = "DATE", description = "Delivery day (default: tomorrow).")
+  private @Nullable LocalDate date;
+
+  @Option(
+      names = "--cutoff",
+      paramLabel = "TIME",
+      required = true,
+      description = "The run is final by this time.")
+  private String cutoff = "";
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      description = "Start optimizing at this time even if some homes have not joined.")
+  private @Nullable String startAt;
+
+  @Option(
+      names = "--finalize",
+      paramLabel = "WHEN",
+      description = "cutoff (default), or converged to finish without waiting for absent homes.")
+  private OpenRunBody.@Nullable Finalization finalization;
+
+  @Option(names = "--wait", description = "Wait until the run is final, then print its status.")
+  private boolean waitsUntilFinal;
+
+  @Mixin private RunSettingsOptions settings = new RunSettingsOptions();
+  @Mixin private ClientOptions client = new ClientOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ApiClient api = client.createClient();
+    ZonedDateTime now = ZonedDateTime.now(ScheduleCommand.sendRequest(api, "GET", null).timeZone());
+    OpenRunBody body = new OpenRunBody();
+    body.date = date == null ? now.toLocalDate().plusDays(1) : date;
+    body.cutoff = parseTime("--cutoff", cutoff, now);
+    body.startAt = startAt == null ? null : parseTime("--start-at", startAt, now);
+    body.finalize = finalization;
+    settings.applyTo(body);
+
+    RunClient runs = new RunClient(api);
+    String id = runs.openRun(body);
+    spec.commandLine().getOut().println(id);
+    if (waitsUntilFinal) {
+      RunView run = runs.getRun(id);
+      while (!run.isFinal()) {
+        Thread.sleep(POLL_MILLIS);
+        run = runs.getRun(id);
+      }
+      new StatusPrinter(spec.commandLine().getOut()).printRun(run);
+    }
+    return ExitCode.OK;
+  }
+
+  static OffsetDateTime parseTime(String option, String text, ZonedDateTime now) {
+    try {
+      if (text.startsWith("P")) {
+        return now.plus(Duration.parse(text)).toOffsetDateTime();
+      }
+      return text.contains("T")
+          ? OffsetDateTime.parse(text)
+          : now.with(LocalTime.parse(text)).toOffsetDateTime();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          option
+              + " is '"
+              + text
+              + "', expected a value like 15:00, PT10M or 2027-01-11T15:00+01:00",
+          e);
+    }
+  }
+}

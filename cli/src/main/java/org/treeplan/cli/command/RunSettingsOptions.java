@@ -1,0 +1,58 @@
+package org.treeplan.cli.command;
+
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.node.ledgerapi.RunOptions;
+import org.treeplan.protocol.run.TreeSettings;
+import picocli.CommandLine.Option;
+
+/** The picocli mixin for {@link RunOptions}. The ledger validates the values. */
+public final class RunSettingsOptions {
+  @Option(
+      names = "--cost",
+      paramLabel = "NAME",
+      description = "Global cost to minimize (default: peak).")
+  private @Nullable String cost;
+
+  @Option(
+      names = "--fanout",
+      paramLabel = "N",
+      description = "Children per tree node (default: " + TreeSettings.DEFAULT_FANOUT + ").")
+  private @Nullable Integer fanout;
+
+  @Option(
+      names = "--cohort-size",
+      paramLabel = "N",
+      description = "Agents per tree node (default: " + TreeSettings.DEFAULT_COHORT_SIZE + ").")
+  private @Nullable Integer cohortSize;
+
+  @Option(
+      names = "--min-movers",
+      paramLabel = "N",
+      description =
+          "Fewest changed plans in a sum that is unmasked (default: "
+              + TreeSettings.DEFAULT_MIN_MOVERS
+              + ").")
+  private @Nullable Integer minMovers;
+
+  @Option(
+      names = "--max-iterations",
+      paramLabel = "N",
+      description = "Iteration limit (default: " + SearchSettings.DEFAULT_MAX_ITERATIONS + ").")
+  private @Nullable Integer maxIterations;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Seed for cohorts and tree roles (default: random).")
+  private @Nullable Long seed;
+
+  public void applyTo(RunOptions options) {
+    options.cost = cost;
+    options.fanout = fanout;
+    options.cohortSize = cohortSize;
+    options.minMovers = minMovers;
+    options.maxIterations = maxIterations;
+    options.seed = seed;
+  }
+}

@@ -1,0 +1,69 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.time.LocalTime;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.node.ledgerapi.DailySchedule;
+import org.treeplan.node.ledgerapi.RunOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code treeplan schedule}. */
+@Command(name = "schedule", description = "Let the ledger open a run for the next day, every day.")
+public final class ScheduleCommand {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Command(name = "set", description = "Replace the schedule. Times are in the ledger's time zone.")
+  void setSchedule(
+      @Option(
+              names = "--open-at",
+              paramLabel = "HH:MM",
+              defaultValue = "12:00",
+              description = "Homes can join from this time (default: ${DEFAULT-VALUE}).")
+          LocalTime openAt,
+      @Option(
+              names = "--start-at",
+              paramLabel = "HH:MM",
+              defaultValue = "14:30",
+              description = "Optimization starts by this time (default: ${DEFAULT-VALUE}).")
+          LocalTime startAt,
+      @Option(
+              names = "--cutoff",
+              paramLabel = "HH:MM",
+              defaultValue = "15:00",
+              description = "The run is final by this time (default: ${DEFAULT-VALUE}).")
+          LocalTime cutoff,
+      @Mixin RunSettingsOptions settings,
+      @Mixin ClientOptions client)
+      throws IOException, InterruptedException {
+    RunOptions options = new RunOptions();
+    settings.applyTo(options);
+    printResponse(client, "PUT", new DailySchedule(openAt, startAt, cutoff, options));
+  }
+
+  @Command(name = "show", description = "Print the schedule and its next run.")
+  void showSchedule(@Mixin ClientOptions client) throws IOException, InterruptedException {
+    printResponse(client, "GET", null);
+  }
+
+  @Command(name = "clear", description = "Stop opening runs. An open run continues.")
+  void clearSchedule(@Mixin ClientOptions client) throws IOException, InterruptedException {
+    printResponse(client, "DELETE", null);
+  }
+
+  static DailySchedule.View sendRequest(ApiClient api, String method, @Nullable DailySchedule body)
+      throws IOException, InterruptedException {
+    return api.sendJson(method, "/v1/schedule", body, DailySchedule.View.class);
+  }
+
+  private void printResponse(ClientOptions client, String method, @Nullable DailySchedule body)
+      throws IOException, InterruptedException {
+    new StatusPrinter(spec.commandLine().getOut())
+        .printSchedule(sendRequest(client.createClient(), method, body));
+  }
+}

@@ -1,0 +1,43 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.node.ledgerapi.ReplicaView;
+import org.treeplan.node.ledgerapi.RunView;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code treeplan status}. */
+@Command(name = "status", description = "Show the replicas, the schedule and the newest run.")
+public final class StatusCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Option(names = "--run", paramLabel = "ID", description = "Show this run instead of the newest.")
+  private @Nullable String runId;
+
+  @Mixin private ClientOptions client = new ClientOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ApiClient api = client.createClient();
+    StatusPrinter printer = new StatusPrinter(spec.commandLine().getOut());
+    // The replicas come first, because only their route responds without a quorum.
+    printer.printReplicas(
+        api.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class).replicas());
+    printer.printSchedule(ScheduleCommand.sendRequest(api, "GET", null));
+    RunClient runs = new RunClient(api);
+    Optional<RunView> run = runId == null ? runs.findNewestRun() : Optional.of(runs.getRun(runId));
+    run.ifPresentOrElse(
+        printer::printRun, () -> printer.printRow("Run", "none; open one with 'treeplan run'"));
+    return ExitCode.OK;
+  }
+}

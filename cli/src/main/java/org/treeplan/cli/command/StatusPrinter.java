@@ -1,0 +1,88 @@
+package org.treeplan.cli.command;
+
+import java.io.PrintWriter;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.treeplan.node.ledgerapi.DailySchedule;
+import org.treeplan.node.ledgerapi.ReplicaView;
+import org.treeplan.node.ledgerapi.RunView;
+
+/** Prints the ledger's state as labelled rows. */
+final class StatusPrinter {
+  private final PrintWriter output;
+
+  StatusPrinter(PrintWriter output) {
+    this.output = output;
+  }
+
+  void printReplicas(List<ReplicaView> replicas) {
+    for (int index = 0; index < replicas.size(); index++) {
+      ReplicaView replica = replicas.get(index);
+      printRow(
+          "Replica " + index,
+          String.join("  ", replica.url(), replica.state(), replica.detail()).strip());
+    }
+  }
+
+  void printSchedule(DailySchedule.View view) {
+    DailySchedule schedule = view.schedule();
+    DailySchedule.Occurrence next = view.nextRun();
+    if (schedule == null || next == null) {
+      printRow("Schedule", "none; set one with 'treeplan schedule set'");
+      return;
+    }
+    printRow(
+        "Schedule",
+        "opens %s, starts %s, cutoff %s (%s)"
+            .formatted(schedule.openAt(), schedule.startAt(), schedule.cutoff(), view.timeZone()));
+    printRow("Next cutoff", formatTime(next.cutoff()) + ", for " + next.date());
+  }
+
+  void printRun(RunView run) {
+    RunView.Tree tree = run.tree();
+    printRow("Run", run.id() + "  " + run.state());
+    printRow(
+        run.startedAt() == null ? "Starts by" : "Started",
+        formatTime(Objects.requireNonNullElse(run.startedAt(), run.startAt())));
+    printRow("Cutoff", formatTime(run.cutoff()));
+    printRow(
+        "Homes",
+        "%s of %s joined, %s offline, %s waiting"
+            .formatted(
+                run.joinedCount(), run.agentCount(), tree.offlineCount(), run.waitingCount()));
+    if (tree.rootAgentId() != null) {
+      printRow(
+          "Tree",
+          "%s cohorts, %s failed; root agent %s, epoch %s"
+              .formatted(
+                  tree.cohortCount(), tree.failedCohortCount(), tree.rootAgentId(), tree.epoch()));
+    }
+    if (run.latestRound() != null) {
+      printRow("Round", run.latestRound() + (tree.converged() ? ", converged" : ""));
+      printRow(
+          "Peak",
+          String.format(
+              Locale.ROOT, "%,d W (%,d W in round 0)", run.peakWatts(), run.baselinePeakWatts()));
+    }
+    if (run.certifiedGap() != null) {
+      printRow(
+          "Certified gap",
+          String.format(
+              Locale.ROOT,
+              "%.2f%% (lower bound %,d W)",
+              100 * run.certifiedGap(),
+              run.lowerBoundWatts()));
+    }
+  }
+
+  void printRow(String label, String value) {
+    output.printf("%-15s%s%n", label, value);
+  }
+
+  private static String formatTime(OffsetDateTime time) {
+    return time.truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+}

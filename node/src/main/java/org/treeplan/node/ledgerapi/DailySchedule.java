@@ -1,0 +1,66 @@
+package org.treeplan.node.ledgerapi;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local times at which the run for each delivery day takes place on the day before it. A time
+ * that a DST transition skips moves forward by the length of the gap; a repeated time means its
+ * first occurrence.
+ */
+public record DailySchedule(
+    LocalTime openAt, LocalTime startAt, LocalTime cutoff, @Nullable RunOptions options) {
+  /** The instants of the run for the delivery day {@code date}. */
+  public record Occurrence(
+      LocalDate date, OffsetDateTime openAt, OffsetDateTime startAt, OffsetDateTime cutoff) {}
+
+  /** The response of {@code /v1/schedule}. Without a schedule it holds only the time zone. */
+  public record View(
+      ZoneId timeZone, @Nullable DailySchedule schedule, @Nullable Occurrence nextRun) {}
+
+  public DailySchedule {
+    if (openAt == null
+        || startAt == null
+        || cutoff == null
+        || !openAt.isBefore(startAt)
+        || !startAt.isBefore(cutoff)) {
+      throw new IllegalArgumentException(
+          "open_at, start_at and cutoff are %s, %s and %s, expected three ascending times of day"
+              .formatted(openAt, startAt, cutoff));
+    }
+  }
+
+  /** Returns the first occurrence whose cutoff is after {@code now}. */
+  Occurrence findNextOccurrence(Instant now, ZoneId timeZone) {
+    LocalDate today = LocalDate.ofInstant(now, timeZone);
+    Occurrence occurrence = createOccurrence(today, timeZone);
+    return occurrence.cutoff().toInstant().isAfter(now)
+        ? occurrence
+        : createOccurrence(today.plusDays(1), timeZone);
+  }
+
+  private Occurrence createOccurrence(LocalDate runDay, ZoneId timeZone) {
+    Function<LocalTime, OffsetDateTime> resolveTime =
+        time -> runDay.atTime(time).atZone(timeZone).toOffsetDateTime();
+    OffsetDateTime end = resolveTime.apply(cutoff);
+    OffsetDateTime start =
+        keepBefore(resolveTime.apply(startAt), end, Duration.between(startAt, cutoff));
+    OffsetDateTime open =
+        keepBefore(resolveTime.apply(openAt), start, Duration.between(openAt, startAt));
+    return new Occurrence(runDay.plusDays(1), open, start, end);
+  }
+
+  /**
+   * Restores the nominal {@code interval} if a DST gap has moved {@code time} past its successor.
+   */
+  private static OffsetDateTime keepBefore(
+      OffsetDateTime time, OffsetDateTime successor, Duration interval) {
+    return time.isBefore(successor) ? time : successor.minus(interval);
+  }
+}
