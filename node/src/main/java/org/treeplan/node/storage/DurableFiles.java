@@ -82,7 +82,12 @@ public final class DurableFiles {
 
   /** Makes the creations, renames and deletions in {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+    syncFile(directory);
+  }
+
+  /** Makes the content of {@code file} durable, but not its directory entry. */
+  public static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

@@ -1,0 +1,312 @@
+package org.treeplan.node.raft;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.JavaUtils;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.raft.ReplicaHealth.Role;
+import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
+import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
+import org.treeplan.node.raft.ReplicaProtocol.Receipt;
+import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
+import org.treeplan.node.raft.ReplicaProtocol.Submission;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+
+/**
+ * This process's Ratis server. It listens without a Raft group, so it neither votes nor
+ * acknowledges entries until {@link #startRaft}. Thread-safe.
+ */
+final class LocalReplica implements Closeable {
+  private static final long PURGE_TIMEOUT_MILLIS = 10_000;
+
+  private final RaftConfig config;
+  private final ReplicaStorage storage;
+  private final SnapshotStore snapshots;
+  private final StateMachineAdapter stateMachine;
+  private final List<RaftPeer> peers;
+  private final RaftGroupId groupId;
+  private final RaftServer server;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong callIds = new AtomicLong();
+  private final long bootNonce = new SecureRandom().nextLong();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile LogSummary storedLog;
+  private volatile String recoveryDetail = "starting";
+  private volatile RaftServer.@Nullable Division division;
+
+  LocalReplica(
+      RaftConfig config,
+      Credentials credentials,
+      UUID group,
+      ReplicaStorage storage,
+      ReplicatedLog.StateMachine state)
+      throws IOException {
+    this.config = config;
+    this.storage = storage;
+    storedLog = storage.inspectLog(BootstrapMarker.exists(config.credentialsDirectory()));
+    snapshots = new SnapshotStore(storage);
+    stateMachine = new StateMachineAdapter(state, snapshots, storage.getLog(), failure::complete);
+    groupId = RaftGroupId.valueOf(group);
+    peers =
+        IntStream.range(0, config.addresses().size())
+            .mapToObj(
+                index ->
+                    RaftPeer.newBuilder()
+                        .setId(getPeerId(index))
+                        .setAddress(config.addresses().get(index))
+                        .build())
+            .toList();
+    var parameters = new Parameters();
+    GrpcConfigKeys.TLS.setConf(parameters, ReplicaClient.createTlsConfig(credentials));
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters,
+        (builder, types) ->
+            builder
+                .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
+                .addService(ReplicaService.createDefinition(this, storage.getLog())));
+    RaftProperties properties = RatisSettings.createProperties(config);
+    // Ratis starts every group that it finds in its storage directory; this one contains none.
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storage.getStaging().root().toFile()));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(getPeerId(config.replicaIndex()))
+            .setStateMachine(stateMachine)
+            .setProperties(properties)
+            .setParameters(parameters)
+            .build();
+  }
+
+  static RaftPeerId getPeerId(int replicaIndex) {
+    return RaftPeerId.valueOf("replica-" + replicaIndex);
+  }
+
+  void startListening() throws IOException {
+    // The first address of a peer takes effect, so the configuration overrides those in the log.
+    server.getServerRpc().addRaftPeers(peers);
+    ExitUtils.disableSystemExit();
+    try {
+      server.start();
+    } catch (ExitUtils.ExitException e) {
+      throw new IOException(
+          "Cannot listen on Raft address "
+              + config.bindHost()
+              + ":"
+              + config.getPort()
+              + "; check that the port is free",
+          e);
+    }
+  }
+
+  /** Joins the Raft group, without the right to vote for another replica in {@code log.term()}. */
+  void startRaft(LogSummary log) throws IOException {
+    storage.getLog().writeTerm(log.term(), server.getId());
+    storedLog = log;
+    BootstrapMarker.delete(config.credentialsDirectory());
+    RaftServerConfigKeys.setStorageDir(
+        server.getProperties(), List.of(storage.getGroupParent().toFile()));
+    requireSuccess(
+        server.groupManagement(
+            GroupManagementRequest.newAdd(
+                clientId,
+                server.getId(),
+                callIds.incrementAndGet(),
+                RaftGroup.valueOf(groupId, peers),
+                false)));
+    division = server.getDivision(groupId);
+  }
+
+  /** Appends {@code submission}; the future fails unless this replica leads until it commits. */
+  synchronized CompletableFuture<Receipt> submit(Submission submission) {
+    byte[] payload = submission.payload();
+    long submissionId = bootNonce + callIds.incrementAndGet();
+    try {
+      for (int offset = 0; ; offset += Envelope.MAX_CHUNK_BYTES) {
+        int end = Math.min(payload.length, offset + Envelope.MAX_CHUNK_BYTES);
+        var envelope =
+            new Envelope(
+                submission.kind(),
+                System.currentTimeMillis(),
+                stateMachine.getAppliedIndex(),
+                submissionId,
+                offset,
+                payload.length,
+                Arrays.copyOfRange(payload, offset, end));
+        var reply =
+            server.submitClientRequestAsync(
+                RaftClientRequest.newBuilder()
+                    .setClientId(clientId)
+                    .setServerId(server.getId())
+                    .setGroupId(groupId)
+                    .setCallId(callIds.incrementAndGet())
+                    .setMessage(Message.valueOf(envelope.encode()))
+                    .setType(RaftClientRequest.writeRequestType())
+                    .build());
+        if (end == payload.length) {
+          return reply.thenApply(LocalReplica::decodeReceipt);
+        }
+      }
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static Receipt decodeReceipt(RaftClientReply reply) {
+    requireSuccess(reply);
+    ByteString content = reply.getMessage().getContent();
+    if (content.isEmpty()) {
+      throw new IllegalStateException("the leader rejected a chunk of the command");
+    }
+    return StateMachineAdapter.RECEIPT_CODEC.decode(content.toByteArray());
+  }
+
+  private static void requireSuccess(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw new CompletionException(reply.getException());
+    }
+  }
+
+  /** Syncs a newly written snapshot, if any, and asks Ratis to purge the log up to it. */
+  void compactLog() throws IOException {
+    if (snapshots.syncSnapshot()) {
+      // If the request fails, the snapshot stays unpublished and the next call repeats it.
+      var unused =
+          server.snapshotManagementAsync(
+              SnapshotManagementRequest.newCreate(
+                  clientId,
+                  server.getId(),
+                  groupId,
+                  callIds.incrementAndGet(),
+                  PURGE_TIMEOUT_MILLIS,
+                  1));
+    }
+  }
+
+  /** Throws if Ratis has closed the group, which is its response to an internal error. */
+  void requireAlive() throws IOException {
+    RaftServer.Division running = division;
+    if (running != null && !running.getInfo().isAlive()) {
+      throw new IOException("Ratis closed the Raft group after the error logged above");
+    }
+  }
+
+  /** Returns the future of the first fatal error; completing it marks the replica as failed. */
+  CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  StateMachineAdapter getStateMachine() {
+    return stateMachine;
+  }
+
+  void setRecoveryDetail(String detail) {
+    recoveryDetail = detail;
+  }
+
+  /** Returns the index of the replica that this one regards as the leader. */
+  OptionalInt findLeader() {
+    RaftServer.Division running = division;
+    RaftPeerId leader =
+        running == null || failure.isDone() ? null : running.getInfo().getLeaderId();
+    return IntStream.range(0, peers.size())
+        .filter(index -> peers.get(index).getId().equals(leader))
+        .findFirst();
+  }
+
+  Role getRole() {
+    RaftServer.Division running = division;
+    if (failure.isDone()) {
+      return Role.FAILED;
+    }
+    if (running == null) {
+      return Role.RECOVERING;
+    }
+    DivisionInfo info = running.getInfo();
+    if (info.isLeader()) {
+      return Role.LEADER;
+    }
+    RaftPeerId leader = info.getLeaderId();
+    return leader == null || leader.equals(server.getId()) ? Role.CANDIDATE : Role.FOLLOWER;
+  }
+
+  ReplicaHealth getHealth() {
+    Role role = getRole();
+    String detail =
+        switch (role) {
+          case RECOVERING -> recoveryDetail;
+          case CANDIDATE ->
+              "no leader is elected; check that a majority of the replicas is running and connected";
+          case FAILED ->
+              "stopped after "
+                  + JavaUtils.unwrapCompletionException(failure.join())
+                  + "; check the free space and the disk of "
+                  + config.dataDirectory()
+                  + ", then restart the replica";
+          default -> "";
+        };
+    RaftServer.Division running = division;
+    long term = running == null ? storedLog.term() : running.getInfo().getCurrentTerm();
+    return new ReplicaHealth(
+        config.replicaIndex(),
+        config.addresses().get(config.replicaIndex()),
+        role,
+        term,
+        stateMachine.getAppliedIndex(),
+        detail);
+  }
+
+  ReplicaReport getReport() {
+    RaftServer.Division running = division;
+    if (running == null) {
+      return new ReplicaReport(bootNonce, storedLog, getHealth());
+    }
+    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    LogPosition last =
+        Stream.concat(
+                Stream.ofNullable(running.getRaftLog().getLastEntryTermIndex()),
+                Stream.ofNullable(snapshot).map(SingleFileSnapshotInfo::getTermIndex))
+            .map(LogPosition::of)
+            .max(Comparator.naturalOrder())
+            .orElse(LogPosition.EMPTY);
+    ReplicaHealth health = getHealth();
+    return new ReplicaReport(
+        bootNonce, new LogSummary(LogCondition.INTACT, health.term(), last), health);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

@@ -1,0 +1,185 @@
+package org.treeplan.node.raft;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.MD5FileUtil;
+import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.storage.DurableFiles;
+
+/**
+ * A directory in the layout of a Ratis group.
+ *
+ * <pre>
+ * current/raft-meta       term and vote
+ * current/log_*           segments
+ * sm/snapshot.TERM_INDEX  state machine snapshot, with its digest in a .md5 file
+ * </pre>
+ */
+record LogDirectory(Path root) {
+  private static final Pattern TERM_LINE = Pattern.compile("(?m)^term=(\\d{1,18})$");
+  private static final Pattern DATA_FILE =
+      Pattern.compile(
+          "current/"
+              + SegmentFile.NAME
+              + "|sm/"
+              + SimpleStateMachineStorage.SNAPSHOT_REGEX
+              + "(\\.md5)?");
+
+  Path getSegmentDirectory() {
+    return root.resolve("current");
+  }
+
+  Path getSnapshotDirectory() {
+    return root.resolve("sm");
+  }
+
+  /** Deletes any content and creates the subdirectories. */
+  void createEmpty() throws IOException {
+    DurableFiles.deleteRecursively(root);
+    DurableFiles.createDirectories(getSegmentDirectory());
+    DurableFiles.createDirectories(getSnapshotDirectory());
+  }
+
+  /** Returns the sorted relative paths of the segments, snapshots and snapshot digests. */
+  List<String> listDataFiles() {
+    return Stream.of(getSegmentDirectory().toFile(), getSnapshotDirectory().toFile())
+        .flatMap(
+            directory ->
+                Stream.ofNullable(directory.list())
+                    .flatMap(Arrays::stream)
+                    .map(name -> directory.getName() + "/" + name))
+        .filter(DATA_FILE.asMatchPredicate())
+        .sorted()
+        .toList();
+  }
+
+  /** Resolves a relative path that came from another replica or from a backup. */
+  Path resolveDataFile(String name) throws IOException {
+    if (!DATA_FILE.matcher(name).matches()) {
+      throw new IOException("'" + name + "' is not the name of a log segment or snapshot");
+    }
+    return root.resolve(name);
+  }
+
+  /** Returns the stored term, unless the file is missing or malformed. */
+  OptionalLong readTerm() throws IOException {
+    if (!Files.exists(getMetadataFile())) {
+      return OptionalLong.empty();
+    }
+    Matcher matcher =
+        TERM_LINE.matcher(Files.readString(getMetadataFile(), StandardCharsets.ISO_8859_1));
+    return matcher.find()
+        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
+        : OptionalLong.empty();
+  }
+
+  void writeTerm(long term, RaftPeerId votedFor) throws IOException {
+    // Membership is static. Ratis's cached copy has no checksum and can refer to a truncated entry.
+    Files.deleteIfExists(getSegmentDirectory().resolve("raft-meta.conf"));
+    DurableFiles.writeAtomically(
+        getMetadataFile(),
+        ("term=" + term + "\nvotedFor=" + votedFor + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Verifies every checksum, removes a torn tail and the files that the latest snapshot supersedes,
+   * syncs the rest, and returns the last position. Ratis must not be running on this directory.
+   *
+   * @throws CorruptLogException if synced data is damaged; no file is changed then
+   */
+  LogPosition verifyAndTrim() throws IOException {
+    List<Path> files = listDataFiles().stream().map(root::resolve).toList();
+    Map<Path, Long> retainedLengths = new HashMap<>();
+    LogPosition snapshot = verifySnapshot(files, retainedLengths);
+    LogPosition last = verifySegments(files, snapshot, retainedLengths);
+    for (Path file : files) {
+      Long length = retainedLengths.get(file);
+      if (length == null) {
+        Files.delete(file);
+      } else {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.truncate(length).force(true);
+        }
+      }
+    }
+    syncDirectories();
+    return last;
+  }
+
+  void syncDirectories() throws IOException {
+    for (Path directory : List.of(getSegmentDirectory(), getSnapshotDirectory(), root)) {
+      DurableFiles.createDirectories(directory);
+      DurableFiles.syncDirectory(directory);
+    }
+  }
+
+  private Path getMetadataFile() {
+    return getSegmentDirectory().resolve("raft-meta");
+  }
+
+  private static LogPosition verifySnapshot(List<Path> files, Map<Path, Long> retainedLengths)
+      throws IOException {
+    File snapshot =
+        files.stream()
+            .map(Path::toFile)
+            .filter(
+                file -> SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches())
+            .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile))
+            .orElse(null);
+    if (snapshot == null) {
+      return LogPosition.EMPTY;
+    }
+    try {
+      MD5FileUtil.verifySavedMD5(snapshot, MD5FileUtil.computeMd5ForFile(snapshot));
+    } catch (IOException e) {
+      throw new CorruptLogException(snapshot + " failed verification: " + e.getMessage());
+    }
+    for (File file : List.of(snapshot, MD5FileUtil.getDigestFileForFile(snapshot))) {
+      retainedLengths.put(file.toPath(), file.length());
+    }
+    return LogPosition.of(SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot));
+  }
+
+  private static LogPosition verifySegments(
+      List<Path> files, LogPosition snapshot, Map<Path, Long> retainedLengths) throws IOException {
+    List<SegmentFile> segments =
+        files.stream()
+            .flatMap(file -> SegmentFile.parseName(file).stream())
+            .filter(segment -> segment.endIndex().orElse(Long.MAX_VALUE) > snapshot.index())
+            .sorted(Comparator.comparingLong(SegmentFile::startIndex))
+            .toList();
+    LogPosition last = snapshot;
+    for (SegmentFile segment : segments) {
+      long overlap = last.index() + 1 - segment.startIndex();
+      if (overlap < 0 || (overlap > 0 && !last.equals(snapshot))) {
+        throw new CorruptLogException(segment.path() + " does not follow entry " + last.index());
+      }
+      SegmentFile.Prefix prefix = segment.readPrefix();
+      List<LogPosition> positions = prefix.positions();
+      if (positions.size() > overlap) {
+        if (overlap > 0 && !positions.contains(snapshot)) {
+          break; // An uncommitted tail that conflicts with a snapshot from the leader.
+        }
+        retainedLengths.put(segment.path(), (long) prefix.byteCount());
+        last = positions.get(positions.size() - 1);
+      }
+    }
+    return last;
+  }
+}

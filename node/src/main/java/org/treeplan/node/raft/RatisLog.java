@@ -1,0 +1,274 @@
+package org.treeplan.node.raft;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
+import org.treeplan.node.raft.ReplicaProtocol.Receipt;
+import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
+import org.treeplan.node.raft.ReplicaProtocol.Submission;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+
+/**
+ * The replicated log on embedded Apache Ratis. Futures fail with {@link RefusedException}, and
+ * complete on a thread pool that Raft does not depend on. Thread-safe.
+ */
+public final class RatisLog implements ReplicatedLog, Closeable {
+  static final int MAX_PENDING_BYTES = 128 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final int PENDING_OVERHEAD_BYTES = 2048;
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** The lowest replication throughput at which a large command does not time out. */
+  private static final int MIN_BYTES_PER_MILLISECOND = 2048;
+
+  private static final int CALLBACK_THREAD_COUNT = 2;
+
+  private final RaftConfig config;
+  private final ReplicaStorage storage;
+  private final LocalReplica replica;
+  private final ReplicaClient client;
+  private final LeaderRouter router;
+  private final BarrierBatcher<Receipt> barriers;
+  private final Executor callbackExecutor = createExecutor("raft-callback", CALLBACK_THREAD_COUNT);
+  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+  private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
+  private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private final Thread supervisor = new Thread(this::superviseReplica, "raft-supervisor");
+  private volatile boolean closed;
+
+  private RatisLog(
+      RaftConfig config, ReplicaStorage storage, LocalReplica replica, ReplicaClient client) {
+    this.config = config;
+    this.storage = storage;
+    this.replica = replica;
+    this.client = client;
+    ScheduledExecutorService executor = createExecutor("raft-router", 1);
+    router = new LeaderRouter(config.replicaIndex(), replica, client, executor);
+    barriers =
+        new BarrierBatcher<>(
+            () -> router.submit(new Submission(EntryKind.BARRIER, new byte[0]), TIMEOUT), executor);
+  }
+
+  /**
+   * Locks and verifies the data directory, listens, and recovers in the background. Until recovery
+   * ends, requests fail with its status.
+   */
+  public static RatisLog start(RaftConfig config, ReplicatedLog.StateMachine stateMachine)
+      throws IOException {
+    Credentials credentials = Credentials.read(config.credentialsDirectory());
+    UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.addresses().size());
+    ReplicaStorage storage = ReplicaStorage.open(config.dataDirectory(), groupId);
+    try {
+      var replica = new LocalReplica(config, credentials, groupId, storage, stateMachine);
+      replica.startListening();
+      var log =
+          new RatisLog(
+              config, storage, replica, new ReplicaClient(config.addresses(), credentials));
+      log.supervisor.setDaemon(true);
+      log.supervisor.start();
+      return log;
+    } catch (IOException | RuntimeException e) {
+      storage.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> append(byte[] command) {
+    if (command.length > ReplicaProtocol.MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          new RefusedException(
+              RefusedException.Reason.INVALID,
+              "The ledger command has "
+                  + command.length
+                  + " bytes; the limit is "
+                  + ReplicaProtocol.MAX_COMMAND_BYTES));
+    }
+    return executeRequest(
+        () -> {
+          int byteCount = command.length + PENDING_OVERHEAD_BYTES;
+          if (!pendingBytes.tryAcquire(byteCount)) {
+            return CompletableFuture.failedFuture(
+                createRefusal("pending commands exceed " + MAX_PENDING_BYTES + " bytes"));
+          }
+          return router
+              .submit(
+                  new Submission(EntryKind.COMMAND, command),
+                  TIMEOUT.plusMillis(command.length / MIN_BYTES_PER_MILLISECOND))
+              .whenComplete((receipt, error) -> pendingBytes.release(byteCount))
+              .thenApply(Receipt::result);
+        });
+  }
+
+  /** The barrier is a log entry: Ratis's read index is stale after a paused leader resumes. */
+  @Override
+  public CompletableFuture<@Nullable Void> awaitReadBarrier() {
+    return this.<@Nullable Void>executeRequest(
+        () ->
+            barriers
+                .joinBatch()
+                .<@Nullable Void>thenCompose(
+                    receipt -> replica.getStateMachine().awaitApplied(receipt.position().index()))
+                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  @Override
+  public boolean isLeader() {
+    return !closed && replica.getRole() == ReplicaHealth.Role.LEADER;
+  }
+
+  /** Completes once this replica has passed its first read barrier; fails if it stops before. */
+  public CompletableFuture<@Nullable Void> awaitReady() {
+    return ready;
+  }
+
+  /** Completes when a fatal error has stopped the replica. The process should then exit. */
+  public CompletableFuture<IOException> awaitFailure() {
+    return failure;
+  }
+
+  public ReplicaHealth getHealth() {
+    return replica.getHealth();
+  }
+
+  /** Asks every replica for its health. Completes within two seconds, and never fails. */
+  public CompletableFuture<List<ReplicaHealth>> pollHealth() {
+    return client
+        .pollReports()
+        .thenApply(
+            reports ->
+                IntStream.range(0, config.addresses().size())
+                    .mapToObj(
+                        index -> {
+                          ReplicaReport report = reports.get(index);
+                          return report != null
+                              ? report.health()
+                              : new ReplicaHealth(
+                                  index,
+                                  config.addresses().get(index),
+                                  ReplicaHealth.Role.UNREACHABLE,
+                                  0,
+                                  -1,
+                                  "no answer; check the process and the network");
+                        })
+                    .toList());
+  }
+
+  /** Makes every replica write a snapshot at the same index, so that their delays overlap. */
+  CompletableFuture<Receipt> requestSnapshot() {
+    return router.submit(new Submission(EntryKind.SNAPSHOT, new byte[0]), Duration.ofMinutes(1));
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> executeRequest(
+      Supplier<CompletableFuture<T>> request) {
+    var result = new CompletableFuture<T>();
+    ReplicaHealth.Role role = replica.getRole();
+    if (role == ReplicaHealth.Role.RECOVERING || role == ReplicaHealth.Role.FAILED) {
+      result.completeExceptionally(createRefusal(getHealth().detail()));
+      return result;
+    }
+    var unused =
+        request
+            .get()
+            .whenCompleteAsync(
+                (value, error) -> {
+                  if (error == null) {
+                    result.complete(value);
+                  } else {
+                    ReplicaHealth health = getHealth();
+                    result.completeExceptionally(
+                        error instanceof RefusedException
+                            ? error
+                            : createRefusal(
+                                health.isServing()
+                                    ? "no quorum confirmed the request in time"
+                                    : health.detail()));
+                  }
+                },
+                callbackExecutor);
+    return result;
+  }
+
+  private RefusedException createRefusal(String detail) {
+    return new RefusedException(
+        RefusedException.Reason.UNAVAILABLE,
+        "Ledger replica " + config.replicaIndex() + " is unavailable: " + detail);
+  }
+
+  /** Recovers, starts Raft, and compacts the log until the replica fails or is closed. */
+  private void superviseReplica() {
+    try {
+      replica.startRaft(new Recovery(config, replica, storage, client).recoverLog());
+      var policy = new SnapshotPolicy();
+      StateMachineAdapter stateMachine = replica.getStateMachine();
+      while (!replica.getFailure().isDone()) {
+        replica.requireAlive();
+        if (!ready.isDone()) {
+          var unused = awaitReadBarrier().thenRun(() -> ready.complete(null));
+        }
+        if (policy.isSnapshotDue(
+                stateMachine.getBytesSinceSnapshot(),
+                stateMachine.getStateMachineStorage().getSnapshotBytes())
+            && isLeader()) {
+          requestSnapshot().handle((receipt, error) -> true).get();
+        }
+        replica.compactLog();
+        Thread.sleep(1000);
+      }
+    } catch (Throwable e) {
+      replica.getFailure().complete(e);
+    }
+    var error =
+        new IOException(
+            "Ledger replica " + config.replicaIndex() + " " + getHealth().detail(),
+            replica.getFailure().join());
+    ready.completeExceptionally(error);
+    if (!closed) {
+      LOG.error("{}", error.getMessage(), error.getCause());
+      var unused = failure.completeAsync(() -> error, callbackExecutor);
+      IOUtils.cleanup(LOG, replica);
+    }
+  }
+
+  /** The threads end when idle, so requests that outlive {@link #close} still time out. */
+  private static ScheduledExecutorService createExecutor(String name, int threadCount) {
+    var executor =
+        new ScheduledThreadPoolExecutor(threadCount, new DefaultThreadFactory(name, true));
+    executor.setRemoveOnCancelPolicy(true);
+    executor.setKeepAliveTime(1, TimeUnit.MINUTES);
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    client.close();
+    supervisor.interrupt();
+    try (storage;
+        replica) {
+      supervisor.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

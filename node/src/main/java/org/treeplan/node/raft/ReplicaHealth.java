@@ -1,0 +1,23 @@
+package org.treeplan.node.raft;
+
+/**
+ * One replica's state, for monitoring only.
+ *
+ * @param detail why the replica is not serving and what the operator should do; otherwise empty
+ */
+public record ReplicaHealth(
+    int index, String address, Role role, long term, long appliedIndex, String detail) {
+  /** {@code CANDIDATE} means that Raft is running and the replica knows no leader. */
+  public enum Role {
+    LEADER,
+    FOLLOWER,
+    CANDIDATE,
+    RECOVERING,
+    FAILED,
+    UNREACHABLE
+  }
+
+  public boolean isServing() {
+    return role == Role.LEADER || role == Role.FOLLOWER;
+  }
+}

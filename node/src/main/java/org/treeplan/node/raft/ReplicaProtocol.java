@@ -1,0 +1,110 @@
+package org.treeplan.node.raft;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.treeplan.protocol.wire.Codec;
+
+/** The gRPC methods that replicas serve beside Ratis's own, on the same port. */
+public final class ReplicaProtocol {
+  static final String SERVICE_NAME = "treeplan.replica.v1";
+  static final int MAX_COMMAND_BYTES = 64 << 20;
+  static final int MAX_MESSAGE_BYTES = MAX_COMMAND_BYTES + (1 << 20);
+
+  static final MethodDescriptor<ReportRequest, ReplicaReport> GET_REPORT =
+      defineMethod(
+          "GetReport", MethodDescriptor.MethodType.UNARY, ReportRequest.class, ReplicaReport.class);
+  static final MethodDescriptor<Submission, Receipt> SUBMIT =
+      defineMethod("Submit", MethodDescriptor.MethodType.UNARY, Submission.class, Receipt.class);
+  static final MethodDescriptor<DownloadRequest, FileChunk> DOWNLOAD =
+      defineMethod(
+          "Download",
+          MethodDescriptor.MethodType.SERVER_STREAMING,
+          DownloadRequest.class,
+          FileChunk.class);
+
+  /** The term and index of a log entry, ordered as Raft orders logs by their last entries. */
+  public record LogPosition(long term, long index) implements Comparable<LogPosition> {
+    static final LogPosition EMPTY = new LogPosition(0, -1);
+
+    static LogPosition of(TermIndex position) {
+      return new LogPosition(position.getTerm(), position.getIndex());
+    }
+
+    @Override
+    public int compareTo(LogPosition other) {
+      return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+    }
+  }
+
+  /** {@code NEW} is a missing log at a replica that holds its {@link BootstrapMarker}. */
+  public enum LogCondition {
+    NEW,
+    MISSING,
+    CORRUPT,
+    INTACT
+  }
+
+  /** What a replica has stored. {@code last} is empty unless the log is intact. */
+  public record LogSummary(LogCondition condition, long term, LogPosition last) {}
+
+  /** Asks for a {@link ReplicaReport}. */
+  public record ReportRequest() {}
+
+  /** A replica's state during the boot that drew {@code bootNonce}. */
+  public record ReplicaReport(long bootNonce, LogSummary log, ReplicaHealth health) {}
+
+  /** What a log entry does. Logs store the ordinal, so new constants go last. */
+  public enum EntryKind {
+    COMMAND,
+    BARRIER,
+    SNAPSHOT
+  }
+
+  /** Asks the leader to append. Only a command's {@code payload} reaches the state machine. */
+  public record Submission(EntryKind kind, byte[] payload) {}
+
+  /** The position and result of a committed {@link Submission}. */
+  public record Receipt(LogPosition position, byte[] result) {}
+
+  /** Identifies the content of a file by its path relative to the log directory. */
+  public record FileDigest(String name, long length, long checksum) {}
+
+  /** Asks for the snapshot and the log segments, except for the content of {@code localFiles}. */
+  public record DownloadRequest(List<FileDigest> localFiles) {}
+
+  /** The next bytes of a file. Without {@code data}, the receiver's own file is identical. */
+  public record FileChunk(String name, Optional<byte[]> data) {}
+
+  private ReplicaProtocol() {}
+
+  private static <Q, R> MethodDescriptor<Q, R> defineMethod(
+      String name, MethodDescriptor.MethodType type, Class<Q> request, Class<R> response) {
+    return MethodDescriptor.newBuilder(
+            new CodecMarshaller<>(Codec.of(request)), new CodecMarshaller<>(Codec.of(response)))
+        .setType(type)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
+        .build();
+  }
+
+  private record CodecMarshaller<T>(Codec<T> codec) implements MethodDescriptor.Marshaller<T> {
+    @Override
+    public InputStream stream(T value) {
+      return new ByteArrayInputStream(codec.encode(value));
+    }
+
+    @Override
+    public T parse(InputStream input) {
+      try {
+        return codec.decode(input.readAllBytes());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

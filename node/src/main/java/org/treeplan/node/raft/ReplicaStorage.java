@@ -1,0 +1,125 @@
+package org.treeplan.node.raft;
+
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
+import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
+import org.treeplan.node.storage.DirectoryLock;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.tls.Credentials;
+
+/**
+ * A replica's locked data directory.
+ *
+ * <pre>
+ * raft/GROUP_ID/  the log that Ratis runs on
+ * staging/        an incomplete copy or snapshot, discarded at boot
+ * verified/       a complete copy that is replacing the log, installed at boot
+ * </pre>
+ */
+final class ReplicaStorage implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
+
+  private final DirectoryLock lock;
+  private final LogDirectory log;
+  private final LogDirectory staging;
+  private final Path verifiedDirectory;
+
+  private ReplicaStorage(Path dataDirectory, UUID groupId) throws IOException {
+    lock = DirectoryLock.acquire(dataDirectory);
+    log = new LogDirectory(dataDirectory.resolve("raft").resolve(groupId.toString()));
+    staging = new LogDirectory(dataDirectory.resolve("staging"));
+    verifiedDirectory = dataDirectory.resolve("verified");
+  }
+
+  /** Derives the id that binds stored data to its format, cluster CA and replica count. */
+  static UUID deriveGroupId(Credentials credentials, int replicaCount) {
+    String authority =
+        HexFormat.of().formatHex(credentials.authority().getPublicKey().getEncoded());
+    return UUID.nameUUIDFromBytes(
+        ("treeplan-log-v1/" + replicaCount + "/" + authority).getBytes(StandardCharsets.UTF_8));
+  }
+
+  static ReplicaStorage open(Path dataDirectory, UUID groupId) throws IOException {
+    var storage = new ReplicaStorage(dataDirectory, groupId);
+    try {
+      File[] groups = storage.getGroupParent().toFile().listFiles(File::isDirectory);
+      if (groups != null
+          && Arrays.stream(groups).anyMatch(group -> !group.getName().equals(groupId.toString()))) {
+        throw new IOException(
+            "Data directory "
+                + dataDirectory
+                + " belongs to a ledger with another cluster CA, replica count or format version");
+      }
+      storage.finishInstallation();
+      DurableFiles.deleteRecursively(storage.staging.root());
+      DurableFiles.deleteRecursively(storage.log.root().resolve("tmp"));
+      return storage;
+    } catch (IOException e) {
+      storage.close();
+      throw e;
+    }
+  }
+
+  Path getGroupParent() {
+    return Objects.requireNonNull(log.root().getParent());
+  }
+
+  LogDirectory getLog() {
+    return log;
+  }
+
+  LogDirectory getStaging() {
+    return staging;
+  }
+
+  /** Verifies the log, and removes a torn tail from it. */
+  LogSummary inspectLog(boolean hasBootstrapMarker) throws IOException {
+    OptionalLong term = log.readTerm();
+    if (term.isEmpty() && log.listDataFiles().isEmpty()) {
+      return new LogSummary(
+          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING, 0, LogPosition.EMPTY);
+    }
+    try {
+      LogPosition last = log.verifyAndTrim();
+      return new LogSummary(LogCondition.INTACT, Math.max(term.orElse(0), last.term()), last);
+    } catch (CorruptLogException e) {
+      LOG.warn(
+          "{}. The log will be replaced by another replica's copy. Check this disk.",
+          e.getMessage());
+      return new LogSummary(LogCondition.CORRUPT, term.orElse(0), LogPosition.EMPTY);
+    }
+  }
+
+  /** Atomically replaces the log with the staging directory, which is verified and synced. */
+  void installStaging() throws IOException {
+    DurableFiles.moveAtomically(staging.root(), verifiedDirectory);
+    finishInstallation();
+  }
+
+  private void finishInstallation() throws IOException {
+    if (Files.exists(verifiedDirectory)) {
+      DurableFiles.deleteRecursively(log.root());
+      DurableFiles.createDirectories(getGroupParent());
+      DurableFiles.moveAtomically(verifiedDirectory, log.root());
+      DurableFiles.syncDirectory(Objects.requireNonNull(verifiedDirectory.getParent()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

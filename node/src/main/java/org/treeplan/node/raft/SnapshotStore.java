@@ -1,0 +1,131 @@
+package org.treeplan.node.raft;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+
+/**
+ * Stores snapshots in three steps: the state machine thread writes one to the page cache, a
+ * background thread syncs it, and the state machine thread publishes it by renaming.
+ */
+final class SnapshotStore extends SimpleStateMachineStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private final LogDirectory log;
+  private final Path stagingDirectory;
+  private final AtomicReference<@Nullable Path> writtenFile = new AtomicReference<>();
+  private volatile @Nullable Path syncedFile;
+  private volatile CompletableFuture<Boolean> installation =
+      CompletableFuture.completedFuture(true);
+
+  SnapshotStore(ReplicaStorage storage) {
+    log = storage.getLog();
+    stagingDirectory = storage.getStaging().root();
+  }
+
+  long getSnapshotBytes() {
+    SingleFileSnapshotInfo latest = getLatestSnapshot();
+    return latest == null ? 0 : latest.getFile().getPath().toFile().length();
+  }
+
+  void writeSnapshot(ReplicatedLog.StateMachine state, LogPosition position) throws IOException {
+    long startNanos = System.nanoTime();
+    Path file =
+        Files.createDirectories(stagingDirectory)
+            .resolve(getSnapshotFileName(position.term(), position.index()));
+    try (var output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
+      state.writeSnapshot(output);
+    }
+    LOG.info(
+        "Wrote a snapshot of {} bytes at index {} in {} ms",
+        Files.size(file),
+        position.index(),
+        (System.nanoTime() - startNanos) / 1_000_000);
+    Path superseded = writtenFile.getAndSet(file);
+    if (superseded != null) {
+      Files.delete(superseded);
+    }
+  }
+
+  /** Syncs a written snapshot, and returns whether one is ready for {@link #publishSnapshot}. */
+  boolean syncSnapshot() throws IOException {
+    Path file = syncedFile == null ? writtenFile.getAndSet(null) : null;
+    if (file != null) {
+      MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+      DurableFiles.syncFile(file);
+      syncedFile = file;
+    }
+    return syncedFile != null;
+  }
+
+  /** Makes the synced snapshot the latest and returns its index, or -1 if it is superseded. */
+  synchronized long publishSnapshot() throws IOException {
+    Path file = syncedFile;
+    if (file == null) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    syncedFile = null;
+    SingleFileSnapshotInfo latest = getLatestSnapshot();
+    boolean superseded =
+        !installation.isDone()
+            || (latest != null
+                && latest.getIndex() >= getTermIndexFromSnapshotFile(file.toFile()).getIndex());
+    for (Path source : List.of(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(), file)) {
+      if (superseded) {
+        Files.delete(source);
+      } else {
+        DurableFiles.moveAtomically(
+            source, log.getSnapshotDirectory().resolve(source.getFileName()));
+      }
+    }
+    return superseded ? RaftLog.INVALID_LOG_INDEX : loadLatestSnapshot().getIndex();
+  }
+
+  /**
+   * Records that Ratis is replacing the snapshot directory with an unsynced one from the leader.
+   */
+  synchronized void beginInstallation() {
+    if (installation.isDone()) {
+      installation = new CompletableFuture<>();
+    }
+  }
+
+  /** Completes once any snapshot from the leader is synced. */
+  CompletableFuture<Boolean> awaitInstallation() {
+    return installation;
+  }
+
+  /** Syncs the latest snapshot, if any, loads it into {@code state} and returns its position. */
+  Optional<TermIndex> readSnapshot(ReplicatedLog.StateMachine state) throws IOException {
+    SingleFileSnapshotInfo latest = loadLatestSnapshot();
+    if (latest == null) {
+      return Optional.empty();
+    }
+    Path file = latest.getFile().getPath();
+    DurableFiles.syncFile(file);
+    log.syncDirectories();
+    installation.complete(true);
+    try (var input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+      state.readSnapshot(input);
+    }
+    return Optional.of(latest.getTermIndex());
+  }
+}

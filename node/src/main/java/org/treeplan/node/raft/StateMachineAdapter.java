@@ -1,0 +1,204 @@
+package org.treeplan.node.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
+import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.Receipt;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.wire.Codec;
+
+/** Runs a {@link ReplicatedLog.StateMachine} on Ratis's state machine thread. */
+final class StateMachineAdapter extends BaseStateMachine {
+  static final Codec<Receipt> RECEIPT_CODEC = Codec.of(Receipt.class);
+
+  /** Approximates Ratis's heap per entry, so that a log of small entries is compacted too. */
+  private static final int ENTRY_OVERHEAD_BYTES = 512;
+
+  private final ReplicatedLog.StateMachine delegate;
+  private final SnapshotStore snapshots;
+  private final LogDirectory log;
+  private final Consumer<Throwable> failureHandler;
+  private final NavigableMap<Long, CompletableFuture<@Nullable Void>> appliedFutures =
+      new TreeMap<>();
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final List<Envelope> chunks = new ArrayList<>();
+  private List<?> syncedDirectoryState = List.of();
+
+  StateMachineAdapter(
+      ReplicatedLog.StateMachine delegate,
+      SnapshotStore snapshots,
+      LogDirectory log,
+      Consumer<Throwable> failureHandler) {
+    this.delegate = delegate;
+    this.snapshots = snapshots;
+    this.log = log;
+    this.failureHandler = failureHandler;
+  }
+
+  long getAppliedIndex() {
+    return getLastAppliedTermIndex().getIndex();
+  }
+
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot.get();
+  }
+
+  /** Completes on the state machine thread, once {@code index} is applied. */
+  CompletableFuture<@Nullable Void> awaitApplied(long index) {
+    synchronized (appliedFutures) {
+      return index <= getAppliedIndex()
+          ? CompletableFuture.<@Nullable Void>completedFuture(null)
+          : appliedFutures.computeIfAbsent(index, key -> new CompletableFuture<>());
+    }
+  }
+
+  @Override
+  protected boolean updateLastAppliedTermIndex(TermIndex position) {
+    boolean changed = super.updateLastAppliedTermIndex(position);
+    synchronized (appliedFutures) {
+      var reached = appliedFutures.headMap(position.getIndex(), true);
+      reached.values().forEach(future -> future.complete(null));
+      reached.clear();
+    }
+    return changed;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    var position = new LogPosition(entry.getTerm(), entry.getIndex());
+    try {
+      bytesSinceSnapshot.addAndGet((long) entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES);
+      Envelope envelope = Envelope.decode(entry);
+      byte[] payload = assemblePayload(envelope);
+      Message reply = Message.EMPTY;
+      if (payload != null) {
+        if (envelope.kind() == EntryKind.SNAPSHOT) {
+          snapshots.writeSnapshot(delegate, position);
+          bytesSinceSnapshot.set(0);
+        }
+        byte[] result =
+            envelope.kind() == EntryKind.COMMAND
+                ? delegate.apply(payload, envelope.leaderTimeMillis())
+                : new byte[0];
+        reply =
+            Message.valueOf(
+                UnsafeByteOperations.unsafeWrap(
+                    RECEIPT_CODEC.encode(new Receipt(position, result))));
+      }
+      updateLastAppliedTermIndex(position.term(), position.index());
+      return CompletableFuture.completedFuture(reply);
+    } catch (IOException | RuntimeException e) {
+      failureHandler.accept(e);
+      // A failed future would make Ratis continue with the next entry.
+      throw new IllegalStateException("cannot apply the log entry at " + position, e);
+    }
+  }
+
+  /**
+   * Returns the payload that {@code envelope} completes, or null. Interrupted payloads are dropped.
+   */
+  private byte @Nullable [] assemblePayload(Envelope envelope) {
+    if (!chunks.isEmpty() && chunks.get(0).submissionId() != envelope.submissionId()) {
+      chunks.clear();
+    }
+    if (envelope.chunk().length == envelope.payloadLength()) {
+      return envelope.chunk();
+    }
+    chunks.add(envelope);
+    if (chunks.stream().mapToInt(part -> part.chunk().length).sum() < envelope.payloadLength()) {
+      return null;
+    }
+    byte[] payload = new byte[envelope.payloadLength()];
+    chunks.forEach(
+        part -> System.arraycopy(part.chunk(), 0, payload, part.offset(), part.chunk().length));
+    chunks.clear();
+    return payload;
+  }
+
+  /**
+   * Ratis's log thread calls this before it acknowledges entries. Ratis syncs no directory, so a
+   * power loss could otherwise remove a new segment with its acknowledged entries.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      Path directory = log.getSegmentDirectory();
+      List<?> state = List.of(Files.getLastModifiedTime(directory), log.listDataFiles());
+      if (!state.equals(syncedDirectoryState)) {
+        DurableFiles.syncDirectory(directory);
+        syncedDirectoryState = state;
+      }
+      return CompletableFuture.allOf(snapshots.awaitInstallation());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    failureHandler.accept(cause);
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  /** Precedes the installation of a snapshot from the leader; {@link #reinitialize} follows it. */
+  @Override
+  public void pause() {
+    snapshots.beginInstallation();
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    snapshots.readSnapshot(delegate).ifPresent(this::updateLastAppliedTermIndex);
+    chunks.clear();
+    bytesSinceSnapshot.set(0);
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return snapshots.awaitInstallation().isDone()
+        ? LifeCycle.State.RUNNING
+        : LifeCycle.State.PAUSED;
+  }
+
+  @Override
+  public SnapshotStore getStateMachineStorage() {
+    return snapshots;
+  }
+
+  /**
+   * Snapshots are written by log entries; this call lets Ratis purge the log up to a synced one.
+   */
+  @Override
+  public long takeSnapshot() throws IOException {
+    return snapshots.publishSnapshot();
+  }
+}
