@@ -2,12 +2,14 @@ package org.treeplan.node.http;
 
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
+import io.javalin.config.Key;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -22,6 +24,8 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
  * /openapi.yaml}. Those three need no token, so they must hold no power values or agent ids.
  */
 public final class HttpServer implements Closeable {
+  static final Key<Executor> EXECUTOR = new Key<>("executor");
+
   private static final int MIN_THREADS = 2;
   private static final int MAX_THREADS = 16;
 
@@ -73,6 +77,7 @@ public final class HttpServer implements Closeable {
     threads.setName("http");
     threads.setReservedThreads(0);
     config.jetty.threadPool = threads;
+    config.appData(EXECUTOR, threads);
     config.jetty.modifyServer(
         server -> server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server)));
     config.jetty.addConnector(

@@ -10,6 +10,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -28,14 +29,23 @@ public final class Requests {
    */
   public static <P> P authenticateBearer(
       Context context, Function<String, Optional<P>> findPrincipal) {
+    return requirePrincipal(findPrincipal.apply(getBearerToken(context)));
+  }
+
+  /** Returns the result of a token lookup, or responds 401 if it is empty. */
+  public static <P> P requirePrincipal(Optional<P> principal) {
+    return principal.orElseThrow(
+        () -> new UnauthorizedResponse("the bearer token is unknown or revoked"));
+  }
+
+  /** Returns the bearer token, or responds 401 if there is none. */
+  public static String getBearerToken(Context context) {
     String header = context.header(Header.AUTHORIZATION);
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       throw new UnauthorizedResponse("the header 'Authorization: Bearer <token>' is missing");
     }
-    return findPrincipal
-        .apply(header.substring(BEARER_PREFIX.length()).strip())
-        .orElseThrow(() -> new UnauthorizedResponse("the bearer token is unknown or revoked"));
+    return header.substring(BEARER_PREFIX.length()).strip();
   }
 
   /** Returns the body, or responds 413 if it exceeds {@code maxBytes}, whether chunked or not. */
@@ -81,6 +91,16 @@ public final class Requests {
 
   /** Responds with the JSON of {@code result} once it completes, without blocking a thread. */
   public static void sendJson(Context context, CompletableFuture<?> result) {
-    context.future(() -> result.thenAccept(context::json));
+    // A slow client must not block the Raft or event loop thread that completes the result.
+    context.future(
+        () ->
+            result
+                .whenCompleteAsync((value, error) -> {}, getExecutor(context))
+                .thenAccept(context::json));
+  }
+
+  /** Returns the server's thread pool. */
+  public static Executor getExecutor(Context context) {
+    return context.appData(HttpServer.EXECUTOR);
   }
 }

@@ -1,0 +1,57 @@
+package org.treeplan.node.ledgerapi;
+
+import io.javalin.http.Context;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * The ledger behind a bearer token. The token is checked inside the linearizable read, so a new or
+ * revoked credential takes effect at once, and a replica that is catching up responds 503, not 401.
+ */
+public final class LedgerAccess {
+  private final Ledger ledger;
+
+  public LedgerAccess(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  /** Runs a linearizable read for a caller with at least {@code role}. */
+  public <T> CompletableFuture<T> readState(
+      Context context, Role role, Function<LedgerState, T> reader) {
+    String token = Requests.getBearerToken(context);
+    return ledger.read(
+        state -> {
+          ApiCredential credential = Requests.requirePrincipal(findCredential(state, token));
+          if (role == Role.OPERATOR && credential.role() != Role.OPERATOR) {
+            throw new RefusedException(
+                RefusedException.Reason.FORBIDDEN,
+                "credential '" + credential.name() + "' is read-only");
+          }
+          return reader.apply(state);
+        });
+  }
+
+  /** Runs {@code action}, which may read the request body, on an HTTP thread for an operator. */
+  public <T> CompletableFuture<T> runAsOperator(
+      Context context, Supplier<CompletableFuture<T>> action) {
+    return readState(context, Role.OPERATOR, state -> true)
+        .thenComposeAsync(authorized -> action.get(), Requests.getExecutor(context));
+  }
+
+  /** Returns whether this replica's possibly stale state knows the token. Needs no quorum. */
+  boolean isKnownLocally(Context context) {
+    return findCredential(ledger.getLocalState(), Requests.getBearerToken(context)).isPresent();
+  }
+
+  private static Optional<ApiCredential> findCredential(LedgerState state, String token) {
+    return state.readRegistry(registry -> registry.findCredential(token));
+  }
+}

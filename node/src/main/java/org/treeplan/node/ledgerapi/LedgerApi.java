@@ -1,0 +1,142 @@
+package org.treeplan.node.ledgerapi;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.dashboard.Pages;
+import org.treeplan.node.http.HttpApi;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** What a replica offers the operator: routes, dashboard, metrics, daily schedule and run log. */
+public final class LedgerApi implements HttpApi, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerApi.class);
+
+  private record Health(String status, boolean leader) {}
+
+  private final Ledger ledger;
+  private final LedgerAccess access;
+  private final RunRoutes runRoutes;
+  private final RunScheduler scheduler;
+  private final RunLogger runLogger;
+  private final Supplier<CompletableFuture<List<ReplicaView>>> pollReplicas;
+  private final InstantSource clock;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "schedule"));
+  private String lastScheduleError = "";
+
+  public LedgerApi(
+      Ledger ledger,
+      ClusterConfig cluster,
+      Supplier<CompletableFuture<List<ReplicaView>>> pollReplicas,
+      InstantSource clock) {
+    this.ledger = ledger;
+    this.access = new LedgerAccess(ledger);
+    this.runRoutes = new RunRoutes(ledger, cluster, clock);
+    this.scheduler = new RunScheduler(ledger, cluster, clock);
+    this.runLogger = new RunLogger(clock.instant());
+    this.pollReplicas = pollReplicas;
+    this.clock = clock;
+  }
+
+  /** Starts opening scheduled runs and logging the state of runs, until {@link #close}. */
+  public void startTimer() {
+    var unused = timer.scheduleWithFixedDelay(this::runPeriodicTasks, 1, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  @Override
+  public void registerRoutes(RoutesConfig routes) {
+    routes.get(
+        "/",
+        context ->
+            context
+                .header("X-Frame-Options", "DENY")
+                .contentType("text/html; charset=utf-8")
+                .result(Pages.renderDashboard()));
+    runRoutes.registerRoutes(routes);
+    routes.get("/v1/replicas", this::listReplicas);
+    routes.get(
+        "/v1/schedule",
+        context ->
+            Requests.sendJson(
+                context, access.readState(context, Role.READ_ONLY, scheduler::getView)));
+    routes.put("/v1/schedule", this::putSchedule);
+    routes.delete(
+        "/v1/schedule",
+        context ->
+            Requests.sendJson(context, access.runAsOperator(context, scheduler::clearSchedule)));
+  }
+
+  @Override
+  public String getOpenApiResource() {
+    return "/org/treeplan/node/ledgerapi/openapi.yaml";
+  }
+
+  @Override
+  public CompletableFuture<?> checkHealth() {
+    return ledger.read(state -> "ok").thenApply(status -> new Health(status, ledger.isLeader()));
+  }
+
+  @Override
+  public void registerMetrics(MeterRegistry registry) {
+    new LedgerMetrics(registry, ledger, scheduler).registerGauges();
+  }
+
+  void runPeriodicTasks() {
+    try {
+      runLogger.logChanges(ledger.getLocalState(), clock.instant());
+      if (ledger.isLeader()) {
+        scheduler.openDueRun();
+      }
+      lastScheduleError = "";
+    } catch (RuntimeException e) {
+      String error =
+          e.getCause() instanceof RefusedException refusal ? refusal.getMessage() : e.toString();
+      if (!error.equals(lastScheduleError)) {
+        LOG.error(
+            "The scheduled run cannot be opened: {}. It is retried until the cutoff; 'treeplan schedule set' changes its settings",
+            error);
+      }
+      lastScheduleError = error;
+    }
+  }
+
+  private void putSchedule(Context context) {
+    Requests.sendJson(
+        context,
+        access.runAsOperator(
+            context,
+            () -> scheduler.storeSchedule(Requests.readJson(context, DailySchedule.class))));
+  }
+
+  /** Needs no quorum, because its purpose is to diagnose the loss of one. */
+  private void listReplicas(Context context) {
+    CompletableFuture<Boolean> authorization =
+        access.isKnownLocally(context)
+            ? CompletableFuture.completedFuture(true)
+            : access.readState(context, Role.READ_ONLY, state -> true);
+    Requests.sendJson(
+        context,
+        authorization
+            .thenCompose(authorized -> pollReplicas.get())
+            .thenApply(ReplicaView.Listing::new));
+  }
+}

@@ -1,0 +1,87 @@
+package org.treeplan.node.ledgerapi;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunStatus;
+
+/** Logs each state change of a run, and warns once about each condition that needs an operator. */
+final class RunLogger {
+  private static final Logger LOG = LoggerFactory.getLogger(RunLogger.class);
+  private static final double MIN_JOINED_SHARE = 0.9;
+  private static final Duration FIRST_ITERATION_TIMEOUT = Duration.ofMinutes(1);
+
+  private final Map<String, RunPhase> unfinishedPhases = new HashMap<>();
+  private final Set<String> stalledRuns = new HashSet<>();
+  private long lastFinalizedAtMillis;
+
+  /** Runs that were final before {@code now} are not logged. */
+  RunLogger(Instant now) {
+    lastFinalizedAtMillis = now.toEpochMilli();
+  }
+
+  void logChanges(LedgerState state, Instant now) {
+    long loggedUntilMillis = lastFinalizedAtMillis;
+    for (RunStatus run : state.listRuns()) {
+      if (run.phase() != RunPhase.FINAL) {
+        if (unfinishedPhases.put(run.id(), run.phase()) != run.phase()) {
+          logState(RunViews.createRunView(run, state));
+        }
+        warnIfStalled(run, now);
+      } else if (unfinishedPhases.remove(run.id()) != null
+          || run.finalizedAtMillis() > loggedUntilMillis) {
+        lastFinalizedAtMillis = Math.max(lastFinalizedAtMillis, run.finalizedAtMillis());
+        stalledRuns.remove(run.id());
+        logState(RunViews.createRunView(run, state));
+      }
+    }
+  }
+
+  private static void logState(RunView run) {
+    if (run.latestRound() == null) {
+      LOG.info(
+          "Run {} is open to {} homes; it starts by {} and its cutoff is {}",
+          run.id(),
+          run.agentCount(),
+          run.startAt(),
+          run.cutoff());
+      return;
+    }
+    LOG.info(
+        "Run {} is {}: round {}, peak {} W, {} of {} homes joined",
+        run.id(),
+        run.state(),
+        run.latestRound(),
+        run.peakWatts(),
+        run.joinedCount(),
+        run.agentCount());
+    if (run.joinedCount() < MIN_JOINED_SHARE * run.agentCount()) {
+      LOG.warn(
+          "Run {} counts {} homes at their standard profile. Check that their hosts reach the ledger and hold plans for {}; {}",
+          run.id(),
+          run.agentCount() - run.joinedCount(),
+          run.date(),
+          run.isFinal()
+              ? "then repeat the day with 'treeplan run'"
+              : "they can join until the cutoff");
+    }
+  }
+
+  private void warnIfStalled(RunStatus run, Instant now) {
+    if (run.latestRound().filter(round -> round.number() == 0).isPresent()
+        && run.health().iterationCount() == 0
+        && now.toEpochMilli() - run.startedAtMillis() > FIRST_ITERATION_TIMEOUT.toMillis()
+        && stalledRuns.add(run.id())) {
+      LOG.warn(
+          "Run {} has completed no iteration, so round 0 will become final at the cutoff. Check that at least three hosts with an address are up and can connect to each other",
+          run.id());
+    }
+  }
+}

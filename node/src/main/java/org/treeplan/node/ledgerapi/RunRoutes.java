@@ -1,0 +1,150 @@
+package org.treeplan.node.ledgerapi;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
+/** The routes under {@code /v1/runs}. */
+final class RunRoutes {
+  private final Ledger ledger;
+  private final LedgerAccess access;
+  private final ClusterConfig cluster;
+  private final InstantSource clock;
+
+  RunRoutes(Ledger ledger, ClusterConfig cluster, InstantSource clock) {
+    this.ledger = ledger;
+    this.access = new LedgerAccess(ledger);
+    this.cluster = cluster;
+    this.clock = clock;
+  }
+
+  void registerRoutes(RoutesConfig routes) {
+    routes.post(
+        "/v1/runs",
+        context ->
+            Requests.sendJson(context, access.runAsOperator(context, () -> openRun(context))));
+    routes.get("/v1/runs", this::listRuns);
+    routes.get("/v1/runs/{id}", context -> queryRun(context, RunViews::createRunView));
+    routes.get("/v1/runs/{id}/rounds", this::listRounds);
+    routes.get("/v1/runs/{id}/rounds/latest", this::getLatestRound);
+    routes.get("/v1/runs/{id}/rounds/{round}", this::getRound);
+  }
+
+  private CompletableFuture<OpenRunBody.Opened> openRun(Context context) {
+    String key =
+        Objects.requireNonNullElse(context.header("Idempotency-Key"), UUID.randomUUID().toString());
+    OpenRunBody body = Requests.readJson(context, OpenRunBody.class);
+    // A key that is reused with another body must not return the first body's run.
+    long nonce = RunRequests.deriveNonce(key + Json.format(body));
+    return ledger
+        .execute(
+            new Command.OpenRun(RunRequests.createRequest(body, nonce, cluster, clock.instant())))
+        .thenApply(reply -> new OpenRunBody.Opened(((Reply.Opened) reply).id()));
+  }
+
+  private void listRuns(Context context) {
+    int limit = parseQueryInt(context, "limit", Integer.MAX_VALUE);
+    Optional<String> date =
+        Optional.ofNullable(context.queryParam("date"))
+            .map(text -> Requests.parseDate("date", text).toString());
+    Requests.sendJson(
+        context,
+        access.readState(context, Role.READ_ONLY, state -> createListing(state, date, limit)));
+  }
+
+  private static RunView.Listing createListing(
+      LedgerState state, Optional<String> date, int limit) {
+    return new RunView.Listing(
+        state.listRuns().stream()
+            .filter(run -> date.isEmpty() || date.get().equals(run.request().date()))
+            .sorted(Comparator.comparingInt(RunStatus::number).reversed())
+            .limit(limit)
+            .map(run -> RunViews.createRunView(run, state))
+            .toList());
+  }
+
+  private void listRounds(Context context) {
+    int from = parseQueryInt(context, "from", 0);
+    queryRun(
+        context,
+        (run, state) ->
+            new RoundView.Listing(selectRounds(run, state, number -> number >= from).toList()));
+  }
+
+  private void getRound(Context context) {
+    int requested = Requests.parseNonNegativeInt("round", context.pathParam("round"));
+    queryRun(
+        context,
+        (run, state) ->
+            selectRounds(run, state, number -> number == requested)
+                .findAny()
+                .orElseThrow(() -> createRoundNotFound(run, requested)));
+  }
+
+  private void getLatestRound(Context context) {
+    queryRun(
+        context,
+        (run, state) ->
+            RunViews.createRoundView(
+                run, run.latestRound().orElseThrow(() -> createRoundNotFound(run, 0))));
+  }
+
+  /** A final run never changes, so it is read locally and stays available without a quorum. */
+  private void queryRun(Context context, BiFunction<RunStatus, LedgerState, Object> query) {
+    String id = context.pathParam("id");
+    LedgerState local = ledger.getLocalState();
+    if (access.isKnownLocally(context)
+        && local.listRuns().stream()
+            .anyMatch(run -> run.id().equals(id) && run.phase() == RunPhase.FINAL)) {
+      context.json(query.apply(local.getRun(id), local));
+    } else {
+      Requests.sendJson(
+          context,
+          access.readState(context, Role.READ_ONLY, state -> query.apply(state.getRun(id), state)));
+    }
+  }
+
+  private static Stream<RoundView> selectRounds(
+      RunStatus run, LedgerState state, IntPredicate filter) {
+    return state.getRounds(run.id()).stream()
+        .filter(round -> filter.test(round.number()))
+        .map(round -> RunViews.createRoundView(run, round));
+  }
+
+  private static RefusedException createRoundNotFound(RunStatus run, int number) {
+    boolean wasCommitted = number < run.latestRound().map(Round::number).orElse(0);
+    return new RefusedException(
+        Reason.NOT_FOUND,
+        "round "
+            + number
+            + " of run "
+            + run.id()
+            + (wasCommitted ? " is past retention" : " is not committed"));
+  }
+
+  private static int parseQueryInt(Context context, String name, int defaultValue) {
+    String value = context.queryParam(name);
+    return value == null ? defaultValue : Requests.parseNonNegativeInt(name, value);
+  }
+}

@@ -1,0 +1,120 @@
+package org.treeplan.node.ledgerapi;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.TreeHealth;
+
+/** Converts the ledger's runs and rounds to their JSON types. */
+final class RunViews {
+  private RunViews() {}
+
+  static RoundView createRoundView(RunStatus run, Round round) {
+    long[] total = round.total();
+    int planCount = round.agentCount() - round.standardProfileCount();
+    return new RoundView(
+        round.runId(),
+        round.number(),
+        round.iteration(),
+        round.isFinal(),
+        round.elapsedMillis(),
+        Aggregate.getWatts(total),
+        Aggregate.getPeakWatts(total),
+        run.request().search().objective().computeCost(total).terms().stream()
+            .map(BigInteger::toString)
+            .toList(),
+        round.certificate().map(Certificate::lowerBoundWatts).orElse(null),
+        round.certificate().map(Certificate::coveredAgentCount).orElse(null),
+        round.agentCount(),
+        round.standardProfileCount(),
+        (double) Aggregate.getLocalCost(total)
+            / Aggregate.LOCAL_COST_SCALE
+            / Math.max(1, planCount),
+        Aggregate.getMovedCount(total));
+  }
+
+  static RunView createRunView(RunStatus run, LedgerState state) {
+    RunRequest request = run.request();
+    ZoneId zone = ZoneId.of(request.timeZone());
+    Optional<Round> latest = run.latestRound();
+    Long baselinePeak =
+        getPeakWatts(
+            state.getRounds(run.id()).stream().filter(round -> round.number() == 0).findFirst());
+    Long peak = getPeakWatts(latest);
+    Long bound = latest.flatMap(Round::certificate).map(Certificate::lowerBoundWatts).orElse(null);
+    return new RunView(
+        run.id(),
+        run.phase().name().toLowerCase(Locale.ROOT),
+        LocalDate.parse(request.date()),
+        zone,
+        toDateTime(request.dayStartMillis(), zone),
+        request.slotSeconds(),
+        request.getSlotCount(),
+        toDateTime(request.startAtMillis(), zone),
+        toDateTime(request.cutoffMillis(), zone),
+        request.finalizeWhenConverged()
+            ? OpenRunBody.Finalization.CONVERGED
+            : OpenRunBody.Finalization.CUTOFF,
+        latest.isPresent() ? toDateTime(run.startedAtMillis(), zone) : null,
+        run.phase() == RunPhase.FINAL ? toDateTime(run.finalizedAtMillis(), zone) : null,
+        request.search().objective().name(),
+        run.agentCount(),
+        run.joinedCount(),
+        run.waitingCount(),
+        latest.map(Round::number).orElse(null),
+        baselinePeak,
+        peak,
+        bound,
+        computeGap(baselinePeak, peak, bound),
+        request.tree(),
+        state.readRegistry(registry -> createTreeView(run, registry)));
+  }
+
+  private static RunView.Tree createTreeView(RunStatus run, Registry registry) {
+    TreeHealth health = run.health();
+    return new RunView.Tree(
+        run.epoch(),
+        health.rootAgent() < 0 ? null : registry.getAgent(health.rootAgent()).id(),
+        Arrays.stream(health.rootChildAgents())
+            .mapToObj(agent -> registry.getAgent(agent).id())
+            .toList(),
+        health.cohortCount(),
+        health.failedCohortCount(),
+        health.replyCount(),
+        health.iterationCount() == 0 ? 0 : Math.max(0, run.joinedCount() - health.replyCount()),
+        health.maskedJoinerCount(),
+        health.latencyMicros(),
+        health.iterationCount(),
+        health.converged());
+  }
+
+  private static @Nullable Double computeGap(
+      @Nullable Long baselinePeak, @Nullable Long peak, @Nullable Long bound) {
+    if (baselinePeak == null || peak == null || bound == null) {
+      return null;
+    }
+    return peak <= bound ? 0 : (double) (peak - bound) / (Math.max(baselinePeak, peak) - bound);
+  }
+
+  private static @Nullable Long getPeakWatts(Optional<Round> round) {
+    return round.map(Round::total).map(Aggregate::getPeakWatts).orElse(null);
+  }
+
+  private static OffsetDateTime toDateTime(long epochMillis, ZoneId zone) {
+    return OffsetDateTime.ofInstant(Instant.ofEpochMilli(epochMillis), zone);
+  }
+}
