@@ -68,10 +68,7 @@ public final class PlanFiles {
         if (colon < 0) {
           throw InputErrors.createError("missing ':', expected local_cost:v0,v1,...");
         }
-        costs.add(
-            InputErrors.parseAt(
-                "local cost",
-                () -> PlanValues.scaleLocalCost(PlanValues.parseNumber(line.substring(0, colon)))));
+        costs.add(PlanValues.parseLocalCost(line.substring(0, colon)));
         int[] plan = parseValues(line.substring(colon + 1).toCharArray(), wattsPerUnit);
         if (!watts.isEmpty() && plan.length != watts.get(0).length) {
           throw InputErrors.createError(

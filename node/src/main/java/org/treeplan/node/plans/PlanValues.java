@@ -2,8 +2,10 @@ package org.treeplan.node.plans;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntFunction;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** Parses, range-checks and rounds the numbers of a plan. Every input format uses these rules. */
 final class PlanValues {
@@ -14,7 +16,7 @@ final class PlanValues {
     return new String(bytes, StandardCharsets.UTF_8).replace("\uFEFF", "");
   }
 
-  static double parseNumber(String text) {
+  private static double parseNumber(String text) {
     return parseNumber(text.toCharArray(), 0, text.length());
   }
 
@@ -55,8 +57,27 @@ final class PlanValues {
     return (int) rounded;
   }
 
-  /** Converts a local cost to millionths. */
-  static long scaleLocalCost(double cost) {
+  /** Parses and range-checks {@code count} values. They are rounded later, after alignment. */
+  static double[] parseWatts(
+      int count, IntFunction<String> values, double wattsPerUnit, long maxWatts) {
+    double[] watts = new double[count];
+    for (int slot = 0; slot < count; slot++) {
+      try {
+        watts[slot] = parseNumber(values.apply(slot)) * wattsPerUnit;
+        roundWatts(watts[slot], maxWatts);
+      } catch (RefusedException e) {
+        throw InputErrors.addLocation("slot " + slot, e);
+      }
+    }
+    return watts;
+  }
+
+  /** Parses a local cost into millionths. */
+  static long parseLocalCost(String text) {
+    return InputErrors.parseAt("local cost", () -> scaleLocalCost(parseNumber(text)));
+  }
+
+  private static long scaleLocalCost(double cost) {
     double scaled = Math.rint(cost * Aggregate.LOCAL_COST_SCALE);
     if (!(Math.abs(scaled) <= PlanSet.MAX_LOCAL_COST)) {
       throw InputErrors.createError(
