@@ -17,6 +17,7 @@ import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.Requests;
+import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -28,11 +29,12 @@ public final class LedgerApi implements HttpApi, Closeable {
   private record Health(String status, boolean leader) {}
 
   private final Ledger ledger;
+  private final ClusterConfig cluster;
   private final LedgerAccess access;
   private final RunRoutes runRoutes;
   private final RunScheduler scheduler;
   private final RunLogger runLogger;
-  private final Supplier<CompletableFuture<List<ReplicaView>>> pollReplicas;
+  private final Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas;
   private final InstantSource clock;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "schedule"));
@@ -41,9 +43,10 @@ public final class LedgerApi implements HttpApi, Closeable {
   public LedgerApi(
       Ledger ledger,
       ClusterConfig cluster,
-      Supplier<CompletableFuture<List<ReplicaView>>> pollReplicas,
+      Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas,
       InstantSource clock) {
     this.ledger = ledger;
+    this.cluster = cluster;
     this.access = new LedgerAccess(ledger);
     this.runRoutes = new RunRoutes(ledger, cluster, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
@@ -137,6 +140,6 @@ public final class LedgerApi implements HttpApi, Closeable {
         context,
         authorization
             .thenCompose(authorized -> pollReplicas.get())
-            .thenApply(ReplicaView.Listing::new));
+            .thenApply(replicas -> ReplicaView.createListing(replicas, cluster)));
   }
 }

@@ -1,6 +1,9 @@
 package org.treeplan.node.ledgerapi;
 
 import java.util.List;
+import java.util.Locale;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.raft.ReplicaHealth;
 
 /**
  * A ledger replica as the responding replica sees it, as JSON.
@@ -11,4 +14,16 @@ import java.util.List;
 public record ReplicaView(String url, String state, long appliedIndex, String detail) {
   /** The response of {@code GET /v1/replicas}, in replica index order. */
   public record Listing(List<ReplicaView> replicas) {}
+
+  static Listing createListing(List<ReplicaHealth> replicas, ClusterConfig cluster) {
+    return new Listing(replicas.stream().map(replica -> create(replica, cluster)).toList());
+  }
+
+  private static ReplicaView create(ReplicaHealth replica, ClusterConfig cluster) {
+    return new ReplicaView(
+        cluster.listApiAddresses().get(replica.index()).toHttpsUrl(),
+        replica.role().name().toLowerCase(Locale.ROOT),
+        replica.appliedIndex(),
+        replica.detail());
+  }
 }

@@ -1,7 +1,7 @@
 // The heading, key figures and charts of one run. Shared by the dashboard and the report.
 
 function computeSavedWatts(run) {
-  return run.peak_watts === null ? null : run.baseline_peak_watts - run.peak_watts;
+  return run.baseline_peak_watts === null ? null : run.baseline_peak_watts - run.peak_watts;
 }
 
 function formatSavedShare(run) {

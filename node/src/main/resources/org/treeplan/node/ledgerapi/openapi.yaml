@@ -1,0 +1,312 @@
+openapi: 3.1.0
+info:
+  title: Treeplan ledger API
+  version: "1"
+  description: >-
+    Served by every ledger replica. Power is in whole watts, consumption positive. Reads are
+    linearizable: a replica that cannot confirm the latest committed state responds 503, except for
+    final runs, which never change. Unknown request fields are refused.
+security:
+  - bearer: []
+paths:
+  /v1/runs:
+    post:
+      operationId: openRun
+      summary: Open a run over the current roster (operator only)
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A retry with the same key and body returns the same run.
+          schema: {type: string}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/OpenRun"}}}
+      responses:
+        "200":
+          description: The run is open.
+          content:
+            application/json:
+              schema: {type: object, properties: {id: {type: string, examples: [2027-01-12-1]}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listRuns
+      summary: List runs, newest first
+      description: The result for a date is its first run in this list that is final.
+      parameters:
+        - {name: date, in: query, schema: {type: string, format: date}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: The runs.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {runs: {type: array, items: {$ref: "#/components/schemas/Run"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}:
+    get:
+      operationId: getRun
+      summary: Get a run
+      parameters: [{$ref: "#/components/parameters/RunId"}]
+      responses:
+        "200":
+          description: The run.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Run"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/rounds:
+    get:
+      operationId: listRounds
+      summary: List the retained committed rounds, oldest first
+      parameters:
+        - $ref: "#/components/parameters/RunId"
+        - {name: from, in: query, description: The lowest round number., schema: {type: integer}}
+      responses:
+        "200":
+          description: The rounds.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {rounds: {type: array, items: {$ref: "#/components/schemas/Round"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/rounds/latest:
+    get:
+      operationId: getLatestRound
+      summary: Get the latest committed round (404 while the run is joining)
+      parameters: [{$ref: "#/components/parameters/RunId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Round"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/rounds/{round}:
+    get:
+      operationId: getRound
+      summary: Get a committed round
+      parameters:
+        - $ref: "#/components/parameters/RunId"
+        - {name: round, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Round"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/schedule:
+    get:
+      operationId: getSchedule
+      summary: Get the daily schedule and its next run
+      responses:
+        "200": {$ref: "#/components/responses/Schedule"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setSchedule
+      summary: Replace the daily schedule (operator only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Schedule"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: clearSchedule
+      summary: Stop opening runs (operator only)
+      responses:
+        "200": {$ref: "#/components/responses/Schedule"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replicas:
+    get:
+      operationId: listReplicas
+      summary: Poll every replica (needs no quorum)
+      responses:
+        "200":
+          description: The replicas in index order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      operationId: getDashboard
+      summary: The dashboard, which asks for a token
+      security: []
+      responses:
+        "200": {description: A self-contained page., content: {text/html: {}}}
+  /health:
+    get:
+      operationId: getHealth
+      summary: 200 if this replica reaches a quorum, otherwise 503
+      security: []
+      responses:
+        "200":
+          description: The replica can serve linearizable reads.
+          content:
+            application/json:
+              schema: {type: object, properties: {status: {const: ok}, leader: {type: boolean}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      security: []
+      responses:
+        "200": {description: The text exposition format., content: {text/plain: {}}}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: This document
+      security: []
+      responses:
+        "200": {description: OpenAPI 3.1., content: {application/yaml: {}}}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    RunId: {name: id, in: path, required: true, schema: {type: string}}
+  responses:
+    Problem:
+      description: >-
+        RFC 9457 problem details: 400 bad input, 401 missing or unknown token, 403 read-only token,
+        404, 409 conflict with the current state, 413 body too large, 503 no quorum. After 503 the
+        outcome of a write is unknown.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+    Round:
+      description: The round.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Round"}}}
+    Schedule:
+      description: Without a schedule, `schedule` and `next_run` are null.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              time_zone: {type: string}
+              schedule: {oneOf: [{$ref: "#/components/schemas/Schedule"}, {type: "null"}]}
+              next_run:
+                type: [object, "null"]
+                properties:
+                  date: {type: string, format: date}
+                  open_at: {type: string, format: date-time}
+                  start_at: {type: string, format: date-time}
+                  cutoff: {type: string, format: date-time}
+  schemas:
+    RunOptions:
+      type: object
+      properties:
+        cost: {type: string, default: peak, examples: [peak, variance]}
+        fanout: {type: integer, minimum: 1, description: Children per tree node.}
+        cohort_size: {type: integer, minimum: 1, description: Agents per tree node.}
+        min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum.}
+        max_iterations: {type: integer, minimum: 1}
+        seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
+        comfort_phase: {type: boolean, description: Lower the local costs after convergence.}
+        subtree_feedback: {type: boolean, description: Members decide after their subtree.}
+        relays: {type: boolean, description: Members reach their collector through relays.}
+        close_fraction: {type: number, maximum: 1, description: Share of replies that ends a step.}
+        slot_count:
+          type: integer
+          minimum: 1
+          maximum: 1440
+          description: For plans that do not follow the calendar. The slots span 24 hours.
+    OpenRun:
+      allOf: [{$ref: "#/components/schemas/RunOptions"}]
+      type: object
+      required: [date, cutoff]
+      properties:
+        date: {type: string, format: date, description: The delivery day.}
+        cutoff: {type: string, format: date-time, description: At most 31 days ahead.}
+        start_at:
+          type: string
+          format: date-time
+          description: >-
+            Round 0 commits at this time, or earlier once all homes have joined. The default is 30 s
+            from now, or a quarter of the time to the cutoff if that is less; with `finalize: cutoff`
+            it is no earlier than 30 minutes before the cutoff.
+        finalize: {enum: [cutoff, converged], default: cutoff}
+    Schedule:
+      type: object
+      description: Ascending local times on the day before each delivery day.
+      required: [open_at, start_at, cutoff]
+      properties:
+        open_at: {type: string, examples: ["12:00"]}
+        start_at: {type: string, examples: ["14:30"]}
+        cutoff: {type: string, examples: ["15:00"]}
+        options: {oneOf: [{$ref: "#/components/schemas/RunOptions"}, {type: "null"}]}
+    Round:
+      type: object
+      properties:
+        run: {type: string}
+        round: {type: integer}
+        iteration: {type: integer}
+        final: {type: boolean}
+        elapsed_ms: {type: integer, format: int64, description: Since the commit of round 0.}
+        total_watts: {type: array, items: {type: integer, format: int64}}
+        peak_watts: {type: integer, format: int64}
+        cost:
+          type: array
+          items: {type: string}
+          description: Integers, compared lexicographically. Never higher than the previous round's.
+        lower_bound_watts: {type: [integer, "null"], format: int64}
+        lower_bound_agent_count:
+          type: [integer, "null"]
+          description: Agents that the bound lets choose any plan. All others are fixed.
+        agent_count: {type: integer}
+        standard_profile_count: {type: integer}
+        mean_local_cost: {type: number, description: Over the agents that are counted at a plan.}
+        moved_count: {type: integer, description: Agents at a plan other than their default plan.}
+    Run:
+      type: object
+      properties:
+        id: {type: string}
+        state: {enum: [joining, optimizing, final]}
+        date: {type: string, format: date}
+        time_zone: {type: string}
+        day_start: {type: string, format: date-time}
+        slot_seconds: {type: integer}
+        slot_count: {type: integer}
+        start_at: {type: string, format: date-time}
+        cutoff: {type: string, format: date-time}
+        finalize: {enum: [cutoff, converged]}
+        started_at: {type: [string, "null"], format: date-time}
+        finalized_at: {type: [string, "null"], format: date-time}
+        cost: {type: string}
+        agent_count: {type: integer}
+        joined_count: {type: integer}
+        waiting_count: {type: integer, description: Joiners still at their standard profile.}
+        latest_round: {type: [integer, "null"]}
+        baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
+        peak_watts: {type: [integer, "null"], format: int64}
+        lower_bound_watts: {type: [integer, "null"], format: int64}
+        certified_gap:
+          type: [number, "null"]
+          description: (peak - lower bound) / (baseline peak - lower bound).
+        settings: {$ref: "#/components/schemas/RunOptions"}
+        tree: {$ref: "#/components/schemas/Tree"}
+    Tree:
+      type: object
+      description: The root's latest report to this replica. Advisory, and lost on a restart.
+      properties:
+        epoch: {type: integer, description: Rises with each new root.}
+        root_agent_id: {type: [string, "null"]}
+        root_child_agent_ids: {type: array, items: {type: string}}
+        cohort_count: {type: integer}
+        failed_cohort_count: {type: integer}
+        reply_count: {type: integer, description: Members that replied in the last iteration.}
+        offline_count: {type: integer, description: Joined agents that did not.}
+        masked_joiner_count: {type: integer, description: Joiners whose sum is still masked.}
+        latency_micros: {type: integer, format: int64, description: Typical reply time of members.}
+        iteration_count: {type: integer}
+        converged: {type: boolean}
+    Replica:
+      type: object
+      properties:
+        url: {type: string}
+        state: {enum: [leader, follower, candidate, recovering, failed, unreachable]}
+        applied_index: {type: integer, format: int64}
+        detail: {type: string, description: Why the replica is not serving.}
