@@ -1,0 +1,133 @@
+package org.treeplan.node.hostapi;
+
+import io.javalin.config.RoutesConfig;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.http.HttpApi;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.protocol.host.HostQueries;
+
+/** A host's HTTP API, through which households submit plans and read their selections. */
+public final class HostApi implements HttpApi {
+  private static final Logger LOG = LoggerFactory.getLogger(HostApi.class);
+  private static final long MAX_CLOCK_SKEW_SECONDS = 60;
+
+  /** {@code clockSkewSeconds} is local time minus ledger time; null until the ledger answers. */
+  record Health(
+      String status,
+      int agentCount,
+      @Nullable Long clockSkewSeconds,
+      int damagedFileCount,
+      List<String> warnings) {}
+
+  private final HostConfig config;
+  private final HostQueries host;
+  private final PlanStore store;
+
+  public HostApi(HostConfig config, HostQueries host, PlanStore store) {
+    this.config = config;
+    this.host = host;
+    this.store = store;
+  }
+
+  @Override
+  public void registerRoutes(RoutesConfig routes) {
+    var access = new HostAccess(config);
+    var plans = new PlanRoutes(config.cluster(), host, store);
+    var selections = new SelectionRoutes(config.agents(), host, store);
+    routes.put(
+        "/v1/agents/{agent}/plans/{date}",
+        context -> plans.putPlans(context, access.authorizeAgent(context)));
+    routes.get(
+        "/v1/agents/{agent}/selection/{date}",
+        context -> selections.getSelection(context, access.authorizeAgent(context)));
+    routes.get(
+        "/v1/runs/{id}/selections",
+        context -> {
+          access.authorizeHost(context);
+          selections.listSelections(context);
+        });
+  }
+
+  @Override
+  public String getOpenApiResource() {
+    return "/org/treeplan/node/hostapi/openapi.yaml";
+  }
+
+  @Override
+  public CompletableFuture<?> checkHealth() {
+    Optional<Long> skew = computeClockSkewSeconds();
+    int damagedFileCount = store.getDamagedFiles().size();
+    var warnings = new ArrayList<String>();
+    if (skew.isEmpty()) {
+      warnings.add("the ledger has not answered yet");
+    } else if (Math.abs(skew.get()) > MAX_CLOCK_SKEW_SECONDS) {
+      warnings.add(
+          "the local clock differs from the ledger's by "
+              + skew.get()
+              + " s; synchronize it before devices follow a schedule");
+    }
+    if (damagedFileCount > 0) {
+      warnings.add(
+          "stored plans are damaged; submit the plans again for the dates that the log names");
+    }
+    return CompletableFuture.completedFuture(
+        new Health(
+            warnings.isEmpty() ? "ok" : "degraded",
+            config.agents().size(),
+            skew.orElse(null),
+            damagedFileCount,
+            warnings));
+  }
+
+  @Override
+  public void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("treeplan.host.agents", () -> config.agents().size())
+        .description("Agents on this host")
+        .register(registry);
+    Gauge.builder(
+            "treeplan.host.clock.skew",
+            () -> computeClockSkewSeconds().map(Long::doubleValue).orElse(Double.NaN))
+        .description("Local time minus ledger time")
+        .baseUnit("seconds")
+        .register(registry);
+    Gauge.builder("treeplan.host.damaged.files", () -> store.getDamagedFiles().size())
+        .description("Plan files that failed validation")
+        .register(registry);
+  }
+
+  /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */
+  public void runMaintenance() {
+    store.unloadIdleDates();
+    // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
+    host.getLedgerTimeMillis()
+        .ifPresent(
+            ledgerMillis -> {
+              try {
+                store.pruneDates(
+                    Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis())));
+              } catch (IOException | UncheckedIOException e) {
+                LOG.error(
+                    "Cannot delete expired plans; check the data directory's disk: {}",
+                    e.toString());
+              }
+            });
+  }
+
+  private Optional<Long> computeClockSkewSeconds() {
+    return host.getLedgerTimeMillis().stream()
+        .mapToObj(ledgerMillis -> (System.currentTimeMillis() - ledgerMillis) / 1000)
+        .findFirst();
+  }
+}

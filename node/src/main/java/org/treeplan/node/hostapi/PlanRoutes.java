@@ -1,0 +1,147 @@
+package org.treeplan.node.hostapi;
+
+import io.github.bucket4j.Bucket;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.TooManyRequestsResponse;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.http.Requests;
+import org.treeplan.node.plans.CsvPlans;
+import org.treeplan.node.plans.JsonPlans;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
+/** Accepts an agent's candidate plans. A refused request leaves the earlier plans in place. */
+final class PlanRoutes {
+  static final int MAX_BODY_BYTES = 2 << 20;
+
+  /** An agent may send this many submissions at once, and one per second after that. */
+  static final int SUBMISSION_BURST = 300;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PlanRoutes.class);
+
+  /** {@code nextRunOnly}: an unfinished run keeps counting the agent's earlier plans. */
+  record Receipt(
+      String agentId,
+      LocalDate date,
+      int planCount,
+      int slotCount,
+      int defaultIndex,
+      boolean nextRunOnly) {}
+
+  private final ClusterConfig cluster;
+  private final HostQueries host;
+  private final PlanStore store;
+  private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
+
+  PlanRoutes(ClusterConfig cluster, HostQueries host, PlanStore store) {
+    this.cluster = cluster;
+    this.host = host;
+    this.store = store;
+  }
+
+  void putPlans(Context context, AgentConfig agent) {
+    checkRate(context, agent);
+    DeliveryDay day = parseDay(context.pathParam("date"));
+    Submission submission =
+        parseSubmission(
+            context, Requests.readBody(context, MAX_BODY_BYTES), day, agent.powerLimitWatts());
+    PlanSet plans = submission.plans();
+    String date = day.date().toString();
+    BooleanSupplier isJoinedWithOtherPlans =
+        () -> host.isJoinedWithOtherPlans(agent.number(), date, plans).join();
+    if (!"true".equals(context.queryParam("next_run")) && isJoinedWithOtherPlans.getAsBoolean()) {
+      throw new RefusedException(
+          Reason.CONFLICT,
+          "agent "
+              + agent.id()
+              + " has joined a run for "
+              + date
+              + " with other plans; add next_run=true to store these for a repeat run");
+    }
+    try {
+      store.submitPlans(agent.number(), date, submission);
+    } catch (IOException e) {
+      LOG.error(
+          "Cannot store plans for {}; check the data directory's disk: {}", date, e.toString());
+      throw new HttpResponseException(
+          HttpStatus.INSUFFICIENT_STORAGE.getCode(),
+          "the plans could not be synced to disk ("
+              + e.getMessage()
+              + "); free space and submit them again");
+    }
+    // Checked again because the agent may have joined while the plans were being synced.
+    context.json(
+        new Receipt(
+            agent.id(),
+            day.date(),
+            plans.getPlanCount(),
+            plans.getSlotCount(),
+            plans.getDefaultIndex(),
+            isJoinedWithOtherPlans.getAsBoolean()));
+  }
+
+  private void checkRate(Context context, AgentConfig agent) {
+    Bucket bucket =
+        rateLimits.computeIfAbsent(
+            agent.number(),
+            number ->
+                Bucket.builder()
+                    .withNanosecondPrecision()
+                    .addLimit(
+                        limit ->
+                            limit.capacity(SUBMISSION_BURST).refillGreedy(1, Duration.ofSeconds(1)))
+                    .build());
+    if (!bucket.tryConsume(1)) {
+      context.header(Header.RETRY_AFTER, "1");
+      throw new TooManyRequestsResponse(
+          "agent "
+              + agent.id()
+              + " exceeds the limit of 1 submission per second after a burst of "
+              + SUBMISSION_BURST);
+    }
+  }
+
+  private DeliveryDay parseDay(String date) {
+    try {
+      return new DeliveryDay(
+          Requests.parseDate("date", date), cluster.timeZone(), cluster.slotSeconds());
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw new RefusedException(
+          Reason.INVALID, "date " + date + " is not supported: " + e.getMessage());
+    }
+  }
+
+  /** Synchronized to bound memory: a parse tree is many times larger than its {@code body}. */
+  private synchronized Submission parseSubmission(
+      Context context, byte[] body, DeliveryDay day, int maxWatts) {
+    if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
+      return new JsonPlans(day, maxWatts).parseSubmission(body);
+    }
+    var options =
+        new CsvPlans.Options(
+            Optional.ofNullable(context.queryParam("unit")),
+            Optional.ofNullable(context.queryParam("time_zone")),
+            Optional.ofNullable(context.queryParam("decimal")));
+    return new CsvPlans(day, maxWatts, options).parseSubmission(body);
+  }
+}

@@ -1,0 +1,233 @@
+openapi: 3.0.3
+info:
+  title: Treeplan host API
+  version: "1"
+  description: >-
+    A household submits its candidate plans to its own host and reads its selection there.
+    Consumption is positive. Slots and plan indices count from 0.
+security:
+  - bearer: []
+paths:
+  /v1/agents/{agent}/plans/{date}:
+    put:
+      operationId: putPlans
+      summary: Store an agent's candidate plans for a delivery day
+      description: Idempotent. A refused request leaves the earlier plans in place.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+        - name: next_run
+          in: query
+          description: If the agent has joined an unfinished run, store the plans for a repeat run.
+          schema: {type: boolean, default: false}
+        - name: unit
+          in: query
+          description: CSV only. The unit of columns whose header names none.
+          schema: {$ref: "#/components/schemas/Unit"}
+        - name: time_zone
+          in: query
+          description: CSV only. The IANA time zone of timestamps without an offset.
+          schema: {type: string}
+        - name: decimal
+          in: query
+          description: CSV only. The decimal separator, if the values leave it ambiguous.
+          schema: {type: string, enum: [point, comma]}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - type: object
+                  required: [plans]
+                  additionalProperties: false
+                  properties:
+                    plans:
+                      type: array
+                      minItems: 1
+                      maxItems: 256
+                      items: {$ref: "#/components/schemas/Plan"}
+                - $ref: "#/components/schemas/Plan"
+          text/csv:
+            schema:
+              type: string
+              description: A time column and one column per plan, or concatenated EMHASS result files.
+      responses:
+        "200":
+          description: The plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/selection/{date}:
+    get:
+      operationId: getSelection
+      summary: Read an agent's plan in the latest committed round for a delivery day
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The selected plan.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SelectedPlan"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/selections:
+    get:
+      operationId: listSelections
+      summary: Read the selections of all agents of this host; requires the host's token
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - name: round
+          in: query
+          description: Defaults to the latest committed round.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: The selections of one committed round.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/HostSelections"}
+        default: {$ref: "#/components/responses/Problem"}
+  /health:
+    get:
+      operationId: getHealth
+      summary: Report clock skew and damaged plan files
+      security: []
+      responses:
+        "200":
+          description: The host is running.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Health"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read metrics
+      security: []
+      responses:
+        "200": {description: Prometheus text format.}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: Read this document
+      security: []
+      responses:
+        "200": {description: OpenAPI in YAML.}
+components:
+  securitySchemes:
+    bearer:
+      type: http
+      scheme: bearer
+      description: An agent's api_token covers that agent; the host's api_token covers all its agents.
+  parameters:
+    Agent: {name: agent, in: path, required: true, schema: {type: string}}
+    Date: {name: date, in: path, required: true, schema: {type: string, format: date}}
+  responses:
+    Problem:
+      description: |
+        RFC 9457 problem details.
+        - 400: invalid input; `detail` names the plan, the slot and the cause.
+        - 401, 403: the token is unknown, or does not cover the agent or route.
+        - 404: no such agent, run or committed round.
+        - 409: the agent joined with other plans, has lost its plans, or reached a storage limit.
+        - 413, 429: the size or rate limit is exceeded.
+        - 503: the latest committed round cannot be confirmed; retry.
+        - 507: the plans could not be synced to disk.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+  schemas:
+    Unit: {type: string, enum: [W, kW, MW]}
+    Plan:
+      type: object
+      properties:
+        id: {type: string, maxLength: 128}
+        cost: {type: number, minimum: -1000000, maximum: 1000000, default: 0, description: Lower is preferred.}
+        default: {type: boolean, description: At most one plan. Without one the first plan is the default.}
+        payload: {description: Any JSON of at most 12288 bytes. It is returned with the selection.}
+      oneOf:
+        - title: Schedule
+          required: [start, duration, unit, values]
+          properties:
+            start: {type: string, format: date-time}
+            duration: {type: string, example: PT24H, description: The ISO 8601 duration of all values.}
+            unit: {$ref: "#/components/schemas/Unit"}
+            values: {type: array, items: {type: number}, description: Must cover the delivery day.}
+            sign-convention: {type: string, enum: [consumption-positive, production-positive]}
+        - title: EMHASS response
+          required: [plan]
+          properties:
+            status: {type: string, enum: [ok]}
+            plan:
+              type: array
+              items:
+                type: object
+                required: [timestamp, P_grid]
+                properties:
+                  timestamp: {type: string, format: date-time}
+                  P_grid: {type: number}
+                  optim_status: {type: string}
+    Receipt:
+      type: object
+      properties:
+        agent_id: {type: string}
+        date: {type: string, format: date}
+        plan_count: {type: integer}
+        slot_count: {type: integer}
+        default_index: {type: integer}
+        next_run_only: {type: boolean, description: An unfinished run keeps counting the earlier plans.}
+    CountedAs: {type: string, enum: [plan, standard_profile]}
+    SelectedPlan:
+      type: object
+      properties:
+        agent_id: {type: string}
+        run: {type: string}
+        round: {type: integer}
+        final: {type: boolean}
+        counted_as: {$ref: "#/components/schemas/CountedAs"}
+        plan_index: {type: integer, nullable: true}
+        id: {type: string, nullable: true}
+        cost: {type: number, nullable: true}
+        default: {type: boolean, nullable: true}
+        start: {type: string, format: date-time}
+        duration: {type: string}
+        slot_seconds: {type: integer}
+        unit: {type: string, enum: [W]}
+        values: {type: array, items: {type: integer}}
+        payload: {description: The submitted payload or null.}
+    HostSelections:
+      type: object
+      properties:
+        run: {type: string}
+        round: {type: integer}
+        final: {type: boolean}
+        selections:
+          type: array
+          items:
+            type: object
+            properties:
+              agent_id: {type: string}
+              counted_as: {$ref: "#/components/schemas/CountedAs"}
+              plan_index: {type: integer, nullable: true}
+              watts: {type: array, items: {type: integer}}
+        unresolved_agent_ids:
+          type: array
+          items: {type: string}
+          description: Agents that are counted at a plan that they have lost. They are absent from selections.
+    Health:
+      type: object
+      properties:
+        status: {type: string, enum: [ok, degraded]}
+        agent_count: {type: integer}
+        clock_skew_seconds: {type: integer, nullable: true, description: Local time minus ledger time.}
+        damaged_file_count: {type: integer}
+        warnings: {type: array, items: {type: string}}
+    Problem:
+      type: object
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
