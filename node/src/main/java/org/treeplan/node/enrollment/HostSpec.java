@@ -26,7 +26,7 @@ public record HostSpec(
   public record Agent(String id, long dailyWattHours, int powerLimitWatts) {}
 
   /** Returns the configuration, with new API tokens, once the ledger has assigned the numbers. */
-  public HostConfig createConfig(
+  HostConfig createConfig(
       ClusterConfig cluster, int host, int firstAgent, List<byte[]> secrets) {
     List<AgentConfig> configs = new ArrayList<>();
     for (int index = 0; index < agents.size(); index++) {

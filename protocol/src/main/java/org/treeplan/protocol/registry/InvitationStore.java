@@ -1,18 +1,19 @@
 package org.treeplan.protocol.registry;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.treeplan.protocol.runtime.RefusedException;
-
+import java.util.TreeMap;
 /**
- * The invitations. A consumed or superseded one is kept until it expires, so that a replayed
- * command cannot restore it.
+ * The invitations. A redeemed or cancelled one is closed, and kept until it expires so that a
+ * replayed command cannot restore it.
  */
 final class InvitationStore {
   private final Map<String, Invitation> invitationsByHash = new TreeMap<>();
-  private final Map<String, Invitation> pendingByAgentId = new TreeMap<>();
+  private final Map<String, List<Invitation>> pendingByAgentId = new TreeMap<>();
 
   InvitationStore(List<Invitation> pending, List<Invitation> closed) {
     closed.forEach(invitation -> invitationsByHash.put(invitation.tokenHash(), invitation));
@@ -21,44 +22,49 @@ final class InvitationStore {
 
   void addInvitation(Invitation invitation) {
     invitationsByHash.put(invitation.tokenHash(), invitation);
-    pendingByAgentId.put(invitation.agentId(), invitation);
+    pendingByAgentId.computeIfAbsent(invitation.agentId(), agentId -> new ArrayList<>(1)).add(invitation);
   }
 
-  boolean containsHash(String tokenHash) {
-    return invitationsByHash.containsKey(tokenHash);
+  Optional<Invitation> findInvitation(String tokenHash) {
+    return Optional.ofNullable(invitationsByHash.get(tokenHash));
   }
 
   Invitation getPending(String tokenHash, long nowMillis) {
-    Invitation invitation = invitationsByHash.get(tokenHash);
-    if (invitation == null || !isPending(invitation) || invitation.expiresAtMillis() <= nowMillis) {
-      throw new RefusedException(
-          RefusedException.Reason.FORBIDDEN,
-          "the enrollment token is unknown, expired, superseded or already used; ask the operator for a new one");
-    }
-    return invitation;
+    return findInvitation(tokenHash).filter(invitation -> isPending(invitation) && invitation.expiresAtMillis() > nowMillis)
+        .orElseThrow(() -> new RefusedException(RefusedException.Reason.FORBIDDEN,
+          "the enrollment token is unknown, expired, cancelled or already used; ask the operator for a new one"));
   }
 
-  void closeInvitation(String agentId) {
+  void closeInvitation(Invitation invitation) {
+    List<Invitation> pending = pendingByAgentId.get(invitation.agentId());
+    if (pending != null && pending.remove(invitation) && pending.isEmpty()) {
+      closeInvitations(invitation.agentId());
+    }
+  }
+
+  void closeInvitations(String agentId) {
     pendingByAgentId.remove(agentId);
   }
 
   void removeExpired(long nowMillis) {
     Predicate<Invitation> isExpired = invitation -> invitation.expiresAtMillis() <= nowMillis;
+    invitationsByHash.values().stream().filter(isExpired).forEach(this::closeInvitation);
     invitationsByHash.values().removeIf(isExpired);
-    pendingByAgentId.values().removeIf(isExpired);
+  }
+
+  List<Invitation> listPending(String agentId) {
+    return List.copyOf(pendingByAgentId.getOrDefault(agentId, List.of()));
   }
 
   List<Invitation> listPending() {
-    return List.copyOf(pendingByAgentId.values());
+    return pendingByAgentId.values().stream().flatMap(List::stream).toList();
   }
 
   List<Invitation> listClosed() {
-    return invitationsByHash.values().stream()
-        .filter(invitation -> !isPending(invitation))
-        .toList();
+    return invitationsByHash.values().stream().filter(invitation -> !isPending(invitation)).toList();
   }
 
   private boolean isPending(Invitation invitation) {
-    return invitation.equals(pendingByAgentId.get(invitation.agentId()));
+    return listPending(invitation.agentId()).contains(invitation);
   }
 }

@@ -81,12 +81,16 @@ public final class Registry {
       addHost(add);
     } else if (command instanceof RegistryCommand.Invite invite) {
       addInvitations(invite.invitations(), nowMillis);
+    } else if (command instanceof RegistryCommand.CancelInvitations cancel) {
+      cancel.invitations().forEach(invitations::closeInvitation);
     } else if (command instanceof RegistryCommand.Redeem redeem) {
       redeemInvitation(redeem, nowMillis);
     } else if (command instanceof RegistryCommand.RemoveAgent remove) {
       removeAgent(getAgent(remove.agent()));
     } else if (command instanceof RegistryCommand.RevokeKey revoke) {
       revokeKey(revoke.keyFingerprint());
+    } else if (command instanceof RegistryCommand.RotateKey rotate) {
+      rotateKey(rotate.oldFingerprint(), rotate.newFingerprint());
     } else if (command instanceof RegistryCommand.AddCredential add) {
       credentials.addCredential(add.credential());
     } else {
@@ -160,6 +164,26 @@ public final class Registry {
     return Optional.ofNullable(hostsByKey.get(keyFingerprint)).map(hosts::get);
   }
 
+  /** Like {@link #findHostByKey}, but refuses with {@code FORBIDDEN} if there is no such host. */
+  public HostEntry getHostByKey(String keyFingerprint) {
+    return findHostByKey(keyFingerprint).orElseThrow(() -> new RefusedException(Reason.FORBIDDEN,
+        "the TLS key is unknown or revoked; ask the operator for a replacement token"));
+  }
+
+  /** Returns the invitation with {@code tokenHash}, which may be closed or expired. */
+  public Optional<Invitation> findInvitation(String tokenHash) {
+    return invitations.findInvitation(tokenHash);
+  }
+
+  /** Returns a redeemable invitation, or refuses with {@code FORBIDDEN}. */
+  public Invitation getPendingInvitation(String tokenHash, long nowMillis) {
+    return invitations.getPending(tokenHash, nowMillis);
+  }
+
+  public List<Invitation> listPendingInvitations(String agentId) {
+    return invitations.listPending(agentId);
+  }
+
   /** Returns the valid credential whose bearer token is {@code token}. */
   public Optional<ApiCredential> findCredential(String token) {
     return credentials.findCredential(Fingerprints.hashToken(token));
@@ -183,7 +207,7 @@ public final class Registry {
       Checks.requireValid(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
       requireEnrollment(agentId, false);
     }
-    agents.ids().forEach(invitations::closeInvitation);
+    agents.ids().forEach(invitations::closeInvitations);
     HostRecord host =
         new HostRecord(
             hosts.size(), command.name(), command.address(), Optional.of(command.keyFingerprint()));
@@ -209,7 +233,7 @@ public final class Registry {
             .filter(
                 invitation ->
                     invitation.expiresAtMillis() > nowMillis
-                        && !invitations.containsHash(invitation.tokenHash()))
+                        && findInvitation(invitation.tokenHash()).isEmpty())
             .toList();
     Set<String> distinctIds = new HashSet<>();
     for (Invitation invitation : added) {
@@ -234,26 +258,29 @@ public final class Registry {
             List.of(new AgentTable.Row(agentId, command.publicKey(), invitation.dailyWattHours())));
     Optional<AgentRecord> previous = findAgent(agentId);
     if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
-      replaceKey(previous.get(), command.address(), key);
-      invitations.closeInvitation(agentId);
+      HostEntry entry = hosts.get(previous.get().host());
+      Checks.require(entry.agents().ids().size() == 1, Reason.CONFLICT,
+        "agent '%s' shares host '%s' with other agents; enroll it with a new secret", agentId, entry.host().name());
+      replaceKey(entry.host(), command.address(), key);
+      invitations.closeInvitations(agentId);
     } else {
       previous.ifPresent(this::removeAgent);
       addHost(new RegistryCommand.AddHost(agentId, command.address(), key, agents));
     }
   }
 
+  private void rotateKey(String oldFingerprint, String newFingerprint) {
+    if (!isKnownKey(newFingerprint)) {
+      HostRecord host = getHostByKey(oldFingerprint).host();
+      replaceKey(host, host.address(), newFingerprint);
+    }
+  }
+
   /** Keeps the host number, because the frozen rosters of existing runs refer to it. */
-  private void replaceKey(AgentRecord agent, Optional<String> address, String keyFingerprint) {
-    HostEntry entry = hosts.get(agent.host());
-    Checks.require(
-        entry.agents().ids().size() == 1,
-        Reason.CONFLICT,
-        "agent '%s' shares host '%s' with other agents; enroll it with a new secret",
-        agent.id(),
-        entry.host().name());
-    entry.host().keyFingerprint().ifPresent(this::revokeKey);
-    updateHost(agent.host(), address, Optional.of(keyFingerprint));
-    hostsByKey.put(keyFingerprint, agent.host());
+  private void replaceKey(HostRecord host, Optional<String> address, String keyFingerprint) {
+    host.keyFingerprint().ifPresent(this::revokeKey);
+    updateHost(host.number(), address, Optional.of(keyFingerprint));
+    hostsByKey.put(keyFingerprint, host.number());
   }
 
   private void removeAgent(AgentRecord agent) {
@@ -261,7 +288,7 @@ public final class Registry {
       return;
     }
     removedAgents.set(agent.number());
-    invitations.closeInvitation(agent.id());
+    invitations.closeInvitations(agent.id());
     HostEntry entry = hosts.get(agent.host());
     if (removedAgents.nextClearBit(entry.firstAgent()) >= entry.getEndAgent()) {
       entry.host().keyFingerprint().ifPresent(this::revokeKey);

@@ -11,8 +11,10 @@ public sealed interface RegistryCommand {
   record AddHost(String name, Optional<String> address, String keyFingerprint, AgentTable agents)
       implements RegistryCommand {}
 
-  /** Stores invitations. Each invalidates the earlier ones for its agent id. */
+  /** Stores invitations. Redeeming one closes all others for the same agent id. */
   record Invite(List<Invitation> invitations) implements RegistryCommand {}
+
+  record CancelInvitations(List<Invitation> invitations) implements RegistryCommand {}
 
   /** Consumes an invitation for the device with the given TLS key and agent public key. */
   record Redeem(String tokenHash, Optional<String> address, String keyFingerprint, byte[] publicKey)
@@ -23,6 +25,9 @@ public sealed interface RegistryCommand {
 
   /** Revokes a TLS key. The host's agents stay in the roster, unreachable. */
   record RevokeKey(String keyFingerprint) implements RegistryCommand {}
+
+  /** Revokes a valid TLS key and gives its host another. */
+  record RotateKey(String oldFingerprint, String newFingerprint) implements RegistryCommand {}
 
   record AddCredential(ApiCredential credential) implements RegistryCommand {}
 
