@@ -13,6 +13,8 @@ import org.treeplan.cli.command.ExportCommand;
 import org.treeplan.cli.command.RunCommand;
 import org.treeplan.cli.command.ScheduleCommand;
 import org.treeplan.cli.command.StatusCommand;
+import org.treeplan.cli.enroll.EnrollCommand;
+import org.treeplan.cli.enroll.InitCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,6 +40,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ScheduleCommand.class,
       StatusCommand.class,
       ExportCommand.class,
+      InitCommand.class,
+      EnrollCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -16,6 +16,8 @@ public record AgentConfig(
     String apiToken,
     int powerLimitWatts,
     int minMoversFloor) {
+  public static final int DEFAULT_POWER_LIMIT_WATTS = 100_000;
+
   public AgentConfig {
     ConfigFiles.requireField("id", id);
     ConfigFiles.requireField("api_token", apiToken);

@@ -41,20 +41,20 @@ public final class ConfigFiles {
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(config));
   }
 
-  static void requireVersion(Path file, int version) {
+  private static void requireVersion(Path file, int version) {
     if (version != VERSION) {
       throw new IllegalArgumentException(
           file + ": version is " + version + ", expected " + VERSION);
     }
   }
 
-  static void requireField(String name, @Nullable Object value) {
+  public static void requireField(String name, @Nullable Object value) {
     if (value == null || value.equals("")) {
       throw new IllegalArgumentException(name + " is missing");
     }
   }
 
-  static void requirePositive(String name, int value) {
+  public static void requirePositive(String name, int value) {
     if (value < 1) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least 1");
     }

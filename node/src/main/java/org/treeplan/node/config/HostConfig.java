@@ -24,6 +24,9 @@ public record HostConfig(
     List<AgentConfig> agents) {
   public static final String FILE_NAME = "host.json";
 
+  /** The transport port. The HTTP API uses the next one. */
+  public static final int DEFAULT_PORT = 7410;
+
   public HostConfig {
     ConfigFiles.requireField("cluster", cluster);
     ConfigFiles.requireField("api_address", apiAddress);

@@ -1,21 +1,22 @@
 package org.treeplan.node.enrollment;
 
-import java.util.stream.Collectors;
-import org.treeplan.node.config.Endpoint;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.treeplan.node.config.Endpoint;
 
 /**
  * All that a home needs to enroll. It contains the CA certificate, so the home authenticates the
  * ledger before it sends {@code secret}.
  */
 public record EnrollmentToken(String secret, List<Endpoint> replicas, X509Certificate authority) {
+  public static final int DEFAULT_VALID_DAYS = 30;
   private static final String VERSION_PREFIX = "treeplan1";
 
   /** Returns {@code treeplan1.<secret>.<replicas>.<CA>}; the last two are URL-safe Base64. */
@@ -23,7 +24,12 @@ public record EnrollmentToken(String secret, List<Endpoint> replicas, X509Certif
     Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
     String addresses = replicas.stream().map(Endpoint::toString).collect(Collectors.joining(","));
     try {
-      return String.join(".", VERSION_PREFIX, secret, base64.encodeToString(addresses.getBytes(StandardCharsets.UTF_8)), base64.encodeToString(authority.getEncoded()));
+      return String.join(
+          ".",
+          VERSION_PREFIX,
+          secret,
+          base64.encodeToString(addresses.getBytes(StandardCharsets.UTF_8)),
+          base64.encodeToString(authority.getEncoded()));
     } catch (CertificateException e) {
       throw new IllegalStateException("the CA certificate cannot be encoded", e);
     }
@@ -31,7 +37,10 @@ public record EnrollmentToken(String secret, List<Endpoint> replicas, X509Certif
 
   /** Inverts {@link #encode}, ignoring the whitespace that mail clients insert. */
   public static EnrollmentToken parse(String text) {
-    String problem = "the enrollment token is truncated or malformed; expected the complete text that starts with '" + VERSION_PREFIX + ".'";
+    String problem =
+        "the enrollment token is truncated or malformed; expected the complete text that starts with '"
+            + VERSION_PREFIX
+            + ".'";
     String[] fields = text.replaceAll("[\\h\\v\\p{Cf}]", "").split("\\.", -1);
     if (fields.length != 4 || !fields[0].equals(VERSION_PREFIX)) {
       throw new IllegalArgumentException(problem);
@@ -39,8 +48,12 @@ public record EnrollmentToken(String secret, List<Endpoint> replicas, X509Certif
     try {
       Base64.Decoder base64 = Base64.getUrlDecoder();
       String addresses = new String(base64.decode(fields[2]), StandardCharsets.UTF_8);
-      return new EnrollmentToken(fields[1], Stream.of(addresses.split(",", -1)).map(Endpoint::parse).toList(),
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(base64.decode(fields[3]))));
+      return new EnrollmentToken(
+          fields[1],
+          Stream.of(addresses.split(",", -1)).map(Endpoint::parse).toList(),
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(base64.decode(fields[3]))));
     } catch (IllegalArgumentException | CertificateException e) {
       throw new IllegalArgumentException(problem, e);
     }

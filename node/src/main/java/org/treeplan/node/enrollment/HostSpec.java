@@ -26,8 +26,7 @@ public record HostSpec(
   public record Agent(String id, long dailyWattHours, int powerLimitWatts) {}
 
   /** Returns the configuration, with new API tokens, once the ledger has assigned the numbers. */
-  HostConfig createConfig(
-      ClusterConfig cluster, int host, int firstAgent, List<byte[]> secrets) {
+  HostConfig createConfig(ClusterConfig cluster, int host, int firstAgent, List<byte[]> secrets) {
     List<AgentConfig> configs = new ArrayList<>();
     for (int index = 0; index < agents.size(); index++) {
       Agent agent = agents.get(index);

@@ -14,6 +14,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.config.Secrets;
+import org.treeplan.node.raft.BootstrapMarker;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -166,6 +167,7 @@ public final class Provisioner {
     authority.write(configDirectory);
     config.issueCredentials(authority).write(configDirectory);
     initialRegistry.write(configDirectory);
+    BootstrapMarker.create(configDirectory);
     config.write(configDirectory);
   }
 }

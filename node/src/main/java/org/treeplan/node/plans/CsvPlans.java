@@ -21,6 +21,10 @@ import org.treeplan.node.plans.CsvTable.Row;
  * plan and an optional {@code cost} row. The first plan is the default.
  */
 public final class CsvPlans {
+  private static final String EXPECTED_COLUMNS =
+      "a column named time, start or timestamp, and one column per plan";
+  private static final Pattern TIME_HEADER =
+      Pattern.compile("(?i)time|start|time[ _]?stamp|(date|start)[ _]?time");
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)date");
   private static final Pattern GRID_HEADER = Pattern.compile("(?i)" + EmhassPlan.GRID_COLUMN);
   private static final Pattern IGNORED_HEADER =
@@ -52,7 +56,8 @@ public final class CsvPlans {
   /** Throws a {@link RefusedException} that names the plan, the slot or line, and the cause. */
   public Submission parseSubmission(byte[] body) {
     var candidates = new ArrayList<Candidate>();
-    for (CsvTable table : CsvTable.parseTables(PlanValues.decodeText(body))) {
+    for (CsvTable table :
+        CsvTable.parseTables(PlanValues.decodeText(body), TIME_HEADER, EXPECTED_COLUMNS)) {
       int columnCount = table.header().cells().size();
       for (Row row : table.rows()) {
         if (row.cells().size() > columnCount) {
@@ -96,7 +101,7 @@ public final class CsvPlans {
 
   private void addSpreadsheetPlans(CsvTable table, List<Candidate> candidates) {
     Row header = table.header();
-    int timeColumn = header.findColumn(CsvTable.TIME_HEADER);
+    int timeColumn = header.findColumn(TIME_HEADER);
     // An unnamed first column is the index of a data frame.
     List<Integer> planColumns =
         IntStream.range(header.getCell(0).isEmpty() ? 1 : 0, header.cells().size())

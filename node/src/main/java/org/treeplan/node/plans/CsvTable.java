@@ -12,21 +12,19 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** A CSV header that has a time column, and the non-empty rows below it. */
-record CsvTable(char delimiter, Row header, List<Row> rows) {
-  static final Pattern TIME_HEADER =
-      Pattern.compile("(?i)time|start|time[ _]?stamp|(date|start)[ _]?time");
+/** A CSV header and the non-empty rows below it. */
+public record CsvTable(char delimiter, Row header, List<Row> rows) {
 
   private static final String DELIMITERS = ",;\t|";
 
   /** The stripped cells of a record, without trailing empty cells. */
-  record Row(long lineNumber, List<String> cells) {
-    String getCell(int column) {
+  public record Row(long lineNumber, List<String> cells) {
+    public String getCell(int column) {
       return column < cells.size() ? cells.get(column) : "";
     }
 
     /** Returns the index of the first cell that matches {@code name}, or -1. */
-    int findColumn(Pattern name) {
+    public int findColumn(Pattern name) {
       return IntStream.range(0, cells.size())
           .filter(column -> name.matcher(cells.get(column)).matches())
           .findFirst()
@@ -35,14 +33,15 @@ record CsvTable(char delimiter, Row header, List<Row> rows) {
   }
 
   /**
-   * Returns one table per header row, so files can be concatenated. Rows above the first header and
-   * comment rows are skipped.
+   * Returns one table per row that has a {@code headerCell}, so files can be concatenated. Rows
+   * above the first header and comment rows are skipped.
    */
-  static List<CsvTable> parseTables(String text) {
+  public static List<CsvTable> parseTables(
+      String text, Pattern headerCell, String expectedColumns) {
     for (int index = 0; index < DELIMITERS.length(); index++) {
       var tables = new ArrayList<CsvTable>();
       try {
-        readTables(text, DELIMITERS.charAt(index), tables);
+        readTables(text, DELIMITERS.charAt(index), headerCell, tables);
       } catch (IOException | UncheckedIOException e) {
         // Before a header is found, a syntax error only rules out this delimiter.
         if (!tables.isEmpty()) {
@@ -55,11 +54,11 @@ record CsvTable(char delimiter, Row header, List<Row> rows) {
       }
     }
     throw InputErrors.createError(
-        "found no header row; expected UTF-8 CSV with a column named time, start or timestamp, and one column per plan");
+        "found no header row; expected UTF-8 CSV with " + expectedColumns);
   }
 
-  private static void readTables(String text, char delimiter, List<CsvTable> tables)
-      throws IOException {
+  private static void readTables(
+      String text, char delimiter, Pattern headerCell, List<CsvTable> tables) throws IOException {
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
@@ -77,7 +76,7 @@ record CsvTable(char delimiter, Row header, List<Row> rows) {
           cells.remove(cells.size() - 1);
         }
         var row = new Row(parser.getCurrentLineNumber(), cells);
-        if (cells.size() > 1 && row.findColumn(TIME_HEADER) >= 0) {
+        if (cells.size() > 1 && row.findColumn(headerCell) >= 0) {
           tables.add(new CsvTable(delimiter, row, new ArrayList<>()));
         } else if (!cells.isEmpty() && !tables.isEmpty()) {
           tables.get(tables.size() - 1).rows().add(row);

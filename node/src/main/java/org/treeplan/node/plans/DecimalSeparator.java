@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** The number notation of a spreadsheet's CSV: {@code 1,234.5} or {@code 1.234,5}. */
-enum DecimalSeparator {
+public enum DecimalSeparator {
   POINT('.', ','),
   COMMA(',', '.');
 
@@ -38,7 +38,7 @@ enum DecimalSeparator {
    * Returns the notation of the first cell that is valid in only one of them. Without such a cell,
    * a value like {@code 1.234} is refused as ambiguous, except in a comma-delimited file.
    */
-  static DecimalSeparator inferFrom(List<String> cells, char delimiter) {
+  public static DecimalSeparator inferFrom(List<String> cells, char delimiter) {
     for (String cell : cells) {
       if (POINT.isNumber(cell) != COMMA.isNumber(cell)) {
         return POINT.isNumber(cell) ? POINT : COMMA;
@@ -56,7 +56,7 @@ enum DecimalSeparator {
   }
 
   /** Rewrites {@code cell} with a decimal point and without grouping. */
-  String normalizeNumber(String cell) {
+  public String normalizeNumber(String cell) {
     if (!isNumber(cell)) {
       throw InputErrors.createError(
           InputErrors.quoteText(cell)

@@ -8,11 +8,11 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** Parses, range-checks and rounds the numbers of a plan. Every input format uses these rules. */
-final class PlanValues {
+public final class PlanValues {
   private PlanValues() {}
 
   /** Decodes UTF-8 and drops byte order marks. */
-  static String decodeText(byte[] bytes) {
+  public static String decodeText(byte[] bytes) {
     return new String(bytes, StandardCharsets.UTF_8).replace("\uFEFF", "");
   }
 

@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.treeplan.protocol.runtime.RefusedException;
-import java.util.TreeMap;
+
 /**
  * The invitations. A redeemed or cancelled one is closed, and kept until it expires so that a
  * replayed command cannot restore it.
@@ -22,7 +23,9 @@ final class InvitationStore {
 
   void addInvitation(Invitation invitation) {
     invitationsByHash.put(invitation.tokenHash(), invitation);
-    pendingByAgentId.computeIfAbsent(invitation.agentId(), agentId -> new ArrayList<>(1)).add(invitation);
+    pendingByAgentId
+        .computeIfAbsent(invitation.agentId(), agentId -> new ArrayList<>(1))
+        .add(invitation);
   }
 
   Optional<Invitation> findInvitation(String tokenHash) {
@@ -30,9 +33,13 @@ final class InvitationStore {
   }
 
   Invitation getPending(String tokenHash, long nowMillis) {
-    return findInvitation(tokenHash).filter(invitation -> isPending(invitation) && invitation.expiresAtMillis() > nowMillis)
-        .orElseThrow(() -> new RefusedException(RefusedException.Reason.FORBIDDEN,
-          "the enrollment token is unknown, expired, cancelled or already used; ask the operator for a new one"));
+    return findInvitation(tokenHash)
+        .filter(invitation -> isPending(invitation) && invitation.expiresAtMillis() > nowMillis)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    RefusedException.Reason.FORBIDDEN,
+                    "the enrollment token is unknown, expired, cancelled or already used; ask the operator for a new one"));
   }
 
   void closeInvitation(Invitation invitation) {
@@ -61,7 +68,9 @@ final class InvitationStore {
   }
 
   List<Invitation> listClosed() {
-    return invitationsByHash.values().stream().filter(invitation -> !isPending(invitation)).toList();
+    return invitationsByHash.values().stream()
+        .filter(invitation -> !isPending(invitation))
+        .toList();
   }
 
   private boolean isPending(Invitation invitation) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.topology.Roster;
 
@@ -166,8 +167,12 @@ public final class Registry {
 
   /** Like {@link #findHostByKey}, but refuses with {@code FORBIDDEN} if there is no such host. */
   public HostEntry getHostByKey(String keyFingerprint) {
-    return findHostByKey(keyFingerprint).orElseThrow(() -> new RefusedException(Reason.FORBIDDEN,
-        "the TLS key is unknown or revoked; ask the operator for a replacement token"));
+    return findHostByKey(keyFingerprint)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    Reason.FORBIDDEN,
+                    "the TLS key is unknown or revoked; ask the operator for a replacement token"));
   }
 
   /** Returns the invitation with {@code tokenHash}, which may be closed or expired. */
@@ -259,8 +264,12 @@ public final class Registry {
     Optional<AgentRecord> previous = findAgent(agentId);
     if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
       HostEntry entry = hosts.get(previous.get().host());
-      Checks.require(entry.agents().ids().size() == 1, Reason.CONFLICT,
-        "agent '%s' shares host '%s' with other agents; enroll it with a new secret", agentId, entry.host().name());
+      Checks.require(
+          entry.agents().ids().size() == 1,
+          Reason.CONFLICT,
+          "agent '%s' shares host '%s' with other agents; enroll it with a new secret",
+          agentId,
+          entry.host().name());
       replaceKey(entry.host(), command.address(), key);
       invitations.closeInvitations(agentId);
     } else {

@@ -1,29 +1,30 @@
 package org.treeplan.protocol.registry;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import org.treeplan.protocol.runtime.RefusedException;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.registry.RegistryCommand.AddCredential;
 import org.treeplan.protocol.registry.RegistryCommand.AddHost;
+import org.treeplan.protocol.registry.RegistryCommand.CancelInvitations;
 import org.treeplan.protocol.registry.RegistryCommand.Invite;
 import org.treeplan.protocol.registry.RegistryCommand.Redeem;
 import org.treeplan.protocol.registry.RegistryCommand.RemoveAgent;
+import org.treeplan.protocol.registry.RegistryCommand.RevokeCredential;
 import org.treeplan.protocol.registry.RegistryCommand.RevokeKey;
 import org.treeplan.protocol.registry.RegistryCommand.RotateKey;
-import org.treeplan.protocol.registry.RegistryCommand.CancelInvitations;
-import org.treeplan.protocol.registry.RegistryCommand.AddCredential;
-import org.treeplan.protocol.registry.RegistryCommand.RevokeCredential;
-import org.treeplan.protocol.wire.Codec;
-import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.topology.Roster.Range;
+import org.treeplan.protocol.wire.Codec;
 
 class RegistryTest {
   private static final long EXPIRY_MILLIS = 1000;
@@ -33,12 +34,20 @@ class RegistryTest {
 
   @Test
   void splitsRosterRangesAtRemovedAgents() {
-    applyCommands(createHost("first", "a", "b", "c", "d"), createHost("second", "e", "f"), new RemoveAgent(1), new RemoveAgent(4));
+    applyCommands(
+        createHost("first", "a", "b", "c", "d"),
+        createHost("second", "e", "f"),
+        new RemoveAgent(1),
+        new RemoveAgent(4));
 
-    assertThat(registry.createRoster().ranges()).containsExactly(new Range(0, 1, 0, true), new Range(2, 2, 0, true), new Range(5, 1, 1, true));
+    assertThat(registry.createRoster().ranges())
+        .containsExactly(
+            new Range(0, 1, 0, true), new Range(2, 2, 0, true), new Range(5, 1, 1, true));
     assertThat(registry.findAgent("b")).isEmpty();
     assertThat(registry.getAgent(1).id()).isEqualTo("b");
-    assertThat(registry.listAgents(1, 3)).extracting(AgentRecord::id).containsExactly("c", "d", "f");
+    assertThat(registry.listAgents(1, 3))
+        .extracting(AgentRecord::id)
+        .containsExactly("c", "d", "f");
   }
 
   @Test
@@ -53,7 +62,8 @@ class RegistryTest {
   @Test
   void redeemsOneInvitationPerAgentBeforeExpiry() {
     applyCommands(createInvite("first", "a", false), createInvite("second", "a", false));
-    assertThatThrownBy(() -> registry.apply(createRedeem("first", "key", 1), EXPIRY_MILLIS)).hasMessageContaining("expired");
+    assertThatThrownBy(() -> registry.apply(createRedeem("first", "key", 1), EXPIRY_MILLIS))
+        .hasMessageContaining("expired");
 
     applyCommands(createRedeem("first", "key", 1));
 
@@ -64,8 +74,11 @@ class RegistryTest {
 
   @Test
   void keepsAgentNumberOnlyIfSecretIsRestored() {
-    applyCommands(createInvite("first", "a", false), createRedeem("first", "key-1", 1),
-        createInvite("restored", "a", true), createRedeem("restored", "key-2", 1));
+    applyCommands(
+        createInvite("first", "a", false),
+        createRedeem("first", "key-1", 1),
+        createInvite("restored", "a", true),
+        createRedeem("restored", "key-2", 1));
     assertThat(registry.getHostByKey("key-2").firstAgent()).isZero();
     assertThat(registry.findHostByKey("key-1")).isEmpty();
 
@@ -76,7 +89,8 @@ class RegistryTest {
 
   @Test
   void keepsRevokedHostInRosterAndRefusesItsRotation() {
-    applyCommands(createHost("key-1", "a"), new RotateKey("key-1", "key-2"), new RevokeKey("key-2"));
+    applyCommands(
+        createHost("key-1", "a"), new RotateKey("key-1", "key-2"), new RevokeKey("key-2"));
 
     assertThat(registry.createRoster().ranges()).containsExactly(new Range(0, 1, 0, false));
     assertRefused(new RotateKey("key-1", "key-3"), "revoked");
@@ -85,7 +99,8 @@ class RegistryTest {
 
   @Test
   void keepsLastOperatorCredential() {
-    applyCommands(createCredential("admin", Role.OPERATOR), createCredential("viewer", Role.READ_ONLY));
+    applyCommands(
+        createCredential("admin", Role.OPERATOR), createCredential("viewer", Role.READ_ONLY));
     assertRefused(new RevokeCredential(Fingerprints.hashToken("admin")), "last operator");
 
     applyCommands(new RevokeCredential(Fingerprints.hashToken("viewer")));
@@ -140,7 +155,9 @@ class RegistryTest {
   }
 
   private void assertRefused(RegistryCommand command, String expectedMessage) {
-    assertThatThrownBy(() -> applyCommands(command)).isInstanceOf(RefusedException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> applyCommands(command))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   private static byte[] encodeState(Registry registry) {
@@ -148,16 +165,22 @@ class RegistryTest {
   }
 
   private static AddHost createHost(String key, String... agentIds) {
-    return new AddHost(key, Optional.of("127.0.0.1:7410"), key,
-        AgentTable.of(Stream.of(agentIds).map(id -> new AgentTable.Row(id, new byte[32], 8000)).toList()));
+    return new AddHost(
+        key,
+        Optional.of("127.0.0.1:7410"),
+        key,
+        AgentTable.of(
+            Stream.of(agentIds).map(id -> new AgentTable.Row(id, new byte[32], 8000)).toList()));
   }
 
   private static Invite createInvite(String tokenHash, String agentId, boolean replacesDevice) {
-    return new Invite(List.of(new Invitation(tokenHash, agentId, 8000, EXPIRY_MILLIS, replacesDevice)));
+    return new Invite(
+        List.of(new Invitation(tokenHash, agentId, 8000, EXPIRY_MILLIS, replacesDevice)));
   }
 
   private static Redeem createRedeem(String tokenHash, String key, int publicKeyByte) {
-    return new Redeem(tokenHash, Optional.empty(), key, Arrays.copyOf(new byte[] {(byte) publicKeyByte}, 32));
+    return new Redeem(
+        tokenHash, Optional.empty(), key, Arrays.copyOf(new byte[] {(byte) publicKeyByte}, 32));
   }
 
   private static AddCredential createCredential(String token, Role role) {

@@ -1,0 +1,85 @@
+package org.treeplan.cli.enroll;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.node.config.ClientConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Secrets;
+import org.treeplan.node.enrollment.EnrollmentBodies.CredentialList;
+import org.treeplan.node.enrollment.EnrollmentBodies.CredentialRequest;
+import org.treeplan.node.enrollment.EnrollmentBodies.CredentialView;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.tls.Pem;
+import org.treeplan.protocol.registry.Fingerprints;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "credential", description = "Manage operator and read-only API credentials.")
+final class CredentialCommand {
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  private CommandSpec spec;
+
+  @Command(name = "create", description = "Create a credential and write its directory.")
+  void createCredential(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--operator", description = "Permit changes. The default is read-only.")
+          boolean isOperator,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "DIR",
+              description = "The directory to create, for use with --credentials.")
+          Path outputDirectory,
+      @Mixin ClientOptions options)
+      throws IOException, InterruptedException {
+    if (Files.exists(outputDirectory.resolve(Credentials.AUTHORITY_FILE))) {
+      throw new IllegalArgumentException(
+          outputDirectory + " already holds credentials; use a new directory");
+    }
+    ApiClient client = options.createClient();
+    DurableFiles.createDirectories(outputDirectory);
+    String token = Secrets.generateToken();
+    client.sendRequest(
+        "PUT", getPath(name), new CredentialRequest(!isOperator, Fingerprints.hashToken(token)));
+    new ClientConfig(
+            ConfigFiles.VERSION, ClientConfig.read(options.getDirectory()).replicas(), token)
+        .write(
+            outputDirectory,
+            Pem.readCertificate(options.getDirectory().resolve(Credentials.AUTHORITY_FILE)));
+    spec.commandLine().getOut().printf("Wrote credential %s to %s.%n", name, outputDirectory);
+  }
+
+  @Command(name = "revoke", description = "Revoke a credential.")
+  void revokeCredential(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions options)
+      throws IOException, InterruptedException {
+    options.createClient().sendRequest("DELETE", getPath(name), null);
+    spec.commandLine().getOut().printf("Revoked credential %s.%n", name);
+  }
+
+  @Command(name = "list", description = "List the valid credentials.")
+  void listCredentials(@Mixin ClientOptions options) throws IOException, InterruptedException {
+    for (CredentialView credential :
+        options
+            .createClient()
+            .sendJson("GET", "/v1/credentials", null, CredentialList.class)
+            .credentials()) {
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "%-10s %s%n", credential.readOnly() ? "read-only" : "operator", credential.name());
+    }
+  }
+
+  private static String getPath(String name) {
+    return "/v1/credentials/" + ApiClient.encodeSegment(name);
+  }
+}

@@ -1,0 +1,164 @@
+package org.treeplan.cli.enroll;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.config.Secrets;
+import org.treeplan.node.enrollment.EnrollmentBodies.JoinRequest;
+import org.treeplan.node.enrollment.EnrollmentBodies.JoinResponse;
+import org.treeplan.node.enrollment.EnrollmentToken;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.run.TreeSettings;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "join", description = "At a home: generate its keys and redeem a one-time token.")
+final class JoinCommand implements Callable<Integer> {
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  private CommandSpec spec;
+
+  @Option(
+      names = "--token",
+      required = true,
+      paramLabel = "TOKEN",
+      description = "The token from the operator; - reads it from standard input.")
+  private String tokenText = "";
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "DIR",
+      description = "The configuration directory to create.")
+  private Path configDirectory = Path.of("");
+
+  @Option(
+      names = "--restore",
+      paramLabel = "DIR",
+      description =
+          "Take the secret and limits from this backup of the old device's configuration.")
+  private @Nullable Path backupDirectory;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "Where other homes can connect. Without it, the home only dials out.")
+  private @Nullable Endpoint address;
+
+  @Option(
+      names = "--api-address",
+      paramLabel = "HOST:PORT",
+      description = "Where the home's HTTP API listens (default: ${DEFAULT-VALUE}).")
+  private Endpoint apiAddress = Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1);
+
+  @Option(
+      names = "--power-limit-watts",
+      paramLabel = "W",
+      description =
+          "The largest power accepted in a plan (default: "
+              + AgentConfig.DEFAULT_POWER_LIMIT_WATTS
+              + ").")
+  private @Nullable Integer powerLimitWatts;
+
+  @Option(
+      names = "--min-movers",
+      paramLabel = "N",
+      description =
+          "Refuse runs that open sums of fewer changes (default: "
+              + TreeSettings.DEFAULT_MIN_MOVERS
+              + ").")
+  private @Nullable Integer minMoversFloor;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    if (Files.exists(configDirectory.resolve(HostConfig.FILE_NAME))
+        || Files.exists(configDirectory.resolve(LedgerConfig.FILE_NAME))) {
+      throw new IllegalArgumentException(
+          configDirectory
+              + " is already configured, and its keys are never overwritten; use a new directory");
+    }
+    EnrollmentToken token =
+        EnrollmentToken.parse(
+            tokenText.equals("-")
+                ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8)
+                : tokenText);
+    Optional<AgentConfig> backup =
+        backupDirectory == null ? Optional.empty() : Optional.of(readBackup(backupDirectory));
+    int powerLimit =
+        Objects.requireNonNullElse(
+            powerLimitWatts,
+            backup.map(AgentConfig::powerLimitWatts).orElse(AgentConfig.DEFAULT_POWER_LIMIT_WATTS));
+    int floor =
+        Objects.requireNonNullElse(
+            minMoversFloor,
+            backup.map(AgentConfig::minMoversFloor).orElse(TreeSettings.DEFAULT_MIN_MOVERS));
+    ConfigFiles.requirePositive("--power-limit-watts", powerLimit);
+    ConfigFiles.requirePositive("--min-movers", floor);
+
+    PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
+    byte[] secret = backup.map(AgentConfig::secret).orElse(keys.agentSecret());
+    JoinResponse response =
+        ApiClient.createForLedger(token.authority(), token.replicas(), token.secret())
+            .sendJson(
+                "POST",
+                "/v1/enrollments",
+                new JoinRequest(
+                    keys.tlsPublicKey(), AgentIdentity.derivePublicKey(secret), address),
+                JoinResponse.class);
+
+    keys.toCredentials(token.authority(), response.certificate()).write(configDirectory);
+    AgentConfig agent =
+        new AgentConfig(
+            response.agentId(),
+            response.agentNumber(),
+            secret,
+            Secrets.generateToken(),
+            powerLimit,
+            floor);
+    new HostConfig(
+            ConfigFiles.VERSION,
+            response.hostNumber(),
+            agent.id(),
+            response.cluster(),
+            address,
+            apiAddress,
+            Secrets.generateToken(),
+            List.of(agent))
+        .write(configDirectory);
+    PendingKeys.deleteFile(configDirectory);
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Enrolled %s as agent number %d.%nStart it with: treeplan host --config %s%nIts API is %s, with the api_token in %s. Back up that directory.%n",
+            agent.id(),
+            agent.number(),
+            configDirectory,
+            apiAddress.toHttpsUrl(),
+            configDirectory.resolve(HostConfig.FILE_NAME));
+    return 0;
+  }
+
+  private static AgentConfig readBackup(Path directory) throws IOException {
+    List<AgentConfig> agents = HostConfig.read(directory).agents();
+    if (agents.size() != 1) {
+      throw new IllegalArgumentException(
+          directory + " has " + agents.size() + " agents, expected 1");
+    }
+    return agents.get(0);
+  }
+}

@@ -1,0 +1,51 @@
+package org.treeplan.cli.enroll;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Secrets;
+import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.tls.Pem;
+
+/**
+ * Keys that are synced to disk before the ledger learns of them. A command that is interrupted
+ * after the ledger's commit finds them when it is repeated, and so receives the same identity.
+ */
+record PendingKeys(int version, byte[] tlsPublicKey, byte[] tlsPrivateKey, byte[] agentSecret) {
+  private static final String FILE_NAME = "pending-keys.json";
+
+  static PendingKeys readOrCreate(Path configDirectory) throws IOException {
+    Path file = configDirectory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      KeyPair keys = Certificates.generateKeyPair();
+      ConfigFiles.writeFile(
+          file,
+          new PendingKeys(
+              ConfigFiles.VERSION,
+              keys.getPublic().getEncoded(),
+              keys.getPrivate().getEncoded(),
+              Secrets.generateAgentSecret()));
+    }
+    return ConfigFiles.readFile(file, PendingKeys.class);
+  }
+
+  static void deleteFile(Path configDirectory) throws IOException {
+    DurableFiles.deleteRecursively(configDirectory.resolve(FILE_NAME));
+  }
+
+  Credentials toCredentials(X509Certificate authority, String certificate)
+      throws GeneralSecurityException {
+    return new Credentials(
+        authority,
+        Pem.decodeCertificate(certificate),
+        KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(tlsPrivateKey)));
+  }
+}

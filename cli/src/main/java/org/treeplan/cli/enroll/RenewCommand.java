@@ -1,0 +1,62 @@
+package org.treeplan.cli.enroll;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.Callable;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.enrollment.EnrollmentBodies.RenewRequest;
+import org.treeplan.node.enrollment.EnrollmentBodies.RenewResponse;
+import org.treeplan.node.enrollment.RenewalSignature;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Credentials;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "renew", description = "At a host or replica: replace its TLS key and certificate.")
+final class RenewCommand implements Callable<Integer> {
+  @SuppressWarnings("NullAway.Init")
+  @Spec
+  private CommandSpec spec;
+
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "DIR",
+      description = "The configuration directory of the host or replica.")
+  private Path configDirectory = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+    if (Files.exists(configDirectory.resolve(LedgerConfig.FILE_NAME))) {
+      LedgerConfig.read(configDirectory)
+          .issueCredentials(CertificateAuthority.read(configDirectory))
+          .write(configDirectory);
+    } else {
+      renewHost(HostConfig.read(configDirectory), Credentials.read(configDirectory));
+    }
+    spec.commandLine().getOut().println("Renewed the certificate. Restart the process now.");
+    return 0;
+  }
+
+  private void renewHost(HostConfig config, Credentials current)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
+    RenewRequest request =
+        new RenewRequest(
+            current.certificate().getPublicKey().getEncoded(),
+            keys.tlsPublicKey(),
+            RenewalSignature.signKey(current.privateKey(), keys.tlsPublicKey()));
+    RenewResponse response =
+        ApiClient.createForLedger(
+                current.authority(), config.cluster().listApiAddresses(), /* token= */ "")
+            .sendJson("POST", "/v1/renewals", request, RenewResponse.class);
+    keys.toCredentials(current.authority(), response.certificate()).write(configDirectory);
+    PendingKeys.deleteFile(configDirectory);
+  }
+}

@@ -1,0 +1,68 @@
+package org.treeplan.node.enrollment;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.treeplan.node.enrollment.EnrollmentBodies.CredentialList;
+import org.treeplan.node.enrollment.EnrollmentBodies.CredentialRequest;
+import org.treeplan.node.enrollment.EnrollmentBodies.CredentialView;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** The routes that list, create and revoke API credentials. */
+final class CredentialRoutes {
+  private final RegistryAccess access;
+
+  CredentialRoutes(RegistryAccess access) {
+    this.access = access;
+  }
+
+  void registerRoutes(RoutesConfig routes) {
+    routes.get(
+        "/v1/credentials", access.createQueryHandler(context -> CredentialRoutes::listCredentials));
+    routes.put("/v1/credentials/{name}", access.createOperatorHandler(this::addCredential));
+    routes.delete("/v1/credentials/{name}", access.createOperatorHandler(this::revokeCredential));
+  }
+
+  private static CredentialList listCredentials(Registry registry) {
+    return new CredentialList(
+        registry.listCredentials().stream()
+            .sorted(Comparator.comparing(ApiCredential::name))
+            .map(
+                credential ->
+                    new CredentialView(credential.name(), credential.role() == Role.READ_ONLY))
+            .toList());
+  }
+
+  private CompletableFuture<?> addCredential(Context context) {
+    CredentialRequest request = Requests.readJson(context, CredentialRequest.class);
+    Role role = request.readOnly() ? Role.READ_ONLY : Role.OPERATOR;
+    return access.executeCommand(
+        new RegistryCommand.AddCredential(
+            new ApiCredential(context.pathParam("name"), role, request.tokenSha256())));
+  }
+
+  private CompletableFuture<?> revokeCredential(Context context) {
+    String name = context.pathParam("name");
+    return access.updateRegistry(
+        registry ->
+            Optional.of(
+                new RegistryCommand.RevokeCredential(getCredential(registry, name).tokenHash())));
+  }
+
+  private static ApiCredential getCredential(Registry registry, String name) {
+    return registry.listCredentials().stream()
+        .filter(credential -> credential.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    RefusedException.Reason.NOT_FOUND, "credential '" + name + "' does not exist"));
+  }
+}

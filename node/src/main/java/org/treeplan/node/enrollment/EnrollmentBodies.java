@@ -1,0 +1,99 @@
+package org.treeplan.node.enrollment;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.protocol.crypto.Keys;
+
+/** The JSON bodies of the enrollment routes. Byte arrays are Base64. */
+public final class EnrollmentBodies {
+  public static final int MAX_INVITEE_COUNT = 1000;
+  public static final int AGENT_PAGE_SIZE = 5000;
+
+  private EnrollmentBodies() {}
+
+  public record Invitee(String agentId, Long dailyWattHours) {
+    public Invitee {
+      ConfigFiles.requireField("agent_id", agentId);
+      ConfigFiles.requireField("daily_watt_hours", dailyWattHours);
+    }
+  }
+
+  public record InviteRequest(List<Invitee> agents) {
+    public InviteRequest {
+      ConfigFiles.requireField("agents", agents);
+      agents.forEach(agent -> ConfigFiles.requireField("an element of agents", agent));
+      if (agents.size() > MAX_INVITEE_COUNT) {
+        throw new IllegalArgumentException(
+            "agents has " + agents.size() + " elements, expected at most " + MAX_INVITEE_COUNT);
+      }
+    }
+  }
+
+  public record IssuedToken(String agentId, String token, Instant expiresAt) {}
+
+  /** Holds no token for an agent that is already enrolled. */
+  public record InviteResponse(List<IssuedToken> invitations) {}
+
+  public record JoinRequest(
+      byte[] tlsPublicKey, byte[] agentPublicKey, @Nullable Endpoint address) {
+    public JoinRequest {
+      ConfigFiles.requireField("agent_public_key", agentPublicKey);
+      requireTlsKey("tls_public_key", tlsPublicKey);
+      if (agentPublicKey.length != Keys.KEY_BYTES) {
+        throw new IllegalArgumentException(
+            "agent_public_key has " + agentPublicKey.length + " bytes, expected " + Keys.KEY_BYTES);
+      }
+      // Refuses a low-order point, with which no mask holder could agree a key.
+      Keys.agreeSecret(new byte[Keys.KEY_BYTES], agentPublicKey);
+    }
+  }
+
+  public record JoinResponse(
+      String agentId, int agentNumber, int hostNumber, String certificate, ClusterConfig cluster) {}
+
+  /** Is authenticated by {@code signature}, which the old key makes over the new one. */
+  public record RenewRequest(byte[] oldTlsPublicKey, byte[] tlsPublicKey, byte[] signature) {
+    public RenewRequest {
+      requireTlsKey("old_tls_public_key", oldTlsPublicKey);
+      requireTlsKey("tls_public_key", tlsPublicKey);
+      ConfigFiles.requireField("signature", signature);
+    }
+  }
+
+  public record RenewResponse(String certificate) {}
+
+  public record AgentView(
+      String agentId,
+      int agentNumber,
+      long dailyWattHours,
+      String host,
+      @Nullable String address,
+      boolean revoked) {}
+
+  public record AgentPage(List<AgentView> agents) {}
+
+  /** The client generates the token, so a retry is idempotent and the ledger never stores it. */
+  public record CredentialRequest(Boolean readOnly, String tokenSha256) {
+    public CredentialRequest {
+      ConfigFiles.requireField("read_only", readOnly);
+      ConfigFiles.requireField("token_sha256", tokenSha256);
+      if (!tokenSha256.matches("[0-9a-f]{64}")) {
+        throw new IllegalArgumentException("token_sha256 is not 64 lowercase hexadecimal digits");
+      }
+    }
+  }
+
+  public record CredentialView(String name, boolean readOnly) {}
+
+  public record CredentialList(List<CredentialView> credentials) {}
+
+  private static void requireTlsKey(String name, byte[] encodedKey) {
+    ConfigFiles.requireField(name, encodedKey);
+    Certificates.decodePublicKey(encodedKey);
+  }
+}
