@@ -1,6 +1,7 @@
 package org.treeplan.core.plan;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The layout of the {@code long[]} vectors that are summed over agents. Totals and deltas share it.
@@ -58,5 +59,12 @@ public final class Aggregate {
     for (int i = 0; i < sum.length; i++) {
       sum[i] += addend[i];
     }
+  }
+
+  /** Returns the sum of one or more vectors, modulo 2^64. */
+  public static long[] sum(List<long[]> addends) {
+    long[] sum = new long[addends.get(0).length];
+    addends.forEach(addend -> add(sum, addend));
+    return sum;
   }
 }

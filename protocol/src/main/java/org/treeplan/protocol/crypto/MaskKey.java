@@ -49,9 +49,4 @@ public final class MaskKey {
       words[i] += (long) WORDS.get(keystream, i * Long.BYTES);
     }
   }
-
-  /** Frees the expanded key, about 1 KB, until the next use. */
-  public void releaseCipher() {
-    cipher = null;
-  }
 }

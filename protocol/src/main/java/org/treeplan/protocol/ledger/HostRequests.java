@@ -15,6 +15,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TopologyCache;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -114,6 +115,15 @@ final class HostRequests {
           }
           if (query instanceof Query.GetRootState root) {
             return runs.getByKey(root.run()).getRootState(wallClockMillis.getAsLong());
+          }
+          if (query instanceof Query.GetJoin join) {
+            requireOwner(host, join.agent());
+            RunRecord run = runs.getByKey(join.run());
+            int index =
+                run.getPhase() == RunPhase.FINAL
+                    ? -1
+                    : rosters.getRoster(run.getSpec()).findIndex(join.agent());
+            return new Reply.Join(index < 0 ? Optional.empty() : run.findJoinDigest(index));
           }
           Query.GetBackups backups = (Query.GetBackups) query;
           Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));

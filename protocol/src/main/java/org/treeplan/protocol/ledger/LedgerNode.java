@@ -31,6 +31,7 @@ public final class LedgerNode {
   private final Map<Long, RunSupervisor> supervisors = new HashMap<>();
   private final Map<Integer, Long> watchNanosByHost = new HashMap<>();
   private List<Message.RunSummary> announcedRuns = List.of();
+  private int announcedRunCount;
   private int pendingRequestCount;
 
   public LedgerNode(
@@ -113,6 +114,8 @@ public final class LedgerNode {
     scheduler.schedule(
         supervisors.isEmpty() ? IDLE_TICK_NANOS : ACTIVE_TICK_NANOS, this::checkRuns);
     long nowMillis = wallClockMillis.getAsLong();
+    // Read first: a host takes a counted run that is not listed as final.
+    int runCount = state.readRuns(runs -> runs.getAll().size());
     List<Message.RunSummary> current =
         state.readRuns(
             runs ->
@@ -139,6 +142,7 @@ public final class LedgerNode {
     }
     boolean changed = !getHostView(current).equals(getHostView(announcedRuns));
     announcedRuns = current;
+    announcedRunCount = runCount;
     if (changed) {
       watchNanosByHost
           .values()
@@ -157,6 +161,7 @@ public final class LedgerNode {
   }
 
   private void sendRunList(int host) {
-    network.send(host, new Message.RunList(announcedRuns, wallClockMillis.getAsLong()));
+    network.send(
+        host, new Message.RunList(announcedRuns, announcedRunCount, wallClockMillis.getAsLong()));
   }
 }

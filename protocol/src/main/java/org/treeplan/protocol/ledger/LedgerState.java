@@ -30,8 +30,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** The latest heartbeat of each run. Advisory and not replicated. */
   private final Map<Long, Message.Heartbeat> heartbeats = new HashMap<>();
 
-  private Registry registry = new Registry();
+  private Registry registry;
   private RunCatalog runs = new RunCatalog();
+
+  /** Creates the state before the first command. All replicas start from equal registries. */
+  public LedgerState(Registry initialRegistry) {
+    registry = initialRegistry;
+  }
 
   @Override
   public byte[] apply(byte[] command, long leaderTimeMillis) {
@@ -70,7 +75,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return getStatus(runs.getById(id));
   }
 
-  /** Returns the retained rounds in ascending order: all of them, or only the final one. */
+  /** Returns the retained rounds in ascending order: all of them, or round 0 and the final one. */
   public synchronized List<Round> getRounds(String id) {
     return runs.getById(id).getRounds();
   }

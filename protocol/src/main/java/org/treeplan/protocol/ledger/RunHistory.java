@@ -45,6 +45,17 @@ record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
     return tokens.select(Arrays.stream(indexes).map(index -> index - from).toArray());
   }
 
+  /**
+   * Returns whether the tokens of earlier rounds are retained. Without joins there are none to
+   * retain.
+   */
+  boolean canReplay() {
+    return !joinBatches.isEmpty()
+        || entries.stream()
+            .map(Entry::round)
+            .allMatch(round -> round.standardProfileCount() == round.agentCount());
+  }
+
   long estimateBytes() {
     long roundBytes =
         entries.stream().mapToLong(entry -> (long) Long.BYTES * entry.round().total().length).sum();
@@ -60,11 +71,10 @@ record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
             .sum();
   }
 
-  /** Keeps only the public part of the latest round. */
+  /** Keeps only the public part of round 0 and of the final round. */
   void discardEarlierRounds() {
-    Entry latest = findLatest().orElseThrow();
-    entries.clear();
-    entries.add(new Entry(latest.round(), latest.id(), 0, List.of()));
+    entries.removeIf(entry -> entry.round().number() > 0 && !entry.round().isFinal());
+    entries.replaceAll(entry -> new Entry(entry.round(), entry.id(), 0, List.of()));
     joinBatches.clear();
   }
 }

@@ -300,9 +300,18 @@ final class RunRecord {
     return new Reply.RootState(
         claim.epoch(),
         getProgress(nowMillis),
+        findLatestRound().map(Round::total).orElse(standardTotal),
         tokens,
         List.copyOf(history.joinBatches()),
         checkpoint);
+  }
+
+  Optional<Long> findJoinDigest(int rosterIndex) {
+    return history.joinBatches().stream()
+        .map(JoinBatch::tokens)
+        .filter(joins -> joins.agents().get(rosterIndex))
+        .map(joins -> joins.digests()[joins.agents().get(0, rosterIndex).cardinality()])
+        .findAny();
   }
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
@@ -311,7 +320,8 @@ final class RunRecord {
         number.isEmpty()
             ? findLatestRound()
             : getRounds().stream().filter(round -> round.number() == number.get()).findAny();
-    if (tokens.getSize() == 0) {
+    if (tokens.getSize() == 0
+        || (found.isPresent() && !found.get().isFinal() && !history.canReplay())) {
       throw new RefusedException(
           NOT_FOUND, "the selections of run " + spec.id() + " are past retention");
     }

@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.MaskKey;
+import org.treeplan.protocol.run.TreeSettings;
 
 /** An agent's credentials and privacy floor. Not a record, so the wire codec cannot encode it. */
 public final class AgentIdentity {
@@ -32,8 +33,9 @@ public final class AgentIdentity {
     return number;
   }
 
-  public int getMinMoversFloor() {
-    return minMoversFloor;
+  /** Returns whether a run's settings meet this agent's privacy floor. */
+  public boolean accepts(TreeSettings settings) {
+    return settings.minMovers() >= minMoversFloor;
   }
 
   /** Returns the mask key of {@code member} and {@code holder}; this agent is one of the two. */

@@ -92,6 +92,7 @@ public sealed interface AgentMessage {
    * @param batches one per cohort that reported; tokens only where a proposal or the pool needs
    *     them
    * @param header the opened header words, summed over the subtree
+   * @param statisticsCount the members whose statistics are in {@code header}
    * @param failedCohorts cohorts whose collector or a holder did not answer
    */
   record Report(
@@ -100,6 +101,7 @@ public sealed interface AgentMessage {
       Optional<Pool> pool,
       List<Batch> batches,
       long[] header,
+      int statisticsCount,
       BitSet failedCohorts)
       implements AgentMessage {}
 

@@ -17,7 +17,7 @@ public sealed interface Message {
   record Watch() implements Message {}
 
   /** The unfinished runs, and the final runs whose selected plans the agents should back up. */
-  record RunList(List<RunSummary> runs, long ledgerTimeMillis) implements Message {}
+  record RunList(List<RunSummary> runs, int runCount, long ledgerTimeMillis) implements Message {}
 
   record RunSummary(long run, String id, RunPhase phase, int epoch, int layout, int agentCount) {}
 
@@ -26,7 +26,9 @@ public sealed interface Message {
 
   /** Renews the root's lease. */
   record Heartbeat(long run, int epoch, RunPhase phase, int layout, TreeHealth health)
-      implements Message {}
+      implements Message {
+    public static final long INTERVAL_NANOS = 50_000_000;
+  }
 
   /** Answers a {@link Heartbeat} whose epoch or phase is outdated. */
   record RunChanged(RunSummary summary) implements Message {}

@@ -19,6 +19,8 @@ public sealed interface Query extends Request {
 
   record GetTokens(RoundSelector selector, int[] agents) implements Linearizable {}
 
+  record GetJoin(long run, int agent) implements Linearizable {}
+
   record GetBackups(long run, int[] agents) implements Linearizable {}
 
   /**

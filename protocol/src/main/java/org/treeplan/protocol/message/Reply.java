@@ -44,6 +44,7 @@ public sealed interface Reply {
   record RootState(
       int epoch,
       Progress progress,
+      long[] total,
       TokenTable tokens,
       List<JoinBatch> joinBatches,
       Optional<RootCheckpoint> checkpoint)
@@ -60,6 +61,9 @@ public sealed interface Reply {
       long[] dailyWattHours,
       TokenTable tokens)
       implements Reply {}
+
+  /** The plan set digest of an agent's recorded join, if the run is unfinished and has one. */
+  record Join(Optional<Long> digest) implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}
 }

@@ -15,4 +15,18 @@ public record Timing(long memberTimeoutNanos, long hopTimeoutNanos, double close
   public boolean canClose(int missingCount, int expectedCount) {
     return expectedCount - missingCount >= closeFraction * expectedCount;
   }
+
+  /** Returns how long a collector may take to poll its members and open their sum. */
+  public long getCohortTimeoutNanos() {
+    return memberTimeoutNanos + 3 * hopTimeoutNanos;
+  }
+
+  /**
+   * Returns how long a collector at {@code height} waits for its children. Each level adds a round
+   * trip to the child and one to open a pool, and with {@code sequential} its own cohort.
+   */
+  public long getChildTimeoutNanos(int height, boolean sequential) {
+    return getCohortTimeoutNanos() * (sequential ? height : 1)
+        + (2L * height - 1) * hopTimeoutNanos;
+  }
 }

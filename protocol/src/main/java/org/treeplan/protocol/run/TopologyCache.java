@@ -10,8 +10,8 @@ import org.treeplan.protocol.topology.Topology;
 public final class TopologyCache {
   private record Key(long run, int layout) {}
 
-  private final LruCache<Long, RosterIndex> rosters = new LruCache<>(2);
-  private final LruCache<Key, Topology> topologies = new LruCache<>(3);
+  private final LruCache<Long, RosterIndex> rosters = new LruCache<>(4);
+  private final LruCache<Key, Topology> topologies = new LruCache<>(6);
 
   public RosterIndex getRoster(RunSpec spec) {
     return rosters.computeIfAbsent(spec.key(), unused -> new RosterIndex(spec.roster()));

@@ -38,6 +38,11 @@ public record TreeSettings(
     return new TreeSettings(fanout, cohortSize, minMovers, seed, false, true, 1);
   }
 
+  /** Returns whether a sum of {@code addendCount} private values may be opened. */
+  public boolean canOpen(int addendCount) {
+    return addendCount >= minMovers;
+  }
+
   private static void requirePositive(String name, int value) {
     if (value < 1) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least 1");

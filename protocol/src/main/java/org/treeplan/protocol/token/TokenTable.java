@@ -33,6 +33,15 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests) 
     ciphertexts[index] = ciphertext;
   }
 
+  /** Returns the indexes of the agents that have joined. */
+  public BitSet findJoined() {
+    BitSet joined = new BitSet(getSize());
+    for (int index = 0; index < getSize(); index++) {
+      joined.set(index, get(index).isJoined());
+    }
+    return joined;
+  }
+
   public TokenTable copy() {
     return new TokenTable(iterations.clone(), ciphertexts.clone(), digests.clone());
   }

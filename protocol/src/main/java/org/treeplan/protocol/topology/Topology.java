@@ -80,6 +80,16 @@ public final class Topology {
     }
   }
 
+  /** Returns whether {@code root} is outside cohort 0 and every cohort has a team under it. */
+  public boolean supportsRoot(int root) {
+    try {
+      requireTeams(root);
+      return getCohort(root) != 0;
+    } catch (RefusedException e) {
+      return false;
+    }
+  }
+
   /** Throws {@link RefusedException} unless every cohort has a team under {@code root}. */
   public void requireTeams(int root) {
     for (int cohort = 0; cohort < tree.getCohortCount(); cohort++) {

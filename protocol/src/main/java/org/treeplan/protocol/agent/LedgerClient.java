@@ -1,0 +1,107 @@
+package org.treeplan.protocol.agent;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.Request;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.Scheduler;
+
+/** Sends a host's requests to the ledger, repeating each at the next replica until one answers. */
+public final class LedgerClient {
+  private static final long FIRST_RETRY_NANOS = 400_000_000;
+  private static final long MAX_RETRY_NANOS = 1_500_000_000;
+  private static final int ATTEMPT_COUNT = 7;
+
+  private final Scheduler scheduler;
+  private final Network<Message> network;
+  private final Map<Long, Consumer<Reply>> callbacksById = new HashMap<>();
+
+  /** Starts at a random value, so that a reply to an earlier process matches no request. */
+  private long nextId;
+
+  private int preferredReplicaIndex;
+
+  public LedgerClient(Scheduler scheduler, Network<Message> network, RandomGenerator random) {
+    this.scheduler = scheduler;
+    this.network = network;
+    nextId = random.nextLong();
+    preferredReplicaIndex = random.nextInt(1 << 16);
+  }
+
+  /**
+   * Calls {@code callback} once, on the scheduler; with {@code UNAVAILABLE} after about 8 s of
+   * silence.
+   */
+  public void call(Request request, Consumer<Reply> callback) {
+    callbacksById.put(nextId, callback);
+    send(
+        new Message.LedgerRequest(nextId++, request),
+        preferredReplicaIndex,
+        ATTEMPT_COUNT,
+        FIRST_RETRY_NANOS);
+  }
+
+  /** Like {@link #call}, as a future that fails with {@link RefusedException}. */
+  public <T extends Reply> CompletableFuture<T> fetch(Request request, Class<T> replyType) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    call(
+        request,
+        reply -> {
+          if (reply instanceof Reply.Refused refused) {
+            result.completeExceptionally(refused.toException());
+          } else {
+            result.complete(replyType.cast(reply));
+          }
+        });
+    return result;
+  }
+
+  public void receive(int replica, Message.LedgerResponse response) {
+    if (!isUnavailable(response.reply()) && callbacksById.containsKey(response.id())) {
+      preferredReplicaIndex = Math.max(0, network.getReplicas().indexOf(replica));
+      complete(response.id(), response.reply());
+    }
+  }
+
+  static boolean isUnavailable(Reply reply) {
+    return reply instanceof Reply.Refused refused
+        && refused.reason() == RefusedException.Reason.UNAVAILABLE;
+  }
+
+  private void send(
+      Message.LedgerRequest request, int replicaIndex, int remainingAttempts, long retryNanos) {
+    if (!callbacksById.containsKey(request.id())) {
+      return;
+    }
+    if (remainingAttempts == 0) {
+      complete(
+          request.id(),
+          new Reply.Refused(
+              RefusedException.Reason.UNAVAILABLE,
+              "no ledger quorum is reachable from this host; retry later"));
+      return;
+    }
+    List<Integer> replicas = network.getReplicas();
+    network.send(replicas.get(replicaIndex % replicas.size()), request);
+    scheduler.schedule(
+        retryNanos,
+        () ->
+            send(
+                request,
+                replicaIndex + 1,
+                remainingAttempts - 1,
+                Math.min(retryNanos * 3 / 2, MAX_RETRY_NANOS)));
+  }
+
+  private void complete(long id, Reply reply) {
+    Objects.requireNonNull(callbacksById.remove(id)).accept(reply);
+  }
+}

@@ -1,0 +1,186 @@
+package org.treeplan.protocol.host;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.agent.LedgerClient;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Query.RoundSelector;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.LruCache;
+
+/**
+ * Answers a host's selection queries from the ledger, and backs up its agents' final plans there.
+ */
+final class SelectionService {
+  private static final int BACKUP_BYTES_PER_COMMAND = 1 << 20;
+
+  private record Resolved(long run, Selections selections) {}
+
+  private final LedgerClient ledger;
+  private final PlanSource plans;
+  private final Map<Integer, AgentIdentity> identities = new HashMap<>();
+  private final int[] agents;
+  private final LruCache<Long, Map<Integer, SelectionReader>> readersByRun = new LruCache<>(1);
+
+  /** Has an entry while a query is in flight, with the callers that arrived after it was sent. */
+  private final Map<RoundSelector, List<CompletableFuture<Selections>>> waitingCallers =
+      new HashMap<>();
+
+  SelectionService(LedgerClient ledger, PlanSource plans, List<AgentIdentity> identities) {
+    this.ledger = ledger;
+    this.plans = plans;
+    identities.forEach(identity -> this.identities.put(identity.getNumber(), identity));
+    agents = identities.stream().mapToInt(AgentIdentity::getNumber).sorted().toArray();
+  }
+
+  /**
+   * Completes {@code caller} from a query that is sent after this call, which keeps it
+   * linearizable.
+   */
+  void query(RoundSelector selector, CompletableFuture<Selections> caller) {
+    List<CompletableFuture<Selections>> waiting = waitingCallers.get(selector);
+    if (waiting == null) {
+      sendQuery(selector, List.of(caller));
+    } else {
+      waiting.add(caller);
+    }
+  }
+
+  /** Stores the selected plans of a final run at the ledger, each encrypted to its agent. */
+  CompletableFuture<?> storeBackups(String runId) {
+    return fetch(new RoundSelector(runId, false, Optional.empty()))
+        .thenCompose(
+            resolved -> {
+              Selections round = resolved.selections();
+              List<Command.Backup> backups =
+                  round.selections().stream()
+                      .filter(selection -> round.isFinal() && selection.plans().isPresent())
+                      .map(
+                          selection ->
+                              new Command.Backup(
+                                  selection.agent(),
+                                  getReader(resolved.run(), round.request(), selection.agent())
+                                      .encryptBackup(selection)))
+                      .toList();
+              int chunkSize =
+                  BACKUP_BYTES_PER_COMMAND
+                      / (Integer.BYTES * Aggregate.getWidth(round.request().getSlotCount()));
+              CompletableFuture<Reply.Done> stored =
+                  CompletableFuture.completedFuture(new Reply.Done());
+              for (int first = 0; first < backups.size(); first += chunkSize) {
+                Command command =
+                    new Command.StoreBackups(
+                        resolved.run(),
+                        backups.subList(first, Math.min(first + chunkSize, backups.size())));
+                stored = stored.thenCompose(unused -> ledger.fetch(command, Reply.Done.class));
+              }
+              return stored;
+            });
+  }
+
+  /**
+   * Returns whether the ledger has recorded a join of {@code agent} with plans other than {@code
+   * candidate}.
+   */
+  CompletableFuture<Boolean> isJoinedWithOtherPlans(RunSpec spec, int agent, PlanSet candidate) {
+    return ledger
+        .fetch(new Query.GetJoin(spec.key(), agent), Reply.Join.class)
+        .thenApply(
+            join ->
+                join.digest()
+                    .filter(
+                        digest ->
+                            digest
+                                != getReader(spec.key(), spec.request(), agent)
+                                    .computeDigest(candidate))
+                    .isPresent());
+  }
+
+  private void sendQuery(RoundSelector selector, List<CompletableFuture<Selections>> callers) {
+    List<CompletableFuture<Selections>> waiting = new ArrayList<>();
+    waitingCallers.put(selector, waiting);
+    var unused =
+        fetch(selector)
+            .whenComplete(
+                (resolved, failure) -> {
+                  waitingCallers.remove(selector);
+                  if (!waiting.isEmpty()) {
+                    sendQuery(selector, waiting);
+                  }
+                  for (CompletableFuture<Selections> caller : callers) {
+                    if (failure == null) {
+                      caller.complete(resolved.selections());
+                    } else {
+                      caller.completeExceptionally(failure);
+                    }
+                  }
+                });
+  }
+
+  private CompletableFuture<Resolved> fetch(RoundSelector selector) {
+    return ledger
+        .fetch(new Query.GetTokens(selector, agents), Reply.Tokens.class)
+        .thenCompose(
+            round -> {
+              Selection[] selections = new Selection[round.agents().length];
+              Arrays.setAll(
+                  selections,
+                  i ->
+                      getReader(round.run(), round.request(), round.agents()[i])
+                          .resolve(round.tokens().get(i), round.dailyWattHours()[i]));
+              int[] unresolved =
+                  Arrays.stream(selections)
+                      .filter(
+                          selection ->
+                              round.isFinal() && selection.kind() == Selection.Kind.UNRESOLVED)
+                      .mapToInt(Selection::agent)
+                      .toArray();
+              CompletableFuture<Reply.Backups> stored =
+                  unresolved.length == 0
+                      ? CompletableFuture.completedFuture(new Reply.Backups(List.of()))
+                      : ledger.fetch(
+                          new Query.GetBackups(round.run(), unresolved), Reply.Backups.class);
+              return stored.thenApply(
+                  reply -> {
+                    for (Command.Backup backup : reply.backups()) {
+                      selections[Arrays.binarySearch(round.agents(), backup.agent())] =
+                          getReader(round.run(), round.request(), backup.agent())
+                              .decryptBackup(backup.ciphertext());
+                    }
+                    return new Resolved(
+                        round.run(),
+                        new Selections(
+                            round.runId(),
+                            round.request(),
+                            round.round(),
+                            round.isFinal(),
+                            List.of(selections)));
+                  });
+            });
+  }
+
+  private SelectionReader getReader(long run, RunRequest request, int agent) {
+    return readersByRun
+        .computeIfAbsent(run, unused -> new HashMap<>())
+        .computeIfAbsent(
+            agent,
+            unused ->
+                new SelectionReader(
+                    Objects.requireNonNull(identities.get(agent)), plans, run, request));
+  }
+}

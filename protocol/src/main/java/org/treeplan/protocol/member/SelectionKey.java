@@ -1,0 +1,111 @@
+package org.treeplan.protocol.member;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Optional;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.token.Token;
+
+/** One agent's keys for its own tokens, plan set digest and backup in one run. Not thread-safe. */
+final class SelectionKey {
+  /** The secret bits of one iteration: the pad of its token and the seed of its decision. */
+  record Randomness(int pad, long seed) {}
+
+  private static final int BLOCK_BYTES = 16;
+  private static final int GCM_NONCE_BYTES = 12;
+  private static final int GCM_TAG_BITS = 128;
+
+  private final AgentIdentity identity;
+  private final long run;
+  private final Cipher pseudorandomFunction;
+
+  // ECB on single, distinct blocks is AES as a pseudorandom function.
+  @SuppressWarnings("InsecureCryptoUsage")
+  SelectionKey(AgentIdentity identity, long run) {
+    this.identity = identity;
+    this.run = run;
+    try {
+      pseudorandomFunction = Cipher.getInstance("AES/ECB/NoPadding");
+      pseudorandomFunction.init(
+          Cipher.ENCRYPT_MODE, Keys.toAesKey(identity.deriveKey("token", run)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES is unavailable", e);
+    }
+  }
+
+  Randomness deriveRandomness(long iteration) {
+    ByteBuffer block =
+        ByteBuffer.wrap(
+            pseudorandomFunction.update(
+                ByteBuffer.allocate(BLOCK_BYTES).putLong(iteration).array()));
+    return new Randomness(Byte.toUnsignedInt(block.get(Long.BYTES)), block.getLong(0));
+  }
+
+  int decryptPlanIndex(Token token) {
+    return Byte.toUnsignedInt(token.ciphertext()) ^ deriveRandomness(token.iteration()).pad();
+  }
+
+  long computeDigest(PlanSet plans) {
+    ByteBuffer content =
+        ByteBuffer.allocate(
+            2 * Integer.BYTES
+                + plans.getPlanCount() * (Long.BYTES + plans.getSlotCount() * Integer.BYTES));
+    content.putInt(plans.getPlanCount()).putInt(plans.getDefaultIndex());
+    for (int plan = 0; plan < plans.getPlanCount(); plan++) {
+      content.putLong(plans.getLocalCost(plan));
+      for (int watts : plans.getWatts(plan)) {
+        content.putInt(watts);
+      }
+    }
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(identity.deriveKey("digest", run), mac.getAlgorithm()));
+      return ByteBuffer.wrap(mac.doFinal(content.array())).getLong();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("HMAC-SHA256 is unavailable", e);
+    }
+  }
+
+  /** Returns the stored plan set that {@code token} refers to. */
+  Optional<PlanSet> findPlans(List<PlanSet> versions, Token token) {
+    return versions.stream().filter(plans -> computeDigest(plans) == token.digest()).findFirst();
+  }
+
+  /**
+   * Encrypts the final selection. The key encrypts no other plaintext, so its nonce is constant.
+   */
+  byte[] encryptBackup(Selection selection) {
+    ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * (1 + selection.watts().length));
+    plaintext.asIntBuffer().put(selection.planIndex()).put(selection.watts());
+    return applyBackupCipher(Cipher.ENCRYPT_MODE, plaintext.array());
+  }
+
+  Selection decryptBackup(byte[] ciphertext) {
+    ByteBuffer plaintext = ByteBuffer.wrap(applyBackupCipher(Cipher.DECRYPT_MODE, ciphertext));
+    int planIndex = plaintext.getInt();
+    int[] watts = new int[plaintext.remaining() / Integer.BYTES];
+    plaintext.asIntBuffer().get(watts);
+    return new Selection(
+        identity.getNumber(), Selection.Kind.PLAN, planIndex, watts, Optional.empty());
+  }
+
+  private byte[] applyBackupCipher(int mode, byte[] input) {
+    try {
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(
+          mode,
+          Keys.toAesKey(identity.deriveKey("backup", run)),
+          new GCMParameterSpec(GCM_TAG_BITS, new byte[GCM_NONCE_BYTES]));
+      return cipher.doFinal(input);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(
+          "AES-GCM failed on the backup of agent " + identity.getNumber(), e);
+    }
+  }
+}

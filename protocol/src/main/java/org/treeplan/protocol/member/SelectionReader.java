@@ -1,0 +1,57 @@
+package org.treeplan.protocol.member;
+
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.token.Token;
+
+/** Resolves one agent's committed tokens of one run. Not thread-safe. */
+public final class SelectionReader {
+  private final int agent;
+  private final SelectionKey key;
+  private final PlanSource source;
+  private final RunRequest request;
+  private Optional<PlanSet> plans = Optional.empty();
+
+  public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
+    this.agent = identity.getNumber();
+    this.key = new SelectionKey(identity, run);
+    this.source = source;
+    this.request = request;
+  }
+
+  public Selection resolve(Token token, long dailyWattHours) {
+    if (!token.isJoined()) {
+      return new Selection(
+          agent,
+          Selection.Kind.STANDARD_PROFILE,
+          -1,
+          StandardProfile.computeWatts(request.profileShape(), dailyWattHours),
+          Optional.empty());
+    }
+    List<PlanSet> versions = source.getVersions(agent, request.date());
+    // An agent's committed digest never changes within a run.
+    plans = plans.filter(versions::contains).or(() -> key.findPlans(versions, token));
+    if (plans.isEmpty()) {
+      return new Selection(agent, Selection.Kind.UNRESOLVED, -1, new int[0], plans);
+    }
+    int planIndex = key.decryptPlanIndex(token);
+    return new Selection(
+        agent, Selection.Kind.PLAN, planIndex, plans.get().getWatts(planIndex), plans);
+  }
+
+  public long computeDigest(PlanSet candidate) {
+    return key.computeDigest(candidate);
+  }
+
+  /** Encrypts the agent's selection in the final round; never call it for another round. */
+  public byte[] encryptBackup(Selection selection) {
+    return key.encryptBackup(selection);
+  }
+
+  public Selection decryptBackup(byte[] ciphertext) {
+    return key.decryptBackup(ciphertext);
+  }
+}

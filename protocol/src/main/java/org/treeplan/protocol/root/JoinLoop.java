@@ -1,0 +1,160 @@
+package org.treeplan.protocol.root;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Timing;
+import org.treeplan.protocol.run.JoinBatch;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
+
+/**
+ * Polls the agents that have not joined, concurrently with other iterations, and records their sum
+ * in the ledger.
+ *
+ * <p>Fewer than {@code min_movers} late homes could never join on their own. Until the start is
+ * near, the loop therefore keeps a reserve of responsive homes out of its batches, to join with
+ * them.
+ */
+final class JoinLoop {
+  private static final long MIN_INTERVAL_NANOS = 50_000_000;
+  private static final long MAX_INTERVAL_NANOS = 30_000_000_000L;
+  private static final long FIRST_TIMEOUT_NANOS = 500_000_000;
+  private static final long MAX_CLOSING_NANOS = 60_000_000_000L;
+  private static final int RESERVE_FACTOR = 2;
+
+  private final Epoch epoch;
+  private final TreeDriver tree;
+  private final Runnable onProgress;
+  private final List<JoinBatch> recordedBatches;
+  private final BitSet unjoined = new BitSet();
+  private final long closingNanos;
+  private BitSet maskedJoiners = new BitSet();
+  private IterationKind kind;
+  private long intervalNanos = MIN_INTERVAL_NANOS;
+  private long timeoutLimitNanos = FIRST_TIMEOUT_NANOS;
+  private boolean running;
+  private boolean exhausted;
+
+  /** Creates a stopped loop. {@code onProgress} runs after each attempt. */
+  JoinLoop(Epoch epoch, TreeDriver tree, List<JoinBatch> recordedBatches, Runnable onProgress) {
+    this.epoch = epoch;
+    this.tree = tree;
+    this.onProgress = onProgress;
+    this.recordedBatches = new ArrayList<>(recordedBatches);
+    unjoined.set(0, epoch.getContext().getRoster().getSize());
+    recordedBatches.forEach(batch -> unjoined.andNot(batch.tokens().agents()));
+    closingNanos = Math.min(MAX_CLOSING_NANOS, epoch.getNanosUntilStart() / 2);
+    // An earlier root may have opened a batch without recording it.
+    kind =
+        epoch.getContext().getSpec().repeat() || epoch.getNumber() > 1
+            ? IterationKind.RANDOMIZED_JOIN
+            : IterationKind.JOIN;
+  }
+
+  void start() {
+    if (!running) {
+      running = true;
+      pollJoiners();
+    }
+  }
+
+  List<JoinBatch> getRecordedBatches() {
+    return recordedBatches;
+  }
+
+  int getMaskedJoinerCount() {
+    return maskedJoiners.cardinality();
+  }
+
+  boolean hasEveryoneJoined() {
+    return unjoined.isEmpty();
+  }
+
+  /** Returns whether the last attempt found no further home that could join now. */
+  boolean isExhausted() {
+    return exhausted || unjoined.isEmpty();
+  }
+
+  private void pollJoiners() {
+    if (unjoined.isEmpty()) {
+      return;
+    }
+    BitSet polled = (BitSet) unjoined.clone();
+    int reserveSize = RESERVE_FACTOR * epoch.getContext().getRequest().tree().minMovers();
+    int requiredJoinerCount = 0;
+    if (epoch.getNanosUntilStart() > closingNanos) {
+      if (maskedJoiners.cardinality() >= 2 * reserveSize && !maskedJoiners.equals(unjoined)) {
+        // Spread over the roster, so that the loss of one host does not remove the reserve.
+        int[] responsive = maskedJoiners.stream().toArray();
+        IntStream.range(0, reserveSize)
+            .forEach(i -> polled.clear(responsive[i * (responsive.length / reserveSize)]));
+      } else {
+        requiredJoinerCount = unjoined.cardinality();
+      }
+    }
+    Timing timing =
+        tree.getLatency().createLongTiming(Math.min(timeoutLimitNanos, getRemainingNanos() / 5));
+    tree.startIteration(
+        new TreeDriver.Order(
+            kind, Optional.empty(), timing, Optional.of(polled), requiredJoinerCount, false),
+        this::recordJoiners);
+  }
+
+  private void recordJoiners(IterationResult result) {
+    BitSet attendance = result.computeAttendance();
+    boolean unchanged = attendance.equals(maskedJoiners) && result.getColdShare() == 0;
+    maskedJoiners = attendance;
+    intervalNanos =
+        unchanged
+            ? Math.min(MAX_INTERVAL_NANOS, intervalNanos * 3 / 2)
+            : Math.max(MIN_INTERVAL_NANOS, intervalNanos / 2);
+    timeoutLimitNanos = Math.min(MAX_INTERVAL_NANOS, 2 * timeoutLimitNanos);
+    if (result.report().proposals().isEmpty()) {
+      if (result.report().failedCohorts().get(0)) {
+        // The masks may still arrive after their timeout, which amounts to an unrecorded opening.
+        kind = IterationKind.RANDOMIZED_JOIN;
+      }
+      exhausted = unchanged;
+      finishAttempt();
+      return;
+    }
+    exhausted = false;
+    JoinBatch batch = createBatch(result);
+    epoch.callLedger(
+        new Command.RecordJoins(epoch.getRun(), epoch.getNumber(), batch),
+        reply -> {
+          recordedBatches.add(batch);
+          unjoined.andNot(batch.tokens().agents());
+          maskedJoiners.andNot(batch.tokens().agents());
+          finishAttempt();
+        });
+  }
+
+  private void finishAttempt() {
+    epoch.schedule(
+        Math.max(MIN_INTERVAL_NANOS, Math.min(intervalNanos, getRemainingNanos() / 20)),
+        this::pollJoiners);
+    onProgress.run();
+  }
+
+  private JoinBatch createBatch(IterationResult result) {
+    AgentMessage.Proposal proposal = result.report().proposals().get(0);
+    TokenTable tokens = TokenTable.create(epoch.getContext().getRoster().getSize());
+    result.copyTokens(proposal.cohorts(), tokens);
+    BitSet agents = tokens.findJoined();
+    TokenTable joiners = tokens.select(agents.stream().toArray());
+    return new JoinBatch(
+        proposal.delta(),
+        new TokenUpdate(result.iteration(), agents, joiners.ciphertexts(), joiners.digests()));
+  }
+
+  private long getRemainingNanos() {
+    return epoch.getNanosUntilStart() > 0 ? epoch.getNanosUntilStart() : epoch.getNanosUntilFinal();
+  }
+}

@@ -1,0 +1,74 @@
+package org.treeplan.protocol.root;
+
+import java.util.List;
+import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.Timing;
+
+/**
+ * Derives the timeouts of an iteration from the latencies that the cohorts measured in earlier
+ * ones.
+ */
+final class LatencyEstimator {
+  static final long INITIAL_LATENCY_NANOS = 200_000_000;
+
+  private static final long MIN_LATENCY_NANOS = 8_000_000;
+  private static final long MAX_LATENCY_NANOS = 5_000_000_000L;
+
+  /** Long enough for a home that takes 5 s to reply. */
+  private static final long LONG_MEMBER_TIMEOUT_NANOS = 6_000_000_000L;
+
+  private static final double MEMBER_TIMEOUT_FACTOR = 1.5;
+  private static final double HOP_TIMEOUT_FACTOR = 0.75;
+
+  private long latencyNanos;
+
+  LatencyEstimator(long latencyNanos) {
+    this.latencyNanos = latencyNanos;
+  }
+
+  long getLatencyNanos() {
+    return latencyNanos;
+  }
+
+  /** Moves halfway to the median cohort's latency; doubles if no relay replied in time. */
+  void update(List<AgentMessage.Batch> batches) {
+    long[] samples =
+        batches.stream()
+            .mapToLong(AgentMessage.Batch::latencyNanos)
+            .filter(sample -> sample > 0)
+            .sorted()
+            .toArray();
+    long next =
+        samples.length == 0 ? 2 * latencyNanos : (latencyNanos + samples[samples.length / 2]) / 2;
+    latencyNanos = Math.max(MIN_LATENCY_NANOS, Math.min(next, MAX_LATENCY_NANOS));
+  }
+
+  /** Returns timeouts that leave out stragglers. */
+  Timing createTiming(double closeFraction) {
+    return new Timing(
+        (long) (MEMBER_TIMEOUT_FACTOR * latencyNanos),
+        (long) (HOP_TIMEOUT_FACTOR * latencyNanos),
+        closeFraction);
+  }
+
+  /**
+   * Returns timeouts that include slow members, with a member timeout of at most {@code limitNanos}
+   * if possible.
+   */
+  Timing createLongTiming(long limitNanos) {
+    Timing normal = createTiming(1);
+    long memberTimeoutNanos = Math.min(limitNanos, LONG_MEMBER_TIMEOUT_NANOS);
+    return new Timing(
+        Math.max(normal.memberTimeoutNanos(), memberTimeoutNanos),
+        Math.max(normal.hopTimeoutNanos(), memberTimeoutNanos / 8),
+        1);
+  }
+
+  /**
+   * Returns timeouts of {@code stepNanos} or more per step, for roles that are still connecting.
+   */
+  Timing createSetupTiming(long stepNanos) {
+    long timeoutNanos = Math.max(stepNanos, 2 * latencyNanos);
+    return new Timing(timeoutNanos, timeoutNanos, 1);
+  }
+}

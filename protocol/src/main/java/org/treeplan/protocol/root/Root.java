@@ -1,0 +1,316 @@
+package org.treeplan.protocol.root;
+
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.IterationOutcome;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Timing;
+import org.treeplan.protocol.run.RootCheckpoint;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.tree.Collector;
+
+/**
+ * Coordinates a run for one epoch: it holds the working state, starts iterations and proposes
+ * rounds. It chooses no plan, and all that it must not lose is in the ledger.
+ *
+ * <pre>
+ * warm up -> (round 0) -> move -> converged -> finalize
+ *                           ^--------' homes join or return
+ * </pre>
+ */
+final class Root {
+  /** Iterations with long timeouts after slow homes woke the root. */
+  private static final int LONG_ITERATION_COUNT = 2;
+
+  /** A root that hears no member in this many iterations is probably cut off, and resigns. */
+  private static final int MAX_SILENT_ITERATIONS = 6;
+
+  private final Epoch epoch;
+  private final RunRequest request;
+  private final TreeDriver tree;
+  private final WorkingState state;
+  private final WarmUp warmUp;
+  private final JoinLoop joins;
+  private final AbsenceMonitor absences;
+  private final IntConsumer restart;
+  private final int rejectedBatchCount;
+  private Controller controller;
+
+  /** Null until round 0 is known. */
+  private @Nullable Committer committer;
+
+  private int iterationCount;
+  private int remainingLongIterations;
+  private int silentIterationCount;
+
+  /** Identifies the warm-up or move iteration in progress, or 0. */
+  private long activeStep;
+
+  private RunPhase requestedPhase = RunPhase.JOINING;
+  private boolean fetchingStart;
+
+  /**
+   * Creates the root of a newly claimed epoch.
+   *
+   * @param rejectedBatchCount waiting join batches are admitted only if there are more than this
+   *     many batches
+   * @param restart takes a new epoch, with the given {@code rejectedBatchCount}
+   */
+  Root(
+      AgentContext context,
+      Reply.RootState saved,
+      IntFunction<Collector> rootCollectors,
+      int rejectedBatchCount,
+      IntConsumer restart) {
+    this.rejectedBatchCount = rejectedBatchCount;
+    this.restart = restart;
+    request = context.getRequest();
+    epoch = new Epoch(context, saved.epoch(), saved.progress());
+    tree = new TreeDriver(epoch, rootCollectors, saved.checkpoint());
+    state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
+    warmUp = new WarmUp(epoch, tree);
+    joins = new JoinLoop(epoch, tree, saved.joinBatches(), this::advance);
+    absences = new AbsenceMonitor(epoch, tree, this::finishProbe);
+    absences.recordIteration(state.copyJoinedAgents(), new BitSet());
+    controller = createController(saved.checkpoint());
+  }
+
+  void start(Reply.Progress progress) {
+    sendHeartbeats();
+    if (progress.latestRound().isPresent()) {
+      beginOptimizing(progress);
+    } else {
+      epoch.schedule(epoch.getNanosUntilStart() / 2, joins::start);
+      advance();
+    }
+  }
+
+  boolean isEnded() {
+    return epoch.isEnded();
+  }
+
+  void end() {
+    epoch.end();
+  }
+
+  void sendTokens(Scope scope, int collector) {
+    tree.sendTokens(scope, collector, state.getTokens());
+  }
+
+  /** Takes a replica's view of the run, which reveals a newer epoch or the commit of round 0. */
+  void observe(Message.RunSummary run) {
+    if (run.epoch() > epoch.getNumber() || run.phase() == RunPhase.FINAL) {
+      end();
+    } else if (run.phase() == RunPhase.OPTIMIZING) {
+      fetchStart();
+    }
+  }
+
+  private void fetchStart() {
+    if (committer == null && !fetchingStart) {
+      fetchingStart = true;
+      epoch.callLedger(
+          new Query.GetProgress(epoch.getRun()), reply -> beginOptimizing((Reply.Progress) reply));
+    }
+  }
+
+  private void beginOptimizing(Reply.Progress progress) {
+    activeStep = 0;
+    admitJoins(progress.admittedBatchCount());
+    committer = new Committer(epoch, progress, this::advance);
+    iterationCount = progress.latestRound().orElseThrow().iteration();
+    warmUp.skip();
+    advance();
+    joins.start();
+  }
+
+  /** Takes the next step, unless a warm-up or move iteration is in progress. */
+  private void advance() {
+    if (activeStep != 0 || epoch.isEnded()) {
+      return;
+    }
+    int recordedCount = joins.getRecordedBatches().size();
+    admitJoins(recordedCount > rejectedBatchCount ? recordedCount : 0);
+    if (!warmUp.isDone()) {
+      long step = beginStep();
+      warmUp.startIteration(
+          createController(Optional.empty()).createSignal(state.copyTotal(), state.copyTotal()),
+          () -> finishStep(step));
+    } else if (committer == null) {
+      if (joins.hasEveryoneJoined()) {
+        requestPhase(
+            RunPhase.OPTIMIZING,
+            new Command.StartRun(epoch.getRun(), epoch.getNumber()),
+            this::fetchStart);
+      }
+    } else if (state.getJoinedCount() > 0
+        && (!controller.isConverged() || remainingLongIterations > 0)) {
+      startMoves(committer);
+    } else if (committer.isIdle()) {
+      handleConvergence(committer);
+    }
+  }
+
+  private void admitJoins(int batchCount) {
+    if (state.getAdmittedBatchCount() >= batchCount) {
+      return;
+    }
+    boolean first = state.getAdmittedBatchCount() == 0;
+    joins
+        .getRecordedBatches()
+        .subList(state.getAdmittedBatchCount(), batchCount)
+        .forEach(state::admit);
+    tree.invalidateTokens();
+    if (committer == null || first) {
+      controller = createController(Optional.empty());
+    } else {
+      controller.resume();
+    }
+    if (committer == null) {
+      warmUp.repeatRehearsal(first);
+    } else {
+      propose(committer);
+    }
+  }
+
+  private void startMoves(Committer rounds) {
+    long step = beginStep();
+    LatencyEstimator latency = tree.getLatency();
+    Timing timing =
+        remainingLongIterations > 0
+            ? latency.createLongTiming(epoch.getNanosUntilFinal() / 6)
+            : latency.createTiming(request.tree().closeFraction());
+    Signal signal = controller.createSignal(state.copyTotal(), rounds.getProposedTotal());
+    tree.startIteration(
+        new TreeDriver.Order(
+            IterationKind.MOVE, Optional.of(signal), timing, Optional.empty(), 0, false),
+        result -> {
+          if (result.countReplies() == 0
+              || (result.getColdShare() > 0.5 && result.report().proposals().isEmpty())) {
+            skipSilentIteration(result, step);
+            return;
+          }
+          applyMoves(result);
+          propose(rounds);
+          if (tree.redrawIfExhausted()) {
+            warmUp.repeatKeyAgreement();
+          }
+          finishStep(step);
+        });
+  }
+
+  private void applyMoves(IterationResult result) {
+    silentIterationCount = 0;
+    iterationCount++;
+    remainingLongIterations = Math.max(0, remainingLongIterations - 1);
+    tree.recordMoves(result.iteration(), state.applyMoves(result));
+    absences.recordIteration(state.copyJoinedAgents(), result.computeAttendance());
+    long[] header = result.report().header();
+    controller.update(
+        new IterationOutcome(
+            state.copyTotal(),
+            result.offeredDeltas(),
+            result.report().statisticsCount(),
+            ReplyLayout.getMoverCount(header),
+            ReplyLayout.getStatistics(header),
+            state.getJoinedCount()));
+  }
+
+  /** An iteration that opened nothing says nothing about convergence. */
+  private void skipSilentIteration(IterationResult result, long step) {
+    if (result.report().batches().size() == 1 && ++silentIterationCount >= MAX_SILENT_ITERATIONS) {
+      end();
+    }
+    epoch.schedule(tree.getLatency().getLatencyNanos(), () -> finishStep(step));
+  }
+
+  private void propose(Committer rounds) {
+    rounds.propose(
+        state,
+        iterationCount,
+        controller.getCertificate(),
+        () -> tree.createCheckpoint(controller.getCheckpoint()));
+  }
+
+  private void handleConvergence(Committer rounds) {
+    if (state.getAdmittedBatchCount() > rounds.getProposedBatchCount()) {
+      // With the late joiners the cost stays above the committed one, so they keep waiting.
+      end();
+      restart.accept(state.getAdmittedBatchCount());
+    } else if (absences.confirmAbsences()
+        && joins.isExhausted()
+        && request.finalizeWhenConverged()) {
+      requestPhase(
+          RunPhase.FINAL, new Command.FinalizeRun(epoch.getRun(), epoch.getNumber()), this::end);
+    }
+  }
+
+  private void finishProbe(boolean resume) {
+    if (resume) {
+      remainingLongIterations = LONG_ITERATION_COUNT;
+      if (activeStep == 0) {
+        controller.resume();
+      }
+    }
+    advance();
+  }
+
+  private void requestPhase(RunPhase phase, Command command, Runnable onEntered) {
+    if (requestedPhase != phase) {
+      requestedPhase = phase;
+      epoch.callLedger(command, reply -> onEntered.run());
+    }
+  }
+
+  private long beginStep() {
+    activeStep = epoch.allocateId();
+    return activeStep;
+  }
+
+  private void finishStep(long step) {
+    if (activeStep == step) {
+      activeStep = 0;
+      advance();
+    }
+  }
+
+  private void sendHeartbeats() {
+    epoch.schedule(Message.Heartbeat.INTERVAL_NANOS, this::sendHeartbeats);
+    TreeHealth health =
+        tree.getHealth(
+            joins.getMaskedJoinerCount(), iterationCount, committer != null && activeStep == 0);
+    epoch
+        .getContext()
+        .sendToReplicas(
+            new Message.Heartbeat(
+                epoch.getRun(),
+                epoch.getNumber(),
+                committer == null ? RunPhase.JOINING : RunPhase.OPTIMIZING,
+                tree.getLayout(),
+                health));
+  }
+
+  private Controller createController(Optional<RootCheckpoint> checkpoint) {
+    return new Controller(
+        request.search(),
+        state.getTokens().getSize(),
+        tree.getCohortCount(),
+        request.tree().minMovers(),
+        state.copyTotal(),
+        checkpoint.map(RootCheckpoint::search));
+  }
+}

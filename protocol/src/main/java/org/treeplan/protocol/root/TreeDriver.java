@@ -1,0 +1,289 @@
+package org.treeplan.protocol.root;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Timing;
+import org.treeplan.protocol.run.RootCheckpoint;
+import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.tree.Collector;
+import org.treeplan.protocol.tree.Failover;
+
+/** Starts iterations on the current layout, and replaces the teams that fail in them. */
+final class TreeDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(TreeDriver.class);
+
+  /**
+   * Cohorts are drawn again after this many iterations per member. More openings would let linear
+   * combinations of a cohort's batches isolate a member (journal/0002-privacy.md).
+   */
+  private static final double ITERATIONS_PER_MEMBER = 0.4;
+
+  private static final int MAX_LAYOUT_ATTEMPTS = 64;
+
+  /**
+   * What an iteration asks for.
+   *
+   * @param polled roster indexes; empty for every member that can reply
+   * @param onStandby whether the standby teams run it instead of the active ones
+   */
+  record Order(
+      IterationKind kind,
+      Optional<Signal> signal,
+      Timing timing,
+      Optional<BitSet> polled,
+      int requiredJoinerCount,
+      boolean onStandby) {}
+
+  private final Epoch epoch;
+  private final AgentContext context;
+  private final IntFunction<Collector> rootCollectors;
+  private final LatencyEstimator latency;
+  private int layout;
+  private int layoutIterationCount;
+  private Topology topology;
+  private List<Failover> teams = List.of();
+  private long[] tokenVersions = new long[0];
+  private int failedCohortCount;
+  private int replyCount;
+
+  /**
+   * Creates a driver. {@code rootCollectors} gives this agent's collector of cohort 0 in a layout.
+   */
+  TreeDriver(
+      Epoch epoch, IntFunction<Collector> rootCollectors, Optional<RootCheckpoint> checkpoint) {
+    this.epoch = epoch;
+    this.context = epoch.getContext();
+    this.rootCollectors = rootCollectors;
+    latency =
+        new LatencyEstimator(
+            checkpoint
+                .map(RootCheckpoint::latencyNanos)
+                .orElse(LatencyEstimator.INITIAL_LATENCY_NANOS));
+    layout = findLayout(checkpoint.map(RootCheckpoint::layout).orElse(0));
+    topology = context.getTopology(layout);
+    resetCohorts();
+    checkpoint
+        .filter(saved -> saved.layout() == layout)
+        .ifPresent(
+            saved -> {
+              layoutIterationCount = saved.layoutIterationCount();
+              teams =
+                  IntStream.range(0, teams.size())
+                      .mapToObj(
+                          cohort ->
+                              new Failover(
+                                  Topology.TEAM_COUNT,
+                                  saved.teams()[cohort],
+                                  saved.standbyTeams()[cohort]))
+                      .toList();
+            });
+  }
+
+  LatencyEstimator getLatency() {
+    return latency;
+  }
+
+  int getLayout() {
+    return layout;
+  }
+
+  /** Runs an iteration. {@code onResult} is not called if a later one replaces it in its lane. */
+  void startIteration(Order order, Consumer<IterationResult> onResult) {
+    Topology iterationTopology = topology;
+    List<Failover> iterationTeams = teams;
+    List<AgentMessage.CohortOrder> orders =
+        IntStream.range(0, teams.size())
+            .mapToObj(cohort -> createCohortOrder(order, cohort))
+            .toList();
+    Scope scope =
+        new Scope(
+            epoch.allocateId(), order.kind(), layout, context.getIndex(), 0, orders.get(0).team());
+    long startNanos = context.getNanoTime();
+    rootCollectors
+        .apply(layout)
+        .startIteration(
+            scope,
+            new AgentMessage.Down(
+                order.signal(), order.timing(), orders, 0, order.requiredJoinerCount()),
+            (report, offeredDeltas) -> {
+              if (epoch.isEnded()) {
+                return;
+              }
+              BitSet failed = report.failedCohorts();
+              report.batches().stream()
+                  .map(AgentMessage.Batch::cohort)
+                  .filter(cohort -> !failed.get(cohort))
+                  .forEach(
+                      cohort -> iterationTeams.get(cohort).recordReply(orders.get(cohort).team()));
+              failed.stream()
+                  .forEach(
+                      cohort -> {
+                        if (order.onStandby()) {
+                          iterationTeams.get(cohort).replaceStandby();
+                        } else {
+                          iterationTeams
+                              .get(cohort)
+                              .recordMiss(
+                                  orders.get(cohort).team(), startNanos, context.getNanoTime());
+                        }
+                      });
+              IterationResult result =
+                  new IterationResult(scope.iteration(), iterationTopology, report, offeredDeltas);
+              if (order.polled().isEmpty()) {
+                latency.update(report.batches());
+                failedCohortCount =
+                    teams.size()
+                        - (int)
+                            report.batches().stream()
+                                .filter(batch -> !failed.get(batch.cohort()))
+                                .count();
+                replyCount = result.countReplies();
+              }
+              LOG.debug(
+                  "{} {}/{} took {} us: {} replies, {} movers, {} cohorts reported, {} failed, cold share {}, latency {} us",
+                  order.kind(),
+                  epoch.getNumber(),
+                  (int) scope.iteration(),
+                  (context.getNanoTime() - startNanos) / 1000,
+                  result.countReplies(),
+                  ReplyLayout.getMoverCount(report.header()),
+                  report.batches().size(),
+                  failed.cardinality(),
+                  (float) result.getColdShare(),
+                  latency.getLatencyNanos() / 1000);
+              try {
+                onResult.accept(result);
+              } catch (RuntimeException e) {
+                // The working state may be half updated, so it must never be proposed.
+                epoch.end();
+                throw e;
+              }
+            });
+  }
+
+  /** Records a move iteration that replaced the tokens of {@code changedCohorts}. */
+  void recordMoves(long iteration, BitSet changedCohorts) {
+    changedCohorts.stream().forEach(cohort -> tokenVersions[cohort] = iteration);
+    layoutIterationCount++;
+  }
+
+  /** Makes every collector fetch its tokens again. */
+  void invalidateTokens() {
+    Arrays.fill(tokenVersions, epoch.allocateId());
+  }
+
+  /**
+   * Draws new cohorts if the current ones have been opened often enough, and returns whether it
+   * did.
+   */
+  boolean redrawIfExhausted() {
+    boolean exhausted =
+        context.getRequest().tree().minMovers() > 1
+            && layoutIterationCount >= ITERATIONS_PER_MEMBER * topology.getMemberCount(0);
+    if (exhausted) {
+      layout = findLayout(layout + 1);
+      topology = context.getTopology(layout);
+      resetCohorts();
+    }
+    return exhausted;
+  }
+
+  void sendTokens(Scope scope, int collector, TokenTable tokens) {
+    if (scope.layout() == layout) {
+      context.send(
+          scope,
+          collector,
+          new AgentMessage.CohortTokens(
+              tokenVersions[scope.cohort()], tokens.select(topology.getMembers(scope.cohort()))));
+    }
+  }
+
+  RootCheckpoint createCheckpoint(Controller.Checkpoint search) {
+    byte[] active = new byte[teams.size()];
+    byte[] standby = new byte[teams.size()];
+    for (int cohort = 0; cohort < active.length; cohort++) {
+      active[cohort] = (byte) teams.get(cohort).getActive();
+      standby[cohort] = (byte) teams.get(cohort).getStandby();
+    }
+    return new RootCheckpoint(
+        search, layout, layoutIterationCount, active, standby, latency.getLatencyNanos());
+  }
+
+  TreeHealth getHealth(int maskedJoinerCount, int iterationCount, boolean converged) {
+    RosterIndex roster = context.getRoster();
+    int[] children =
+        topology.getTree().getChildren(0).stream()
+            .map(
+                child ->
+                    topology
+                        .getTeam(child, teams.get(child).getActive(), context.getIndex())
+                        .collector())
+            .map(roster::getAgentNumber)
+            .toArray();
+    return new TreeHealth(
+        roster.getAgentNumber(context.getIndex()),
+        children,
+        teams.size(),
+        failedCohortCount,
+        replyCount,
+        maskedJoinerCount,
+        latency.getLatencyNanos() / 1000,
+        iterationCount,
+        converged);
+  }
+
+  private AgentMessage.CohortOrder createCohortOrder(Order order, int cohort) {
+    Failover team = teams.get(cohort);
+    Optional<BitSet> polled =
+        order
+            .polled()
+            .map(
+                agents ->
+                    IntStream.range(0, topology.getMemberCount(cohort))
+                        .filter(offset -> agents.get(topology.getMember(cohort, offset)))
+                        .collect(BitSet::new, BitSet::set, BitSet::or));
+    return new AgentMessage.CohortOrder(
+        order.onStandby() ? team.getStandby() : team.getActive(), tokenVersions[cohort], polled);
+  }
+
+  private void resetCohorts() {
+    int cohortCount = topology.getTree().getCohortCount();
+    teams =
+        Stream.generate(() -> new Failover(Topology.TEAM_COUNT, 0, 1)).limit(cohortCount).toList();
+    tokenVersions = new long[cohortCount];
+    layoutIterationCount = 0;
+    invalidateTokens();
+  }
+
+  /**
+   * Returns the first layout from {@code first} that suits this root. Layout 0 suits every root.
+   */
+  private int findLayout(int first) {
+    return IntStream.range(first, first + MAX_LAYOUT_ATTEMPTS)
+        .filter(candidate -> context.getTopology(candidate).supportsRoot(context.getIndex()))
+        .findFirst()
+        .orElse(0);
+  }
+
+  int getCohortCount() {
+    return teams.size();
+  }
+}

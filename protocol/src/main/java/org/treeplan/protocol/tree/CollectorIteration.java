@@ -1,0 +1,333 @@
+package org.treeplan.protocol.tree;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.AgentMessage.CohortOrder;
+import org.treeplan.protocol.message.AgentMessage.Down;
+import org.treeplan.protocol.message.AgentMessage.Pool;
+import org.treeplan.protocol.message.AgentMessage.Proposal;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.CohortTree;
+import org.treeplan.protocol.topology.Team;
+import org.treeplan.protocol.topology.Topology;
+
+/**
+ * One iteration at one collector. Its children run concurrently with these stages:
+ *
+ * <pre>
+ * WAITING -> POLLING -> COUNTING -> [OPENING] -> AWAITING_CHILDREN -> [OPENING_POOL] -> DONE
+ * </pre>
+ *
+ * <p>A timeout skips ahead, and what was skipped counts as a zero delta.
+ */
+final class CollectorIteration {
+  private enum Stage {
+    WAITING,
+    POLLING,
+    COUNTING,
+    OPENING,
+    AWAITING_CHILDREN,
+    OPENING_POOL,
+    DONE
+  }
+
+  private final AgentContext context;
+  private final Scope scope;
+  private final Down down;
+  private final TokenCache tokenCache;
+  private final Collector.Parent parent;
+  private final TreeSettings settings;
+  private final Topology topology;
+  private final Team team;
+  private final Approver approver;
+  private final CohortPoll poll;
+  private final ReportBuilder report;
+  private final BitSet missingChildren;
+  private final int childCount;
+  private Stage stage = Stage.WAITING;
+  private @Nullable Unmasking unmasking;
+  private boolean holdersFailed;
+
+  CollectorIteration(
+      AgentContext context,
+      Scope scope,
+      Down down,
+      TokenCache tokenCache,
+      List<Failover> relays,
+      Collector.Parent parent) {
+    this.context = context;
+    this.scope = scope;
+    this.down = down;
+    this.tokenCache = tokenCache;
+    this.parent = parent;
+    settings = context.getRequest().tree();
+    topology = context.getTopology(scope.layout());
+    team = context.getTeam(scope);
+    approver = new Approver(context.getRequest().search());
+    poll = new CohortPoll(context, scope, down.timing(), relays, this::countMovers);
+    report = new ReportBuilder(scope.cohort(), this::approve);
+    missingChildren = topology.getTree().getChildren(scope.cohort());
+    childCount = missingChildren.cardinality();
+  }
+
+  long getIteration() {
+    return scope.iteration();
+  }
+
+  void start() {
+    CohortTree tree = topology.getTree();
+    missingChildren.stream()
+        .forEach(
+            child -> {
+              int first = child - scope.cohort();
+              List<CohortOrder> orders =
+                  down.orders().subList(first, first + tree.getSubtreeSize(child));
+              Scope childScope = getChildScope(child);
+              context.send(
+                  childScope,
+                  context.getTeam(childScope).collector(),
+                  new Down(
+                      down.signal(),
+                      down.timing(),
+                      orders,
+                      scope.team(),
+                      down.requiredJoinerCount()));
+            });
+    if (childCount > 0) {
+      context.schedule(
+          down.timing().getChildTimeoutNanos(tree.getHeight(scope.cohort()), awaitsSubtree()),
+          this::closeChildren);
+    }
+    pollMembers();
+    if (!awaitsSubtree() || childCount == 0) {
+      scheduleCohortTimeout();
+    }
+  }
+
+  /** Abandons the iteration without a report. */
+  void cancel() {
+    stage = Stage.DONE;
+    unmasking = null;
+  }
+
+  void receive(int from, AgentMessage message) {
+    if (message instanceof AgentMessage.RelayReply reply) {
+      poll.receive(from, reply);
+    } else if (message instanceof AgentMessage.MaskSum masks && unmasking != null) {
+      unmasking.receive(from, masks);
+    } else if (message instanceof AgentMessage.Report child
+        && stage != Stage.DONE
+        && missingChildren.get(child.cohort())
+        && from == context.getTeam(getChildScope(child.cohort())).collector()) {
+      missingChildren.clear(child.cohort());
+      report.addChild(child);
+      if (down.timing().canClose(missingChildren.cardinality(), childCount)) {
+        continueAfterChildren();
+      }
+    }
+  }
+
+  /** Polls the members, once their tokens and, if it is awaited, the subtree's change are known. */
+  void pollMembers() {
+    if (stage != Stage.WAITING) {
+      return;
+    }
+    CohortOrder order = down.orders().get(0);
+    int memberCount = topology.getMemberCount(scope.cohort());
+    TokenTable tokens =
+        scope.kind().needsTokens()
+            ? tokenCache.findOrRequest(scope, order.tokenVersion())
+            : TokenTable.create(memberCount);
+    if (tokens == null || (awaitsSubtree() && !missingChildren.isEmpty())) {
+      return;
+    }
+    BitSet polled = order.polled().orElseGet(tokens::findJoined);
+    if (scope.kind() == IterationKind.WARM_UP) {
+      polled.set(0, memberCount);
+    }
+    long[] subtreeDelta = new long[Aggregate.getWidth(context.getRequest().getSlotCount())];
+    if (awaitsSubtree()) {
+      report.approveProposals().forEach(proposal -> Aggregate.add(subtreeDelta, proposal.delta()));
+    }
+    stage = Stage.POLLING;
+    poll.start(
+        down.signal()
+            .map(
+                signal ->
+                    approver.createMemberSignal(
+                        signal, subtreeDelta, scope.cohort(), settings.seed() ^ scope.iteration())),
+        polled,
+        tokens);
+  }
+
+  private void countMovers() {
+    if (stage != Stage.POLLING) {
+      return;
+    }
+    stage = Stage.COUNTING;
+    ReplySum sum = poll.getSum();
+    long[] header =
+        ReplyLayout.getHeader(sum.getWords(), settings.canOpen(sum.getMembers().cardinality()));
+    unmasking = new Unmasking(team, new BitSet(), header, this::openOrPoolBatch);
+    sendToHolders(new AgentMessage.ReplyList(sum.getMembers(), sum.collectNonces()));
+  }
+
+  private void openOrPoolBatch(long[] header) {
+    int memberCount = poll.getSum().getMembers().cardinality();
+    report.addHeader(header, settings.canOpen(memberCount) ? memberCount : 0);
+    BitSet ownCohort = new BitSet();
+    ownCohort.set(scope.cohort());
+    Pool batch =
+        new Pool(
+            ReplyLayout.getBody(poll.getSum().getWords()),
+            ReplyLayout.getMoverCount(header),
+            ownCohort);
+    if (settings.canOpen(batch.moverCount()) && !scope.kind().isJoin()) {
+      stage = Stage.OPENING;
+      openPool(ownCohort, batch, this::awaitChildren);
+      return;
+    }
+    if (scope.kind() == IterationKind.MOVE ? batch.moverCount() > 0 : memberCount > 0) {
+      report.addOwnPool(batch);
+    }
+    awaitChildren();
+  }
+
+  private void openPool(BitSet parts, Pool pool, Runnable next) {
+    unmasking =
+        new Unmasking(
+            team,
+            parts,
+            pool.words(),
+            body -> {
+              report.addProposal(new Proposal(ReplyLayout.getDelta(body), pool.cohorts()));
+              next.run();
+            });
+    sendToHolders(new AgentMessage.OpenParts(parts));
+  }
+
+  private void scheduleCohortTimeout() {
+    context.schedule(
+        down.timing().getCohortTimeoutNanos(),
+        () -> {
+          if (stage == Stage.WAITING || stage == Stage.POLLING) {
+            poll.getSum().markCold();
+            awaitChildren();
+          } else if (stage == Stage.COUNTING || stage == Stage.OPENING) {
+            markHoldersFailed();
+            awaitChildren();
+          }
+        });
+  }
+
+  /** Gives up on the own cohort, because a holder's key agreement is still running. */
+  void skipColdCohort() {
+    if (stage == Stage.COUNTING) {
+      poll.getSum().markCold();
+      awaitChildren();
+    }
+  }
+
+  private void awaitChildren() {
+    stage = Stage.AWAITING_CHILDREN;
+    unmasking = null;
+    if (missingChildren.isEmpty()) {
+      resolvePools();
+    }
+  }
+
+  private void closeChildren() {
+    if (stage != Stage.DONE && !missingChildren.isEmpty()) {
+      continueAfterChildren();
+    }
+  }
+
+  private void continueAfterChildren() {
+    missingChildren.stream().forEach(report::markFailed);
+    missingChildren.clear();
+    if (awaitsSubtree()) {
+      pollMembers();
+      scheduleCohortTimeout();
+    } else if (stage == Stage.AWAITING_CHILDREN) {
+      resolvePools();
+    }
+  }
+
+  /** Opens the masked sums together if they have enough movers, and otherwise passes them up. */
+  private void resolvePools() {
+    BitSet parts = report.getPoolParts();
+    if (parts.isEmpty() || holdersFailed) {
+      finish(Optional.empty());
+      return;
+    }
+    Pool pool = report.mergePools();
+    if (settings.canOpen(pool.moverCount()) && (!scope.kind().isJoin() || isJoinComplete(pool))) {
+      stage = Stage.OPENING_POOL;
+      openPool(parts, pool, () -> finish(Optional.empty()));
+      context.schedule(down.timing().hopTimeoutNanos(), () -> finish(Optional.empty()));
+    } else if (scope.cohort() == 0) {
+      finish(Optional.empty());
+    } else {
+      sendToHolders(new AgentMessage.ForwardParts(parts, down.parentTeam()));
+      finish(Optional.of(pool));
+    }
+  }
+
+  /** Joins are opened only at the root, which records them at once. */
+  private boolean isJoinComplete(Pool pool) {
+    return scope.cohort() == 0
+        && report.countMembers(poll.finish(), pool.cohorts()) >= down.requiredJoinerCount();
+  }
+
+  private void finish(Optional<Pool> forwarded) {
+    if (stage == Stage.DONE) {
+      return;
+    }
+    if (stage == Stage.OPENING_POOL) {
+      markHoldersFailed();
+    }
+    cancel();
+    AgentMessage.Batch batch = poll.finish();
+    if (scope.kind() == IterationKind.MOVE) {
+      tokenCache.propose(down.orders().get(0).tokenVersion(), batch.toUpdate(scope.iteration()));
+    }
+    parent.receiveReport(report.build(batch, forwarded), report.getOfferedDeltas());
+  }
+
+  private List<int[]> approve(List<long[]> deltas) {
+    CohortTree tree = topology.getTree();
+    double rosterShare = (double) tree.getSubtreeSize(scope.cohort()) / tree.getCohortCount();
+    return scope.kind().isJoin()
+        ? List.of(IntStream.range(0, deltas.size()).toArray())
+        : approver.approve(down.signal().orElseThrow(), deltas, rosterShare);
+  }
+
+  private void markHoldersFailed() {
+    holdersFailed = true;
+    report.markFailed(scope.cohort());
+  }
+
+  private void sendToHolders(AgentMessage message) {
+    context.send(scope, team.firstHolder(), message);
+    context.send(scope, team.secondHolder(), message);
+  }
+
+  private boolean awaitsSubtree() {
+    return settings.subtreeFeedback() && down.signal().isPresent();
+  }
+
+  private Scope getChildScope(int child) {
+    return scope.withCohort(child, down.orders().get(child - scope.cohort()).team());
+  }
+}

@@ -1,0 +1,124 @@
+package org.treeplan.protocol.tree;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.AgentMessage.Batch;
+import org.treeplan.protocol.message.AgentMessage.Pool;
+import org.treeplan.protocol.message.AgentMessage.Proposal;
+import org.treeplan.protocol.message.AgentMessage.Report;
+import org.treeplan.protocol.message.ReplyLayout;
+
+/** Gathers what a collector receives from its subtree in one iteration, and approves part of it. */
+final class ReportBuilder {
+  private final int cohort;
+  private final Function<List<long[]>, List<int[]>> approval;
+  private final List<Proposal> proposals = new ArrayList<>();
+  private final Map<Integer, Pool> poolsByPart = new TreeMap<>();
+  private final List<Batch> batches = new ArrayList<>();
+  private final long[] header = new long[ReplyLayout.HEADER_WIDTH];
+  private final BitSet failedCohorts = new BitSet();
+  private int statisticsCount;
+
+  /** Creates a builder whose {@code approval} maps deltas to the groups of them that go up. */
+  ReportBuilder(int cohort, Function<List<long[]>, List<int[]>> approval) {
+    this.cohort = cohort;
+    this.approval = approval;
+  }
+
+  void addChild(Report report) {
+    addHeader(report.header(), report.statisticsCount());
+    batches.addAll(report.batches());
+    proposals.addAll(report.proposals());
+    report.pool().ifPresent(pool -> poolsByPart.put(report.cohort(), pool));
+    failedCohorts.or(report.failedCohorts());
+  }
+
+  void addHeader(long[] opened, int memberCount) {
+    Aggregate.add(header, opened);
+    statisticsCount += memberCount;
+  }
+
+  void addProposal(Proposal proposal) {
+    proposals.add(proposal);
+  }
+
+  void addOwnPool(Pool pool) {
+    poolsByPart.put(cohort, pool);
+  }
+
+  void markFailed(int failedCohort) {
+    failedCohorts.set(failedCohort);
+  }
+
+  /** Returns the own cohort and the children whose sums are still masked. */
+  BitSet getPoolParts() {
+    BitSet parts = new BitSet();
+    poolsByPart.keySet().forEach(parts::set);
+    return parts;
+  }
+
+  Pool mergePools() {
+    Collection<Pool> pools = poolsByPart.values();
+    return new Pool(
+        Aggregate.sum(pools.stream().map(Pool::words).toList()),
+        pools.stream().mapToInt(Pool::moverCount).sum(),
+        computeUnion(pools.stream().map(Pool::cohorts)));
+  }
+
+  /** Returns the deltas of all proposals, in an order that does not depend on their arrival. */
+  List<long[]> getOfferedDeltas() {
+    proposals.sort(Comparator.comparingInt(proposal -> proposal.cohorts().nextSetBit(0)));
+    return proposals.stream().map(Proposal::delta).toList();
+  }
+
+  List<Proposal> approveProposals() {
+    List<Proposal> approved = new ArrayList<>();
+    for (int[] indexes :
+        proposals.isEmpty() ? List.<int[]>of() : approval.apply(getOfferedDeltas())) {
+      List<Proposal> group = Arrays.stream(indexes).mapToObj(proposals::get).toList();
+      approved.add(
+          new Proposal(
+              Aggregate.sum(group.stream().map(Proposal::delta).toList()),
+              computeUnion(group.stream().map(Proposal::cohorts))));
+    }
+    return approved;
+  }
+
+  int countMembers(Batch ownBatch, BitSet cohorts) {
+    return streamBatches(ownBatch)
+        .filter(batch -> cohorts.get(batch.cohort()))
+        .mapToInt(batch -> batch.members().cardinality())
+        .sum();
+  }
+
+  Report build(Batch ownBatch, Optional<Pool> pool) {
+    List<Proposal> approved = approveProposals();
+    BitSet carried =
+        computeUnion(
+            Stream.concat(
+                approved.stream().map(Proposal::cohorts), pool.stream().map(Pool::cohorts)));
+    List<Batch> reported =
+        streamBatches(ownBatch)
+            .map(batch -> carried.get(batch.cohort()) ? batch : batch.withoutTokens())
+            .toList();
+    return new Report(cohort, approved, pool, reported, header, statisticsCount, failedCohorts);
+  }
+
+  private static BitSet computeUnion(Stream<BitSet> sets) {
+    return sets.collect(BitSet::new, BitSet::or, BitSet::or);
+  }
+
+  private Stream<Batch> streamBatches(Batch ownBatch) {
+    return Stream.concat(Stream.of(ownBatch), batches.stream());
+  }
+}
