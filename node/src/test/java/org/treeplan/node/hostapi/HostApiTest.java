@@ -1,0 +1,306 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.http.HttpServer;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.host.Selections;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.Selection.Kind;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** Drives the routes over TLS with a real plan store and scripted protocol answers. */
+class HostApiTest {
+  private static final String DATE = "2027-10-31";
+  private static final DeliveryDay DAY =
+      new DeliveryDay(LocalDate.parse(DATE), ZoneId.of("Europe/Amsterdam"), 900);
+  private static final String PLANS_PATH = "/v1/agents/a/plans/" + DATE;
+  private static final String SELECTION_PATH = "/v1/agents/a/selection/" + DATE;
+  private static final String LIST_PATH = "/v1/runs/run-1/selections";
+
+  private static final class ScriptedHost implements HostQueries {
+    volatile List<Selection> selections = List.of();
+    volatile boolean isJoined;
+    volatile boolean hasQuorum = true;
+    volatile Duration ledgerClockOffset = Duration.ZERO;
+
+    @Override
+    public CompletableFuture<Selections> getSelections(String runId, OptionalInt round) {
+      var request =
+          new RunRequest(
+              1,
+              DATE,
+              DAY.timeZone().getId(),
+              DAY.getStart().toEpochMilli(),
+              900,
+              StandardProfile.createShape(DAY),
+              0,
+              0,
+              false,
+              TreeSettings.create(4, 512, 32, 1),
+              SearchSettings.create(Objective.of("peak")));
+      return hasQuorum
+          ? CompletableFuture.completedFuture(
+              new Selections(runId, request, round.orElse(9), true, selections))
+          : CompletableFuture.failedFuture(
+              new RefusedException(RefusedException.Reason.UNAVAILABLE, "no quorum"));
+    }
+
+    @Override
+    public CompletableFuture<Selections> getSelectionsForDate(String date) {
+      return getSelections("run-1", OptionalInt.empty());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isJoinedWithOtherPlans(
+        int agent, String date, PlanSet plans) {
+      return CompletableFuture.completedFuture(isJoined);
+    }
+
+    @Override
+    public OptionalLong getLedgerTimeMillis() {
+      return OptionalLong.of(System.currentTimeMillis() + ledgerClockOffset.toMillis());
+    }
+  }
+
+  @TempDir Path directory;
+  private final ScriptedHost host = new ScriptedHost();
+  private PlanStore store;
+  private HttpServer server;
+  private HttpClient client;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Endpoint unused = Endpoint.createLoopback(1);
+    var cluster =
+        new ClusterConfig(
+            List.of(new ClusterConfig.Replica(unused, unused, unused)), DAY.timeZone(), 900);
+    var config =
+        new HostConfig(
+            1,
+            0,
+            "home",
+            cluster,
+            null,
+            unused,
+            "host-token",
+            List.of(
+                new AgentConfig("a", 0, new byte[32], "a-token", 100_000, 32),
+                new AgentConfig("b", 1, new byte[32], "b-token", 100_000, 32)));
+    var authority = CertificateAuthority.create();
+    store = new PlanStore(directory);
+    server =
+        HttpServer.start(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            Tls.createContext(authority.issueCredentials(0, List.of()), Certificates.ANY_PEER),
+            new HostApi(config, host, store));
+    client =
+        HttpClient.newBuilder()
+            .sslContext(Tls.createClientContext(authority.getCertificate(), Certificates.ANY_PEER))
+            .build();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void returnsTheCountedVersionsPayloadAfterALaterSubmission() throws Exception {
+    assertThat(putPlans(PLANS_PATH, 1, "first", 200).path("slot_count").asInt()).isEqualTo(100);
+    selectNewestPlan();
+    host.isJoined = true;
+    assertThat(putPlans(PLANS_PATH, 2, "second", 409).path("detail").asText())
+        .contains("next_run=true");
+    assertThat(store.getVersions(0, DATE)).hasSize(1);
+    assertThat(
+            putPlans(PLANS_PATH + "?next_run=true", 2, "second", 200)
+                .path("next_run_only")
+                .asBoolean())
+        .isTrue();
+    assertThat(getJson(SELECTION_PATH, "a-token", 200).toString())
+        .contains(
+            "\"payload\":{\"mode\":\"first\"}",
+            "\"final\":true",
+            "\"counted_as\":\"plan\"",
+            "\"id\":\"night\"",
+            "\"start\":\"2027-10-31T00:00:00+02:00\"",
+            "\"duration\":\"PT25H\"",
+            "\"values\":[1000,");
+  }
+
+  @Test
+  void aRefusedSubmissionKeepsTheEarlierPlans() throws Exception {
+    putPlans(PLANS_PATH, 1, "", 200);
+    assertThat(putPlans(PLANS_PATH, 3600, "", 400).path("detail").asText())
+        .contains("plan 0", "slot 0", "power limit");
+    assertThat(store.getVersions(0, DATE).get(0).getWatts(0)).containsOnly(1000);
+  }
+
+  @Test
+  void theLargestSelectionFitsHomeAssistantsAttributeLimit() throws Exception {
+    putPlans(PLANS_PATH, -100, "x".repeat(12_277), 200);
+    selectNewestPlan();
+    assertThat(getJson(SELECTION_PATH, "a-token", 200).toString()).hasSizeBetween(12_288, 16_384);
+  }
+
+  @Test
+  void tokensCoverOnlyTheirOwnAgents() throws Exception {
+    getJson(SELECTION_PATH, "operator-token", 401);
+    getJson(SELECTION_PATH, "b-token", 403);
+    getJson(LIST_PATH, "a-token", 403);
+    getJson("/v1/agents/c/selection/" + DATE, "a-token", 403);
+    getJson("/v1/agents/c/selection/" + DATE, "host-token", 404);
+    putPlans("/v1/agents/b/plans/" + DATE, 1, "", 403);
+  }
+
+  @Test
+  void anAgentThatLostItsPlansIsNamedAndNeverAnswered() throws Exception {
+    host.selections =
+        List.of(
+            new Selection(0, Kind.UNRESOLVED, -1, new int[0], Optional.empty()),
+            new Selection(1, Kind.STANDARD_PROFILE, -1, new int[] {5}, Optional.empty()));
+    assertThat(getJson(SELECTION_PATH, "host-token", 409).path("detail").asText())
+        .contains("submit the same plans");
+    assertThat(getJson(LIST_PATH + "?round=3", "host-token", 200))
+        .isEqualTo(
+            Json.MAPPER.readTree(
+                """
+        {"run": "run-1", "round": 3, "final": true, "unresolved_agent_ids": ["a"], "selections":
+         [{"agent_id": "b", "counted_as": "standard_profile", "plan_index": null, "watts": [5]}]}
+        """));
+  }
+
+  @Test
+  void mapsFailuresToStatusCodes() throws Exception {
+    putPlans("/v1/agents/a/plans/tomorrow", 1, "", 400);
+    getJson(LIST_PATH + "?round=-1", "host-token", 400);
+    getJson(SELECTION_PATH, "a-token", 404);
+    host.hasQuorum = false;
+    getJson(SELECTION_PATH, "a-token", 503);
+    Files.createFile(directory.resolve(DATE));
+    putPlans(PLANS_PATH, 1, "", 507);
+  }
+
+  @Test
+  void limitsTheSubmissionRatePerAgent() throws Exception {
+    int requestCount = 0;
+    while (requestCount < 1000
+        && sendRequest("PUT", PLANS_PATH, "a-token", "").statusCode() != 429) {
+      requestCount++;
+    }
+    assertThat(requestCount).isBetween(PlanRoutes.SUBMISSION_BURST, 999);
+    assertThat(sendRequest("PUT", "/v1/agents/b/plans/" + DATE, "b-token", "").statusCode())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void healthReportsClockSkew() throws Exception {
+    assertThat(getJson("/health", "none", 200).path("status").asText()).isEqualTo("ok");
+    host.ledgerClockOffset = Duration.ofDays(335).plusHours(1);
+    JsonNode health = getJson("/health", "none", 200);
+    assertThat(health.path("status").asText()).isEqualTo("degraded");
+    assertThat(Duration.ofSeconds(health.path("clock_skew_seconds").asLong()).toDays())
+        .isEqualTo(-335);
+  }
+
+  @Test
+  void openApiDescribesEveryRoute() throws Exception {
+    String document = sendRequest("GET", "/openapi.yaml", "none", "").body();
+    assertThat(server.listRoutes())
+        .isNotEmpty()
+        .allSatisfy(
+            route ->
+                assertThat(document)
+                    .containsIgnoringCase(route.replaceFirst("(\\w+) (.*)", "  $2:\n    $1:")));
+  }
+
+  private void selectNewestPlan() {
+    PlanSet plans = store.getVersions(0, DATE).get(0);
+    host.selections =
+        List.of(new Selection(0, Kind.PLAN, 0, plans.getWatts(0), Optional.of(plans)));
+  }
+
+  private JsonNode putPlans(String path, int kilowatts, String mode, int expectedStatus)
+      throws Exception {
+    String body =
+        Json.format(
+            Map.of(
+                "plans",
+                List.of(
+                    Map.of(
+                        "id",
+                        "night",
+                        "start",
+                        DAY.getStart(),
+                        "duration",
+                        "P1D",
+                        "unit",
+                        "kW",
+                        "values",
+                        Collections.nCopies(25, kilowatts),
+                        "payload",
+                        Map.of("mode", mode)))));
+    return parseResponse(sendRequest("PUT", path, "a-token", body), expectedStatus);
+  }
+
+  private JsonNode getJson(String path, String token, int expectedStatus) throws Exception {
+    return parseResponse(sendRequest("GET", path, token, ""), expectedStatus);
+  }
+
+  private static JsonNode parseResponse(HttpResponse<String> response, int expectedStatus)
+      throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+    return Json.MAPPER.readTree(response.body());
+  }
+
+  private HttpResponse<String> sendRequest(String method, String path, String token, String body)
+      throws Exception {
+    return client.send(
+        HttpRequest.newBuilder(URI.create("https://localhost:" + server.getPort() + path))
+            .header("Authorization", "Bearer " + token)
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}

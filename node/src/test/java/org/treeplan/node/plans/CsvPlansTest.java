@@ -1,0 +1,174 @@
+package org.treeplan.node.plans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.node.plans.TestDays.AUTUMN;
+import static org.treeplan.node.plans.TestDays.SPRING;
+import static org.treeplan.node.plans.TestDays.WINTER;
+import static org.treeplan.node.plans.TestDays.createHourlyRamp;
+import static org.treeplan.node.plans.TestDays.joinItems;
+
+import java.nio.charset.StandardCharsets;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.protocol.runtime.RefusedException;
+
+class CsvPlansTest {
+  private static final CsvPlans.Options NO_OPTIONS =
+      new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty());
+  private static final CsvPlans.Options ALL_OPTIONS =
+      new CsvPlans.Options(Optional.of("W"), Optional.of("Europe/Amsterdam"), Optional.of("comma"));
+  private static final String SHEET =
+      "time,usual (kW),late (W)\ncost,0,0.5\n"
+          + formatRows(WINTER, "HH:mm", slot -> ",1.25," + slot / 4);
+
+  static Stream<String> listEquivalentSheets() {
+    return Stream.of(
+        SHEET,
+        "\uFEFF" + SHEET.replace("\n", "\r\n"),
+        "sep=;\n" + SHEET.replace(',', ';').replace('.', ','),
+        SHEET.replace(',', '\t'),
+        "My plans,,\n\n" + SHEET.replace("\n", ",,\n,,,\n"),
+        SHEET.replace(",", " , "),
+        SHEET.replaceAll("[^,\n]+", "\"$0\"").replace(',', ';'),
+        SHEET.replace("time", "Timestamp").replace(" (kW)", "_kw").replace("(W)", "[W]"),
+        SHEET.replace("(kW)", "(W)").replace("1.25", "\"1,250\""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEquivalentSheets")
+  void readsSheetsAsSpreadsheetsSaveThem(String sheet) {
+    Submission submission = parseSheet(WINTER, sheet, NO_OPTIONS);
+    assertThat(submission.annotations())
+        .map(annotation -> annotation.id().orElseThrow())
+        .containsExactly("usual", "late");
+    assertThat(submission.plans().getWatts(0)).hasSize(96).containsOnly(1250);
+    assertThat(submission.plans().getWatts(1)).isEqualTo(createHourlyRamp(96, 0));
+    assertThat(submission.plans().getLocalCost(1)).isEqualTo(500_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "yyyy-MM-dd HH:mm:ssxxx",
+        "yyyy-MM-dd'T'HH:mm",
+        "H:mm",
+        "dd.MM.yyyy HH:mm",
+        "M/d/yy h:mm a"
+      })
+  void readsDstDaysInEachTimestampNotation(String pattern) {
+    for (DeliveryDay day : List.of(WINTER, SPRING, AUTUMN)) {
+      assertThat(
+              parseSheet(
+                      day,
+                      "start,a\n" + formatRows(day, pattern, slot -> "," + slot / 4),
+                      ALL_OPTIONS)
+                  .plans()
+                  .getWatts(0))
+          .isEqualTo(createHourlyRamp(day.getSlotCount(), 0));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      00:30,1.25 | 00:30,#N/A       | plan 0 ("usual (kW)"): slot 2: "#N/A" is not a number
+      00:30,1.25 | 00:30,           | slot 2: "" is not a finite number
+      00:30,1.25 | 00:30,460.9      | slot 2: 460900 W exceeds
+      00:30,1.25 | 00:30,1,25       | line 5: found 4 cells, expected 3
+      00:30,1.25 | 00:30,"1,25"     | slot 2: "1,25" is not a number
+      00:30,1.25 | 00:30,"1         | malformed CSV
+      00:30      | 00:15            | duplicate timestamp
+      00:30      | cost             | line 5: duplicate cost row
+      00:30      | 2027-01-12 00:30 | line 5: "2027-01-12 00:30" has no UTC offset
+      00:30      | 13/01/2027 00:30 | is not on 2027-01-12
+      (kW)       | plan             | unit is missing
+      (kW)       | (kWh)            | unit is "kWh"
+      time       | when             | found no header row
+      """)
+  void namesTheCauseOfARefusal(String target, String replacement, String cause) {
+    assertThatThrownBy(() -> parseSheet(WINTER, SHEET.replace(target, replacement), NO_OPTIONS))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesANormalDaysSheetOnDstDays() {
+    assertThatThrownBy(() -> parseSheet(SPRING, SHEET, NO_OPTIONS))
+        .hasMessageContaining("has 92 slots");
+    assertThatThrownBy(() -> parseSheet(AUTUMN, SHEET, NO_OPTIONS))
+        .hasMessageContaining("gap in the timestamps");
+  }
+
+  @Test
+  void requiresAParameterForAmbiguousNumbers() {
+    String sheet = "time;a (W)\n" + formatRows(WINTER, "HH:mm", slot -> ";1.250");
+    assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS))
+        .hasMessageContaining("\"1.250\" is ambiguous");
+    assertThat(parseSheet(WINTER, sheet, ALL_OPTIONS).plans().getWatts(0)).containsOnly(1250);
+  }
+
+  @Test
+  void readsConcatenatedEmhassFilesWithTwoOffsets() {
+    String file =
+        "timestamp,P_PV,P_deferrable0,P_grid,optim_status\n"
+            + formatRows(
+                AUTUMN, "yyyy-MM-dd HH:mm:ssxxx", slot -> ",9.0,3000.0," + slot / 4 + ",Optimal");
+    Submission submission = parseSheet(AUTUMN, file + file, NO_OPTIONS);
+    assertThat(submission.plans().getPlanCount()).isEqualTo(2);
+    assertThat(submission.plans().getWatts(1)).isEqualTo(createHourlyRamp(100, 0));
+    assertThat(submission.getAnnotation(1).payload().orElseThrow())
+        .startsWith("{\"P_deferrable0\":[3000,");
+    assertThatThrownBy(
+            () -> parseSheet(AUTUMN, file + file.replace("Optimal", "Infeasible"), NO_OPTIONS))
+        .hasMessageStartingWith("plan 1: slot 0: optim_status");
+  }
+
+  @Test
+  void mutatedSheetsAreAcceptedOrRefusedButNeverCrash() {
+    var random = new Random(1);
+    String alphabet = ",;\t\n\":.-+e09 Z#\0";
+    for (int trial = 0; trial < 2000; trial++) {
+      var sheet = new StringBuilder(SHEET);
+      for (int edit = 0; edit < 2; edit++) {
+        sheet.setCharAt(random.nextInt(80), alphabet.charAt(random.nextInt(alphabet.length())));
+      }
+      try {
+        assertThat(parseSheet(WINTER, sheet.toString(), NO_OPTIONS).plans().getSlotCount())
+            .isEqualTo(96);
+      } catch (RefusedException e) {
+        assertThat(e.getReason()).isEqualTo(RefusedException.Reason.INVALID);
+      }
+    }
+  }
+
+  private static String formatRows(
+      DeliveryDay day, String timePattern, IntFunction<String> formatCells) {
+    var formatter = DateTimeFormatter.ofPattern(timePattern, Locale.US).withZone(day.timeZone());
+    return joinItems(
+        day.getSlotCount(),
+        "",
+        slot ->
+            formatter.format(day.getStart().plusSeconds(900L * slot))
+                + formatCells.apply(slot)
+                + "\n");
+  }
+
+  private static Submission parseSheet(DeliveryDay day, String sheet, CsvPlans.Options options) {
+    return new CsvPlans(day, 100_000, options)
+        .parseSubmission(sheet.getBytes(StandardCharsets.UTF_8));
+  }
+}

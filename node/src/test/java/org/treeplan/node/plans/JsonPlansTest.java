@@ -1,0 +1,221 @@
+package org.treeplan.node.plans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.node.plans.TestDays.WINTER;
+import static org.treeplan.node.plans.TestDays.createDay;
+import static org.treeplan.node.plans.TestDays.createHourlyRamp;
+import static org.treeplan.node.plans.TestDays.joinItems;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.runtime.RefusedException;
+
+class JsonPlansTest {
+  private static final String PLAN =
+      "{'start':'2027-01-12T00:00+01:00','duration':'PT24H','unit':'kW','values':[0,3.6"
+          + ",0".repeat(22)
+          + "]}";
+  private static final String EMHASS_RESPONSE =
+      "{'status':'ok','emhass_schema_version':'1.0','plan':["
+          + joinItems(
+              96,
+              ",",
+              row ->
+                  "{'timestamp':'%s','P_grid':%s,'P_Load':7,'P_batt':-50.0,'optim_status':'Optimal'}"
+                      .formatted(
+                          Instant.parse("2027-01-11T13:00:00Z").plusSeconds(1800L * row), row / 2))
+          + "]}";
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      2027-01-12, 2027-01-12T00:00:00+01:00, PT24H,  96,  4,  96,  0
+      2027-01-12, 2027-01-11T23:00:00.000Z,  PT24H,  48,  2,  96,  0
+      2027-01-12, 2027-01-12 00:00:00+0100,  P1D,    24,  1,  96,  0
+      2027-01-12, 2027-01-12T00:00+01:00,    PT24H, 288, 12,  96,  0
+      2027-01-12, 2027-01-11T14:00+01:00,    PT48H, 192,  4,  96, 10
+      2027-03-28, 2027-03-28T00:00+01:00,    PT23H,  92,  4,  92,  0
+      2027-03-28, 2027-03-28T00:00+01:00,    P1D,    23,  1,  92,  0
+      2027-10-31, 2027-10-31T00:00+02:00,    P1D,   100,  4, 100,  0
+      """)
+  void alignsByInstant(
+      String date,
+      String start,
+      String duration,
+      int valueCount,
+      int valuesPerHour,
+      int slotCount,
+      int firstWatts) {
+    assertThat(parseRamp(date, start, duration, valueCount, valuesPerHour))
+        .isEqualTo(createHourlyRamp(slotCount, firstWatts));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      2027-01-12, 2027-01-12T00:15+01:00, PT24H, 96, leave a gap
+      2027-01-12, 2027-01-11T14:00+01:00, PT24H, 96, leave a gap
+      2027-01-12, 2027-01-12T00:00Z,      PT24H, 96, leave a gap
+      2027-01-12, 2027-01-12T00:00+01:00, PT6H,  24, leave a gap
+      2027-01-12, 2027-01-11T23:50+01:00, PT48H, 48, slot boundary
+      2027-01-12, 2027-01-12T00:00,       PT24H, 96, UTC offset
+      2027-01-12, 2027-01-12T00:00+01:00, PT24H, 95, supported step
+      2027-01-12, 2027-01-12T00:00+01:00, PT0S,  96, supported step
+      2027-01-12, 2027-01-12T00:00+01:00, 24h,   96, ISO 8601 duration
+      2027-03-28, 2027-03-28T00:00+01:00, PT24H, 96, has 92 slots
+      2027-03-28, 2027-03-28T00:00+01:00, P1D,   96, has 92 slots
+      2027-10-31, 2027-10-31T00:00+02:00, PT24H, 96, has 100 slots
+      """)
+  void refusesValuesThatDoNotFitTheDay(
+      String date, String start, String duration, int valueCount, String cause) {
+    assertThatThrownBy(() -> parseRamp(date, start, duration, valueCount, 1))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      3.6          | NaN                 | slot 1: "NaN" is not a finite number
+      3.6          | -Infinity           | slot 1: "-Infinity" is not a finite number
+      3.6          | null                | slot 1: "null" is not a finite number
+      3.6          | 'unavailable'       | slot 1: "unavailable" is not a finite number
+      3.6          | 1e999               | slot 1: "1E+999" is not a finite number
+      3.6          | 3600                | slot 1: 3600000 W exceeds the power limit of 100000 W
+      3.6          | 4294967.295         | slot 1: 4294967295 W exceeds
+      3.6          | -2147483.647        | slot 1: -2147483647 W exceeds
+      'kW'         | null                | unit is missing
+      'kW'         | 'kWh'               | unit is "kWh"
+      'kW'         | 'mW'                | unit is "mW"
+      'kW'         | 'kW','defualt':true | unknown field "defualt"
+      'kW'         | 'kW','default':1    | default is "1"
+      'kW'         | 'kW','cost':NaN     | local cost: "NaN"
+      """)
+  void namesPlanSlotAndCause(String target, String replacement, String cause) {
+    assertThatThrownBy(() -> parsePlans(PLAN, PLAN.replace(target, replacement)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageStartingWith("plan 1: " + cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "null",
+        "[]",
+        "{",
+        "{'plans':[]}",
+        "{'plans':[1]}",
+        "{'plans':{}}",
+        "{'plan':null}",
+        "{'plan':[1,2]}",
+        "{'values':1e99999999999}"
+      })
+  void refusesOtherDocuments(String document) {
+    assertThatThrownBy(() -> parseDocument(WINTER, document)).isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void appliesUnitSignAndNumericStrings() {
+    PlanSet plans =
+        parsePlans(
+                PLAN,
+                addFields("'sign-convention':'production-positive'"),
+                PLAN.replace("3.6", "'2.5'"),
+                PLAN.replace("3.6", "-0.0"))
+            .plans();
+    assertThat(IntStream.range(0, 4).map(plan -> plans.getWatts(plan)[4]))
+        .containsExactly(3600, -3600, 2500, 0);
+  }
+
+  @Test
+  void keepsAnnotationsCostAndDefault() {
+    Submission submission =
+        parsePlans(
+            PLAN,
+            addFields(
+                "'id':'late','cost':0.5,'default':true,'payload':{'n':1.10,'m':12345678901234567890}"));
+    assertThat(submission.plans().getDefaultIndex()).isEqualTo(1);
+    assertThat(submission.plans().getLocalCost(1)).isEqualTo(500_000);
+    assertThat(submission.getAnnotation(1).id()).contains("late");
+    assertThat(submission.getAnnotation(1).payload())
+        .contains("{\"n\":1.10,\"m\":12345678901234567890}");
+  }
+
+  @Test
+  void enforcesLimits() {
+    assertThatThrownBy(() -> parsePlans(addFields("'default':true"), addFields("'default':true")))
+        .hasMessageContaining("[0, 1] are marked as default");
+    assertThatThrownBy(
+            () ->
+                parsePlans(
+                    addFields("'payload':'" + "x".repeat(Candidate.MAX_PAYLOAD_BYTES) + "'")))
+        .hasMessageContaining("payload has");
+    assertThatThrownBy(() -> parsePlans(addFields("'id':'" + "x".repeat(129) + "'")))
+        .hasMessageContaining("id has 129");
+    assertThatThrownBy(() -> parsePlans(joinItems(257, ",", plan -> PLAN)))
+        .hasMessageContaining("found 257 plans");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Optimal", "Optimal (Relaxed)", "Optimal_Inaccurate"})
+  void readsGridPowerAndSetpointsFromEmhass(String status) {
+    Submission submission = parseDocument(WINTER, EMHASS_RESPONSE.replace("Optimal", status));
+    assertThat(submission.plans().getWatts(0)).isEqualTo(createHourlyRamp(96, 10));
+    assertThat(submission.getAnnotation(0).payload())
+        .contains("{\"P_batt\":[" + joinItems(96, ",", slot -> -50) + "]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Optimal, Infeasible, optim_status is",
+    "ok, no-run, status is",
+    "1.0, 2.0, schema version is",
+    "P_grid, P_other, P_grid is missing",
+    "11T13:30, 11T13:00, duplicate timestamp",
+    "11T13:00, 11T12:00, gap in the timestamps"
+  })
+  void refusesUnusableEmhassResults(String target, String replacement, String cause) {
+    assertThatThrownBy(
+            () -> parsePlans(EMHASS_RESPONSE, EMHASS_RESPONSE.replace(target, replacement)))
+        .hasMessageStartingWith("plan 1: ")
+        .hasMessageContaining(cause);
+  }
+
+  private static String addFields(String fields) {
+    return "{" + fields + "," + PLAN.substring(1);
+  }
+
+  private static int[] parseRamp(
+      String date, String start, String duration, int valueCount, int valuesPerHour) {
+    return parseDocument(
+            createDay(date),
+            "{'start':'%s','duration':'%s','unit':'W','values':[%s]}"
+                .formatted(
+                    start, duration, joinItems(valueCount, ",", index -> index / valuesPerHour)))
+        .plans()
+        .getWatts(0);
+  }
+
+  private static Submission parsePlans(String... plans) {
+    return parseDocument(WINTER, "{'plans':[" + String.join(",", plans) + "]}");
+  }
+
+  private static Submission parseDocument(DeliveryDay day, String document) {
+    return new JsonPlans(day, 100_000)
+        .parseSubmission(document.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+  }
+}

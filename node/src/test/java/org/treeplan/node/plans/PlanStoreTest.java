@@ -1,0 +1,225 @@
+package org.treeplan.node.plans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.core.plan.PlanSet;
+
+class PlanStoreTest {
+  private static final String DATE = "2027-01-12";
+
+  @TempDir Path directory;
+  private PlanStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = new PlanStore(directory);
+  }
+
+  @Test
+  void restoresPlansAndAnnotationsAfterARestart() throws IOException {
+    var submission =
+        new Submission(
+            createPlans(5),
+            List.of(
+                new Submission.Annotation(Optional.of("caf\u00e9"), Optional.of("{}")),
+                Submission.Annotation.NONE));
+    store.submitPlans(1, DATE, submission);
+    openStore();
+    assertThat(store.findSubmission(1, DATE, createPlans(5)).orElseThrow())
+        .usingRecursiveComparison()
+        .isEqualTo(submission);
+    assertThat(readVersions(2)).isEmpty();
+  }
+
+  @Test
+  void keepsOnlyVersionsThatARunMayCount() throws IOException {
+    submitPlans(1, 0);
+    assertThat(readVersions(1)).containsExactly(0);
+    for (int watts = 1; watts <= 40; watts++) {
+      submitPlans(1, watts);
+    }
+    assertThat(listSegments()).hasSize(2);
+    openStore();
+    submitPlans(1, 41);
+    assertThat(readVersions(1)).containsExactly(41, 40, 0);
+  }
+
+  @Test
+  void refusesANewVersionInsteadOfEvictingAPinnedOne() throws IOException {
+    for (int watts = 0; watts < PlanStore.MAX_VERSION_COUNT; watts++) {
+      submitPlans(1, watts);
+      assertThat(readVersions(1)).hasSize(watts + 1);
+    }
+    assertThatThrownBy(() -> submitPlans(1, 99)).hasMessageContaining("limit of 16 plan sets");
+    submitPlans(1, 3);
+    openStore();
+    assertThat(readVersions(1)).hasSize(PlanStore.MAX_VERSION_COUNT).startsWith(3);
+  }
+
+  @Test
+  void resubmissionWritesNothing() throws IOException {
+    submitPlans(1, 5);
+    List<Path> segments = listSegments();
+    submitPlans(1, 5);
+    assertThat(listSegments()).isEqualTo(segments);
+  }
+
+  @Test
+  void repeatedImportDoesNotSupersedeALaterSubmission() throws IOException {
+    importPlans(1000);
+    assertThat(listSegments()).hasSize(1);
+    submitPlans(7, -1);
+    openStore();
+    importPlans(1000);
+    assertThat(listSegments()).hasSize(2);
+    assertThat(readVersions(7)).containsExactly(-1, 7);
+  }
+
+  @Test
+  void aBitFlipAtAnyOffsetIsReportedAndAffectsOneAgent() throws IOException {
+    importPlans(3);
+    Path file = listSegments().get(0);
+    byte[] content = Files.readAllBytes(file);
+    for (int offset = 0; offset < content.length; offset++) {
+      byte[] damaged = content.clone();
+      damaged[offset] = (byte) (damaged[offset] ^ (1 << (offset % 8)));
+      Files.write(file, damaged);
+      int damagedAgent = offset / (content.length / 3);
+      assertSurvivors(file, agent -> agent != damagedAgent);
+    }
+  }
+
+  @Test
+  void truncationAtAnyLengthIsReportedAndResubmissionRepairsIt() throws IOException {
+    importPlans(3);
+    Path file = listSegments().get(0);
+    byte[] content = Files.readAllBytes(file);
+    for (int length = 0; length < content.length; length++) {
+      Files.write(file, Arrays.copyOf(content, length));
+      int intactCount = length / (content.length / 3);
+      assertSurvivors(file, agent -> agent < intactCount);
+    }
+    submitPlans(2, 2);
+    assertSurvivors(file, agent -> true);
+  }
+
+  @Test
+  void aFailedWriteIsNotVisible() throws IOException {
+    submitPlans(1, 5);
+    Files.createDirectories(directory.resolve(DATE).resolve("000000000002.segment/occupied"));
+    assertThatThrownBy(() -> submitPlans(1, 6)).hasCauseInstanceOf(IOException.class);
+    assertThat(readVersions(1)).containsExactly(5);
+    submitPlans(1, 6);
+    assertThat(readVersions(1)).containsExactly(6, 5);
+  }
+
+  @Test
+  void unloadsOnlyIdleDates() throws IOException {
+    submitPlans(1, 5);
+    PlanSet loaded = store.getVersions(1, DATE).get(0);
+    store.unloadIdleDates();
+    assertThat(store.getVersions(1, DATE).get(0)).isSameAs(loaded);
+    store.unloadIdleDates();
+    store.unloadIdleDates();
+    assertThat(store.getVersions(1, DATE).get(0))
+        .isNotSameAs(loaded)
+        .usingRecursiveComparison()
+        .isEqualTo(loaded);
+  }
+
+  @Test
+  void concurrentWritesAndUnloadsKeepEachNewestVersion() throws IOException {
+    IntStream.range(0, 8)
+        .parallel()
+        .forEach(
+            agent -> {
+              for (int watts = 0; watts < 12; watts++) {
+                submitPlans(agent, watts);
+                store.unloadIdleDates();
+                store.unloadIdleDates();
+              }
+            });
+    assertThat(store.getDamagedFiles()).isEmpty();
+    openStore();
+    IntStream.range(0, 8).forEach(agent -> assertThat(readVersions(agent)).startsWith(11));
+  }
+
+  @Test
+  void diskUsageStaysBoundedOverAYear() throws IOException {
+    for (LocalDate date = LocalDate.of(2027, 1, 1);
+        date.getYear() == 2027;
+        date = date.plusDays(1)) {
+      Instant now = date.atStartOfDay().toInstant(ZoneOffset.UTC);
+      store.importPlans(date.toString(), Map.of(1, createPlans(1)));
+      Files.setLastModifiedTime(directory.resolve(date.toString()), FileTime.from(now));
+      store.pruneDates(now);
+    }
+    assertThat(directory.toFile().list()).hasSize(36).contains("2027-11-26", "2027-12-31");
+  }
+
+  @Test
+  void keepsAPastDateThatWasWrittenRecently() throws IOException {
+    store.importPlans("2016-03-27", Map.of(1, createPlans(1)));
+    store.pruneDates(Instant.now());
+    assertThat(store.getVersions(1, "2016-03-27")).hasSize(1);
+  }
+
+  private void assertSurvivors(Path damagedFile, IntPredicate isIntact) throws IOException {
+    openStore();
+    for (int agent = 0; agent < 3; agent++) {
+      assertThat(readVersions(agent)).isEqualTo(isIntact.test(agent) ? List.of(agent) : List.of());
+    }
+    assertThat(store.getDamagedFiles()).containsExactly(damagedFile);
+  }
+
+  private static PlanSet createPlans(int firstWatts) {
+    return new PlanSet(new int[][] {{firstWatts, 2}, {3, -4}}, new long[] {7, -8}, 1);
+  }
+
+  private void submitPlans(int agent, int firstWatts) {
+    try {
+      store.submitPlans(agent, DATE, new Submission(createPlans(firstWatts), List.of()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void importPlans(int agentCount) throws IOException {
+    store.importPlans(
+        DATE,
+        IntStream.range(0, agentCount)
+            .boxed()
+            .collect(Collectors.toMap(agent -> agent, PlanStoreTest::createPlans)));
+  }
+
+  /** Returns the first value of each version. */
+  private List<Integer> readVersions(int agent) {
+    return store.getVersions(agent, DATE).stream().map(plans -> plans.getWatts(0)[0]).toList();
+  }
+
+  private List<Path> listSegments() throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve(DATE))) {
+      return files.sorted().toList();
+    }
+  }
+}
