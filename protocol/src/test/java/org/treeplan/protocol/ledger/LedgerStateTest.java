@@ -1,0 +1,248 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.JoinBatch;
+import org.treeplan.protocol.run.RootCheckpoint;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
+
+class LedgerStateTest {
+  private static final int AGENT_COUNT = 90;
+  private static final long OPENED_MILLIS = 1_000;
+  private static final long CUTOFF_MILLIS = 1_000_000;
+  private static final String RUN_ID = "2027-01-12-1";
+  private static final Reply DONE = new Reply.Done();
+
+  private final TokenTable tokens = TokenTable.create(AGENT_COUNT);
+  private LedgerState state;
+  private long run;
+  private long nowMillis = OPENED_MILLIS;
+
+  @BeforeEach
+  void commitRoundZero() {
+    Registry registry = new Registry();
+    for (int host = 0; host < 3; host++) {
+      List<AgentTable.Row> rows =
+          IntStream.range(30 * host, 30 * host + 30)
+              .mapToObj(
+                  agent ->
+                      new AgentTable.Row(
+                          "home" + agent,
+                          AgentIdentity.derivePublicKey(new byte[] {(byte) agent}),
+                          0))
+              .toList();
+      registry.apply(
+          new RegistryCommand.AddHost(
+              "host" + host,
+              Optional.of("localhost:700" + host),
+              "key" + host,
+              AgentTable.of(rows)),
+          0);
+    }
+    state = new LedgerState(registry);
+    assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
+    run = state.readRuns(runs -> runs.getById(RUN_ID).getSpec().key());
+    JoinBatch batch = createJoinBatch(1, 0, 40, createTotal(100, 20));
+    tokens.apply(batch.tokens());
+    assertThat(
+            Stream.of(
+                    new Command.ClaimEpoch(run, 0, 5, 11),
+                    new Command.RecordJoins(run, 1, batch),
+                    new Command.RecordJoins(run, 1, batch),
+                    new Command.StartRun(run, 1))
+                .map(this::apply))
+        .containsOnly(DONE);
+  }
+
+  @Test
+  void countsRepeatedJoinBatchOnce() {
+    assertThat(getLatestRound().total()).isEqualTo(createTotal(100, 20));
+    assertThat(getLatestRound().standardProfileCount()).isEqualTo(50);
+    assertRefused(
+        new Command.RecordJoins(run, 1, createJoinBatch(2, 39, 80, createTotal(1, 1))),
+        "join twice");
+  }
+
+  @Test
+  void keepsLateJoinersWaitingUntilARoundAdmitsThem() {
+    JoinBatch batch = createJoinBatch(2, 40, 80, createTotal(-5, 9));
+    apply(new Command.RecordJoins(run, 1, batch));
+    assertThat(state.getRun(RUN_ID).waitingCount()).isEqualTo(40);
+    tokens.apply(batch.tokens());
+    assertThat(apply(createCommit(1, 10, 0, createTotal(95, 29), 2))).isEqualTo(DONE);
+    assertThat(state.getRun(RUN_ID).waitingCount()).isZero();
+    assertThat(getLatestRound().standardProfileCount()).isEqualTo(10);
+  }
+
+  @Test
+  void appliesRepeatedCommandsOnce() {
+    Command commit = createCommit(1, 10, 0, createTotal(90, 30), 1);
+    assertThat(List.of(apply(commit), apply(commit), apply(new Command.ClaimEpoch(run, 0, 5, 11))))
+        .containsOnly(DONE);
+    assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
+    assertThat(getLatestRound().number()).isEqualTo(1);
+    assertThat(state.getRun(RUN_ID).epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesWorseCost() {
+    assertRefused(createCommit(1, 10, 0, createTotal(101, 0), 1), "cost is worse");
+  }
+
+  @Test
+  void refusesWrongBase() {
+    assertRefused(createCommit(1, 10, 7, createTotal(90, 30), 1), "not the latest round");
+  }
+
+  @Test
+  void refusesDivergedTokenTable() {
+    tokens.set(3, 1, (byte) 77);
+    assertRefused(createCommit(1, 10, 0, createTotal(90, 30), 1), "token table differs");
+  }
+
+  @Test
+  void fencesEarlierEpochAndSecondClaimant() {
+    assertThat(apply(new Command.ClaimEpoch(run, 1, 6, 12))).isEqualTo(DONE);
+    assertRefused(new Command.ClaimEpoch(run, 1, 7, 13), "fenced");
+    assertRefused(createCommit(1, 10, 0, createTotal(90, 30), 1), "fenced");
+  }
+
+  @Test
+  void finalizesInsteadOfCommittingNearCutoff() {
+    nowMillis = CUTOFF_MILLIS - 1;
+    assertRefused(createCommit(1, 10, 0, createTotal(90, 30), 1), "it is final");
+    assertThat(getLatestRound().isFinal()).isTrue();
+  }
+
+  @Test
+  void replacesResultOnlyOnceRepeatRunIsFinal() {
+    apply(new Command.FinalizeRun(run, 1));
+    apply(createOpenCommand(2));
+    long repeat = state.readRuns(runs -> runs.getById("2027-01-12-2").getSpec().key());
+    apply(new Command.ClaimEpoch(repeat, 0, 5, 1));
+    apply(new Command.StartRun(repeat, 1));
+    assertThat(getRunInForce()).isEqualTo(run);
+    apply(new Command.FinalizeRun(repeat, 1));
+    assertThat(getRunInForce()).isEqualTo(repeat);
+  }
+
+  @Test
+  void restoresEveryRoundsTokensFromSnapshot() throws IOException {
+    apply(createCommit(1, 10, 0, createTotal(90, 30), 1));
+    apply(createCommit(1, 20, 10, createTotal(80, 40), 1));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    state.writeSnapshot(output);
+    LedgerState restored = new LedgerState(new Registry());
+    restored.readSnapshot(new ByteArrayInputStream(output.toByteArray()));
+    RunRecord restoredRun = restored.readRuns(runs -> runs.getByKey(run));
+    assertThat(
+            restored.getRounds(RUN_ID).stream()
+                .map(round -> restoredRun.getTokens(round, new int[] {2}).get(0).iteration()))
+        .containsExactly(1L, 9L, 19L);
+    assertThat(restored.listRuns()).usingRecursiveComparison().isEqualTo(state.listRuns());
+  }
+
+  @Test
+  void refusesUnknownFormatVersion() {
+    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {9})))
+        .hasMessageContaining("version is 9");
+  }
+
+  private void assertRefused(Command command, String cause) {
+    assertThat(apply(command))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, refused -> assertThat(refused.message()).contains(cause));
+    assertThat(getLatestRound().number()).isZero();
+  }
+
+  private Reply apply(Command command) {
+    return LedgerFormat.REPLY.decode(state.apply(LedgerFormat.encodeCommand(command), nowMillis));
+  }
+
+  private Round getLatestRound() {
+    return state.getRun(RUN_ID).latestRound().orElseThrow();
+  }
+
+  private long getRunInForce() {
+    return state.readRuns(runs -> runs.getByDate("2027-01-12").getSpec().key());
+  }
+
+  /** Creates a round in which agent 2 has a new token. */
+  private Command createCommit(int epoch, long id, long baseId, long[] total, int batchCount) {
+    tokens.set(2, id - 1, (byte) id);
+    Controller controller =
+        new Controller(createSearchSettings(), AGENT_COUNT, 2, 32, total, Optional.empty());
+    RootCheckpoint checkpoint =
+        new RootCheckpoint(controller.getCheckpoint(), 0, 0, new byte[2], new byte[2], 1);
+    return new Command.CommitRound(
+        run,
+        epoch,
+        id,
+        baseId,
+        1,
+        total,
+        batchCount,
+        tokens.getUpdatesAfter(id - 2),
+        tokens.computeChecksum(),
+        Optional.empty(),
+        checkpoint);
+  }
+
+  private static Command createOpenCommand(long nonce) {
+    return new Command.OpenRun(
+        new RunRequest(
+            nonce,
+            "2027-01-12",
+            "UTC",
+            0,
+            900,
+            StandardProfile.createShape(2),
+            CUTOFF_MILLIS / 2,
+            CUTOFF_MILLIS,
+            true,
+            TreeSettings.create(4, 512, 32, 1),
+            createSearchSettings()));
+  }
+
+  private static SearchSettings createSearchSettings() {
+    return SearchSettings.create(Objective.of("peak"));
+  }
+
+  private static JoinBatch createJoinBatch(long iteration, int from, int to, long[] delta) {
+    BitSet agents = new BitSet();
+    agents.set(from, to);
+    return new JoinBatch(
+        delta, new TokenUpdate(iteration, agents, new byte[to - from], new long[to - from]));
+  }
+
+  private static long[] createTotal(long... watts) {
+    return Arrays.copyOf(watts, Aggregate.getWidth(watts.length));
+  }
+}
