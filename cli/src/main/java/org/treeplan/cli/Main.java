@@ -9,12 +9,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.treeplan.cli.client.ApiException;
+import org.treeplan.cli.command.ClusterCommand;
+import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.ExportCommand;
+import org.treeplan.cli.command.GenerateCommand;
 import org.treeplan.cli.command.RunCommand;
 import org.treeplan.cli.command.ScheduleCommand;
+import org.treeplan.cli.command.SolveCommand;
 import org.treeplan.cli.command.StatusCommand;
 import org.treeplan.cli.enroll.EnrollCommand;
 import org.treeplan.cli.enroll.InitCommand;
+import org.treeplan.cli.local.ParentWatchdog;
+import org.treeplan.protocol.runtime.RefusedException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -24,8 +31,8 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
- * The entry point of the CLI. The exit status is 0 on success, 2 for bad input or usage (a
- * subcommand throws {@link IllegalArgumentException}, or a path is unusable) and 1 otherwise.
+ * The entry point of the CLI. The exit status is 0 on success, 2 for bad input or usage and 1
+ * otherwise.
  */
 @Command(
     name = "treeplan",
@@ -36,12 +43,16 @@ import picocli.CommandLine.UnmatchedArgumentException;
     sortOptions = false,
     usageHelpWidth = 100,
     subcommands = {
+      DemoCommand.class,
+      SolveCommand.class,
+      ClusterCommand.class,
       RunCommand.class,
       ScheduleCommand.class,
       StatusCommand.class,
       ExportCommand.class,
       InitCommand.class,
       EnrollCommand.class,
+      GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -59,6 +70,7 @@ public final class Main {
   private boolean printsStackTrace;
 
   public static void main(String[] arguments) {
+    ParentWatchdog.startIfEnabled();
     System.exit(createCommandLine().execute(arguments));
   }
 
@@ -96,9 +108,14 @@ public final class Main {
     if (printsStackTrace) {
       error.printStackTrace(command.getErr());
     }
-    return error instanceof IllegalArgumentException || pathError != null
-        ? ExitCode.USAGE
-        : ExitCode.SOFTWARE;
+    return isBadInput(error) || pathError != null ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  private static boolean isBadInput(Throwable error) {
+    return error instanceof IllegalArgumentException
+        || (error instanceof RefusedException refused
+            && refused.getReason() == RefusedException.Reason.INVALID)
+        || (error instanceof ApiException response && response.isBadInput());
   }
 
   static final class VersionProvider implements CommandLine.IVersionProvider {

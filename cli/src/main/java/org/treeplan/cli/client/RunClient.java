@@ -39,6 +39,11 @@ public final class RunClient {
     return api.sendJson("GET", getRunPath(id) + "/rounds/latest", null, RoundView.class);
   }
 
+  /** Returns every committed round, oldest first. */
+  public List<RoundView> listRounds(String id) throws IOException, InterruptedException {
+    return api.sendJson("GET", getRunPath(id) + "/rounds", null, RoundView.Listing.class).rounds();
+  }
+
   private static String getRunPath(String id) {
     return "/v1/runs/" + ApiClient.encodeSegment(id);
   }

@@ -19,7 +19,7 @@ import org.treeplan.protocol.registry.Checks;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** The operator's list of homes: a CSV file with {@code agent_id} and a billed energy column. */
-final class AgentCsv {
+public final class AgentCsv {
   private static final Pattern ID_HEADER = Pattern.compile("(?i)agent[ _-]?id");
   private static final Pattern DAILY_HEADER = Pattern.compile("(?i)daily[ _(-]*kwh\\)?");
   private static final Pattern ANNUAL_HEADER = Pattern.compile("(?i)annual[ _(-]*kwh\\)?");
@@ -76,7 +76,7 @@ final class AgentCsv {
   }
 
   /** Prefixes an apostrophe to text that a spreadsheet would evaluate; reading removes it. */
-  static String escapeText(String text) {
+  public static String escapeText(String text) {
     return FORMULA.matcher(text).matches() ? "'" + text : text;
   }
 

@@ -31,7 +31,7 @@ public record DeliveryDay(LocalDate date, ZoneId timeZone, int slotSeconds) {
     return (int) (computeDaySeconds(date, timeZone) / slotSeconds);
   }
 
-  private static long computeDaySeconds(LocalDate date, ZoneId timeZone) {
+  public static long computeDaySeconds(LocalDate date, ZoneId timeZone) {
     return Duration.between(date.atStartOfDay(timeZone), date.plusDays(1).atStartOfDay(timeZone))
         .toSeconds();
   }

@@ -25,7 +25,7 @@ public class RunOptions {
   /** For plans without a calendar: the number of equal slots into which the day is divided. */
   public @Nullable Integer slotCount;
 
-  TreeSettings createTreeSettings(long defaultSeed) {
+  public TreeSettings createTreeSettings(long defaultSeed) {
     TreeSettings shape =
         TreeSettings.create(
             requireNonNullElse(fanout, TreeSettings.DEFAULT_FANOUT),
@@ -42,7 +42,7 @@ public class RunOptions {
         requireNonNullElse(closeFraction, shape.closeFraction()));
   }
 
-  SearchSettings createSearchSettings() {
+  public SearchSettings createSearchSettings() {
     SearchSettings defaults = SearchSettings.create(Objective.of(requireNonNullElse(cost, "peak")));
     return new SearchSettings(
         defaults.objective(),

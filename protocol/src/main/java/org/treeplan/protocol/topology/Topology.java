@@ -43,19 +43,7 @@ public final class Topology {
    */
   public Topology(RosterIndex roster, TreeSettings settings, int layout) {
     int size = roster.getSize();
-    int cohortCount = Math.max(2, size / settings.cohortSize());
-    if (size / cohortCount < settings.minMovers()) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID,
-          "min_movers is "
-              + settings.minMovers()
-              + ", which needs at least "
-              + 2L * settings.minMovers()
-              + " agents and a cohort_size of at least min_movers; there are "
-              + size
-              + " agents and cohort_size is "
-              + settings.cohortSize());
-    }
+    int cohortCount = computeCohortCount(size, settings);
     this.roster = roster;
     this.settings = settings;
     seed = mix(settings.seed(), layout);
@@ -88,6 +76,24 @@ public final class Topology {
     } catch (RefusedException e) {
       return false;
     }
+  }
+
+  /** Throws {@link RefusedException} if a roster of {@code size} agents is too small. */
+  public static int computeCohortCount(int size, TreeSettings settings) {
+    int cohortCount = Math.max(2, size / settings.cohortSize());
+    if (size / cohortCount < settings.minMovers()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "min_movers is "
+              + settings.minMovers()
+              + ", which needs at least "
+              + 2L * settings.minMovers()
+              + " agents and a cohort_size of at least min_movers; there are "
+              + size
+              + " agents and cohort_size is "
+              + settings.cohortSize());
+    }
+    return cohortCount;
   }
 
   /** Throws {@link RefusedException} unless every cohort has a team under {@code root}. */

@@ -1,0 +1,45 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.solve.ProgressLog;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "demo", description = "Generate homes and solve them on a temporary local cluster.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final long POPULATION_SEED = 1;
+
+  @Option(
+      names = "--agents",
+      paramLabel = "N",
+      description = "Number of homes (default on this machine: ${DEFAULT-VALUE}).")
+  private int agentCount = Math.min(40_000, 2000 * Runtime.getRuntime().availableProcessors());
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      description = "Directory for the result files and report.html (default: write none).")
+  private @Nullable Path outputDirectory;
+
+  @Mixin private SolveOptions solveOptions = new SolveOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    OptionChecks.requireRange("--agents", agentCount, 1, OptionChecks.MAX_AGENT_COUNT);
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      ProgressLog.printStep("Generating " + agentCount + " homes");
+      Path planDirectory = cleanup.createTemporaryDirectory();
+      PlanFileWriter.writeHomes(planDirectory, POPULATION_SEED, IntStream.range(0, agentCount));
+      solveOptions.solveFiles(
+          planDirectory, PlanFileWriter.WATTS_PER_UNIT, outputDirectory, cleanup);
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,75 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.solve.ProgressLog;
+import org.treeplan.cli.solve.ResultFiles;
+import org.treeplan.cli.solve.ResultSummary;
+import org.treeplan.cli.solve.SolveResult;
+import org.treeplan.cli.solve.Solver;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.protocol.run.TreeSettings;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options and steps that {@code solve} and {@code demo} share. */
+final class SolveOptions {
+  @Mixin private LocalClusterOptions clusterOptions = new LocalClusterOptions();
+  @Mixin private RunSettingsOptions runOptions = new RunSettingsOptions();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Time from opening the run to its cutoff (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 900;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "Keep the cluster's data and logs in this new directory (default: a temporary directory).")
+  private @Nullable Path dataDirectory;
+
+  /** Solves the plan files on a new cluster, which {@code cleanup} stops, and prints the result. */
+  void solveFiles(
+      Path planDirectory, double wattsPerUnit, @Nullable Path outputDirectory, ExitCleanup cleanup)
+      throws IOException, InterruptedException {
+    OptionChecks.requireRange("--timeout", timeoutSeconds, 10, 86_400);
+    if (dataDirectory != null && Files.exists(dataDirectory)) {
+      throw new IllegalArgumentException(
+          "--data-dir " + dataDirectory + " exists, expected a new directory");
+    }
+    OpenRunBody settings = new OpenRunBody();
+    runOptions.applyTo(settings);
+    TreeSettings tree = settings.createTreeSettings(0);
+    SearchSettings search = settings.createSearchSettings();
+    ProgressLog.printStep("Validating the plan files");
+    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, wattsPerUnit);
+    search.objective().validate(plans.slotCount());
+    ClusterSpec spec =
+        clusterOptions.createSpec(plans, ClusterSpec.createNominalDay(), tree, false);
+    if (outputDirectory != null) {
+      Files.createDirectories(outputDirectory);
+    }
+    ProgressLog.printStep("Starting " + spec.describeSize());
+    LocalCluster cluster =
+        LocalCluster.start(
+            dataDirectory == null ? cleanup.createTemporaryDirectory() : dataDirectory,
+            spec,
+            cleanup);
+    SolveResult result = Solver.solvePlans(cluster, settings, Duration.ofSeconds(timeoutSeconds));
+    if (outputDirectory != null) {
+      ResultFiles.writeResult(outputDirectory, result);
+      ProgressLog.printStep("Wrote the result and report.html to " + outputDirectory);
+    }
+    System.out.print(ResultSummary.describeResult(result));
+  }
+}

@@ -1,0 +1,39 @@
+package org.treeplan.cli.local;
+
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.enrollment.HostSpec;
+
+/**
+ * The parameters of a cluster on this machine.
+ *
+ * @param day the day for which the hosts store the plans
+ * @param minMoversFloor the lowest {@code min_movers} that the agents accept
+ * @param jvmOptions appended to the computed JVM options of every process
+ */
+public record ClusterSpec(
+    PlanDirectory plans,
+    DeliveryDay day,
+    int hostCount,
+    int replicaCount,
+    int minMoversFloor,
+    boolean enablesFaultInjection,
+    List<String> jvmOptions) {
+  /** Returns tomorrow in UTC, for plans that have no date. A run overrides the slot count. */
+  public static DeliveryDay createNominalDay() {
+    ZoneId timeZone = ZoneId.of("UTC");
+    return new DeliveryDay(LocalDate.now(timeZone).plusDays(1), timeZone, 900);
+  }
+
+  public String describeSize() {
+    return "%s ledger replicas and %s hosts with %s agents"
+        .formatted(replicaCount, hostCount, plans.agents().size());
+  }
+
+  List<HostSpec.Agent> getAgents(int hostIndex) {
+    HostShare share = HostShare.of(plans.agents().size(), hostCount, hostIndex);
+    return plans.agents().subList(share.start(), share.end());
+  }
+}

@@ -1,0 +1,174 @@
+package org.treeplan.cli.local;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ClientConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+import org.treeplan.node.storage.DirectoryLock;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.tls.Pem;
+import org.treeplan.node.tls.Tls;
+
+/** Ledger replicas and hosts as child processes on loopback, with TLS and their own directories. */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
+  private final ClusterSpec spec;
+  private final ProcessGroup processes;
+  private final ClusterManifest manifest;
+  private final SSLContext tls;
+  private final ApiClient ledgerClient;
+  private final Map<String, ApiClient> clientsByName = new ConcurrentHashMap<>();
+
+  private LocalCluster(ClusterSpec spec, LocalDeployment deployment, ProcessGroup processes)
+      throws IOException {
+    this.spec = spec;
+    this.processes = processes;
+    ClientConfig operator = ClientConfig.read(deployment.getOperatorDirectory());
+    ProcessCommands commands = new ProcessCommands(spec);
+    List<ProcessEntry> entries = new ArrayList<>();
+    for (int index = 0; index < spec.replicaCount(); index++) {
+      ProcessDirectory directory = deployment.getReplicaDirectory(index);
+      entries.add(
+          startProcess(
+              directory,
+              commands.createReplicaCommand(directory),
+              operator.replicas().get(index),
+              null));
+    }
+    for (int index = 0; index < spec.hostCount(); index++) {
+      ProcessDirectory directory = deployment.getHostDirectory(index);
+      HostConfig host = HostConfig.read(directory.getConfigDirectory());
+      entries.add(
+          startProcess(directory, commands.createHostCommand(directory), host.apiAddress(), host));
+    }
+    Path authorityFile = deployment.getOperatorDirectory().resolve(Credentials.AUTHORITY_FILE);
+    manifest =
+        new ClusterManifest(
+            ConfigFiles.VERSION, authorityFile.toString(), operator.token(), entries);
+    tls = Tls.createClientContext(Pem.readCertificate(authorityFile), Certificates.ANY_PEER);
+    ledgerClient = ApiClient.createForLedger(deployment.getOperatorDirectory());
+  }
+
+  /**
+   * Starts a new cluster in {@code directory}, or restarts the one that is there. Returns when
+   * every process serves requests and {@code cluster.json} is written. {@code cleanup} stops the
+   * cluster.
+   */
+  public static LocalCluster start(Path directory, ClusterSpec spec, ExitCleanup cleanup)
+      throws IOException, InterruptedException {
+    cleanup.addResource(DirectoryLock.acquire(directory));
+    var deployment =
+        cleanup.addResource(
+            new LocalDeployment(directory.toRealPath().resolve("deployment"), spec));
+    Path manifestFile = directory.resolve(ClusterManifest.FILE_NAME);
+    Files.deleteIfExists(manifestFile);
+    var cluster = new LocalCluster(spec, deployment, cleanup.addResource(new ProcessGroup()));
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    for (ProcessEntry process : cluster.manifest.processes()) {
+      cluster.waitUntilHealthy(process, deadlineNanos);
+    }
+    cluster.requireAllAlive();
+    ConfigFiles.writeFile(manifestFile, cluster.manifest);
+    return cluster;
+  }
+
+  public ClusterSpec getSpec() {
+    return spec;
+  }
+
+  public ClusterManifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns an operator client that fails over between the replicas. */
+  public ApiClient getLedgerClient() {
+    return ledgerClient;
+  }
+
+  /** Returns a client of one process, with the host's token or the operator's. */
+  public ApiClient getClient(ProcessEntry process) {
+    String token = Objects.requireNonNullElse(process.token(), manifest.operatorToken());
+    return clientsByName.computeIfAbsent(
+        process.name(), name -> new ApiClient(tls, List.of(getEndpoint(process)), token));
+  }
+
+  /** Starts a process that has exited again, and returns its new pid. */
+  public long restartProcess(ProcessEntry process) throws IOException {
+    return processes.startProcess(process.command(), Path.of(process.logFile()));
+  }
+
+  /** Throws an exception with the end of the log if a process has exited. */
+  public void requireAllAlive() throws IOException {
+    processes.requireAllAlive();
+  }
+
+  private ProcessEntry startProcess(
+      ProcessDirectory directory,
+      List<String> command,
+      Endpoint apiAddress,
+      @Nullable HostConfig host)
+      throws IOException {
+    Path logFile = directory.root().resolve("output.log");
+    return new ProcessEntry(
+        directory.root().getFileName().toString(),
+        host == null ? Role.LEDGER : Role.HOST,
+        processes.startProcess(command, logFile),
+        command,
+        directory.getDataDirectory().toString(),
+        logFile.toString(),
+        apiAddress.toHttpsUrl(),
+        host == null ? null : host.apiToken(),
+        host == null ? null : host.agents().stream().map(AgentConfig::id).toList());
+  }
+
+  private void waitUntilHealthy(ProcessEntry process, long deadlineNanos)
+      throws IOException, InterruptedException {
+    while (true) {
+      requireAllAlive();
+      try {
+        // The client retries for many seconds, which would delay the report of a failed start.
+        try (Socket socket = new Socket()) {
+          socket.connect(getEndpoint(process).toSocketAddress());
+        }
+        getClient(process).getJson("/health");
+        return;
+      } catch (IOException error) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              process.name()
+                  + " did not start within "
+                  + START_TIMEOUT.toSeconds()
+                  + " s: "
+                  + error.getMessage(),
+              error);
+        }
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  private static Endpoint getEndpoint(ProcessEntry process) {
+    return Endpoint.parse(URI.create(process.url()).getAuthority());
+  }
+}

@@ -1,0 +1,119 @@
+package org.treeplan.cli.local;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.enrollment.Provisioner;
+import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+import org.treeplan.node.storage.DurableFiles;
+
+/** The credentials, configuration and reserved ports of a local cluster. */
+final class LocalDeployment implements Closeable {
+  private final Path directory;
+  private final PortBlock ports;
+
+  /** Provisions {@code directory} atomically, or reuses it if it exists. */
+  LocalDeployment(Path directory, ClusterSpec spec) throws IOException {
+    this.directory = directory;
+    if (Files.exists(directory)) {
+      ClusterConfig cluster =
+          LedgerConfig.read(getReplicaDirectory(0).getConfigDirectory()).cluster();
+      requireSameSpec(cluster, spec);
+      ports = PortBlock.reserveBlock(cluster.listApiAddresses().get(0).port());
+    } else {
+      ports = PortBlock.reserveAnyBlock();
+      Path stagingDirectory = directory.resolveSibling(".provisioning");
+      DurableFiles.deleteRecursively(stagingDirectory);
+      provisionCluster(stagingDirectory, spec);
+      DurableFiles.moveAtomically(stagingDirectory, directory);
+    }
+  }
+
+  Path getOperatorDirectory() {
+    return directory.resolve("operator");
+  }
+
+  ProcessDirectory getReplicaDirectory(int index) {
+    return new ProcessDirectory(directory.resolve("ledger-" + index));
+  }
+
+  ProcessDirectory getHostDirectory(int index) {
+    return new ProcessDirectory(directory.resolve(getHostName(index)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    ports.close();
+  }
+
+  private static String getHostName(int index) {
+    return "host-" + index;
+  }
+
+  private void provisionCluster(Path outputDirectory, ClusterSpec spec) throws IOException {
+    List<ClusterConfig.Replica> replicas = new ArrayList<>();
+    for (int index = 0; index < spec.replicaCount(); index++) {
+      replicas.add(
+          new ClusterConfig.Replica(
+              ports.allocateAddress(), ports.allocateAddress(), ports.allocateAddress()));
+    }
+    List<HostSpec> hosts = new ArrayList<>();
+    for (int index = 0; index < spec.hostCount(); index++) {
+      hosts.add(
+          new HostSpec(
+              getHostName(index),
+              ports.allocateAddress(),
+              ports.allocateAddress(),
+              spec.minMoversFloor(),
+              spec.getAgents(index)));
+    }
+    Provisioner.provisionCluster(
+        outputDirectory,
+        new ClusterConfig(replicas, spec.day().timeZone(), spec.day().slotSeconds()),
+        hosts);
+  }
+
+  private void requireSameSpec(ClusterConfig cluster, ClusterSpec spec) throws IOException {
+    requireSameValue("--replicas", cluster.replicas().size(), spec.replicaCount());
+    requireSameValue("--time-zone", cluster.timeZone(), spec.day().timeZone());
+    requireSameValue(
+        "the slot duration in seconds", cluster.slotSeconds(), spec.day().slotSeconds());
+    int hostCount = 0;
+    while (Files.exists(getHostDirectory(hostCount).root())) {
+      hostCount++;
+    }
+    requireSameValue("--hosts", hostCount, spec.hostCount());
+    for (int index = 0; index < hostCount; index++) {
+      List<AgentConfig> agents =
+          HostConfig.read(getHostDirectory(index).getConfigDirectory()).agents();
+      requireSameValue("--min-movers", agents.get(0).minMoversFloor(), spec.minMoversFloor());
+      List<String> agentIds = spec.getAgents(index).stream().map(HostSpec.Agent::id).toList();
+      if (!agents.stream().map(AgentConfig::id).toList().equals(agentIds)) {
+        throw createMismatchError("--plans has other agent ids");
+      }
+    }
+  }
+
+  private void requireSameValue(String name, Object existing, Object requested) {
+    if (!existing.equals(requested)) {
+      throw createMismatchError(name + " is " + requested + ", expected " + existing);
+    }
+  }
+
+  private IllegalArgumentException createMismatchError(String difference) {
+    return new IllegalArgumentException(
+        "cannot restart the cluster in "
+            + directory.getParent()
+            + ": "
+            + difference
+            + "; restore the setting or use a new --data-dir");
+  }
+}

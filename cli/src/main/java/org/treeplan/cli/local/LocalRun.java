@@ -1,0 +1,98 @@
+package org.treeplan.cli.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.Arrays;
+import java.util.List;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.hostapi.HostSelections;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
+
+/** A run on a local cluster, accessed through the public HTTP APIs. */
+public final class LocalRun {
+
+  private final LocalCluster cluster;
+  private final RunClient ledger;
+  private final String id;
+
+  private LocalRun(LocalCluster cluster, OpenRunBody body)
+      throws IOException, InterruptedException {
+    this.cluster = cluster;
+    ledger = new RunClient(cluster.getLedgerClient());
+    id = ledger.openRun(body);
+  }
+
+  /** Opens a run for the cluster's plans with the settings in {@code body}. */
+  public static LocalRun open(
+      LocalCluster cluster, OpenRunBody body, Duration joinTimeout, Duration timeToCutoff)
+      throws IOException, InterruptedException {
+    DeliveryDay day = cluster.getSpec().day();
+    OffsetDateTime now = OffsetDateTime.now(day.timeZone());
+    body.date = day.date();
+    body.slotCount = cluster.getSpec().plans().slotCount();
+    body.startAt = now.plus(joinTimeout);
+    body.cutoff = now.plus(timeToCutoff);
+    return new LocalRun(cluster, body);
+  }
+
+  public RunView fetchStatus() throws IOException, InterruptedException {
+    return ledger.getRun(id);
+  }
+
+  /** Returns every committed round, oldest first. */
+  public List<RoundView> fetchRounds() throws IOException, InterruptedException {
+    return ledger.listRounds(id);
+  }
+
+  /**
+   * Returns the agents' answers for {@code round} in roster order. Throws unless each agent answers
+   * once and the answers sum exactly to the committed total.
+   */
+  public List<HostSelections.AgentEntry> fetchVerifiedSelections(RoundView round) {
+    List<HostSelections.AgentEntry> selections =
+        cluster.getManifest().listProcesses(Role.HOST).parallelStream()
+            .flatMap(host -> fetchHostSelections(host, round.round()).stream())
+            .toList();
+    List<String> expectedIds =
+        cluster.getSpec().plans().agents().stream().map(HostSpec.Agent::id).toList();
+    if (!selections.stream().map(HostSelections.AgentEntry::agentId).toList().equals(expectedIds)) {
+      throw new IllegalStateException(
+          "round %s: the %s selections do not match the %s agents of the roster"
+              .formatted(round.round(), selections.size(), expectedIds.size()));
+    }
+    long[] sum = new long[round.totalWatts().length];
+    for (HostSelections.AgentEntry selection : selections) {
+      Arrays.setAll(sum, slot -> sum[slot] + selection.watts()[slot]);
+    }
+    int slot = Arrays.mismatch(sum, round.totalWatts());
+    if (slot >= 0) {
+      throw new IllegalStateException(
+          "round %s, slot %s: the selections sum to %s W, but the committed total is %s W"
+              .formatted(round.round(), slot, sum[slot], round.totalWatts()[slot]));
+    }
+    return selections;
+  }
+
+  private List<HostSelections.AgentEntry> fetchHostSelections(ProcessEntry host, int round) {
+    try {
+      return cluster
+          .getClient(host)
+          .sendJson(
+              "GET", "/v1/runs/" + id + "/selections?round=" + round, null, HostSelections.class)
+          .selections();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while querying " + host.name(), error);
+    }
+  }
+}

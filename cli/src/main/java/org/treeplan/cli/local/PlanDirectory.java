@@ -1,0 +1,56 @@
+package org.treeplan.cli.local;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.plans.PlanFiles;
+
+/** A validated directory of plan files, with only what each agent declares at enrollment. */
+public record PlanDirectory(
+    Path path, double wattsPerUnit, int slotCount, long valueCount, List<HostSpec.Agent> agents) {
+  private static final int MIN_POWER_LIMIT_WATTS = 100_000;
+
+  private record FileSummary(Path file, int slotCount, long valueCount, HostSpec.Agent agent) {}
+
+  /** Parses all files in parallel, and throws an exception that names an invalid one. */
+  public static PlanDirectory validateFiles(Path path, double wattsPerUnit) {
+    List<FileSummary> summaries =
+        List.copyOf(PlanFiles.listFiles(path).entrySet()).parallelStream()
+            .map(entry -> summarizeFile(entry.getKey(), entry.getValue(), wattsPerUnit))
+            .toList();
+    FileSummary first = summaries.get(0);
+    for (FileSummary summary : summaries) {
+      if (summary.slotCount != first.slotCount) {
+        throw new IllegalArgumentException(
+            "%s, line 1: found %s values, expected %s as in %s"
+                .formatted(
+                    summary.file, summary.slotCount, first.slotCount, first.file.getFileName()));
+      }
+    }
+    return new PlanDirectory(
+        path.toAbsolutePath(),
+        wattsPerUnit,
+        first.slotCount,
+        summaries.stream().mapToLong(FileSummary::valueCount).sum(),
+        summaries.stream().map(FileSummary::agent).toList());
+  }
+
+  private static FileSummary summarizeFile(String agentId, Path file, double wattsPerUnit) {
+    PlanSet plans = PlanFiles.readPlans(file, wattsPerUnit);
+    int powerLimitWatts = MIN_POWER_LIMIT_WATTS;
+    for (int plan = 0; plan < plans.getPlanCount(); plan++) {
+      for (int watts : plans.getWatts(plan)) {
+        powerLimitWatts = Math.max(powerLimitWatts, 2 * Math.abs(watts));
+      }
+    }
+    long dailyWattHours =
+        StandardProfile.estimateDailyWattHours(plans.getWatts(plans.getDefaultIndex()));
+    return new FileSummary(
+        file,
+        plans.getSlotCount(),
+        (long) plans.getPlanCount() * plans.getSlotCount(),
+        new HostSpec.Agent(agentId, dailyWattHours, powerLimitWatts));
+  }
+}

@@ -1,0 +1,66 @@
+package org.treeplan.cli.local;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+
+/** Builds the command lines of a local cluster, with JVM options for a shared machine. */
+final class ProcessCommands {
+  private static final long BASE_HEAP_BYTES = 256 << 20;
+  private static final long HOST_HEAP_BYTES_PER_AGENT = 32 << 10;
+  private static final long REPLICA_HEAP_BYTES_PER_AGENT = 8 << 10;
+
+  /** Plans exist in several copies while a host parses, encodes and stores them. */
+  private static final int PLAN_HEAP_FACTOR = 6;
+
+  private final ClusterSpec spec;
+
+  ProcessCommands(ClusterSpec spec) {
+    this.spec = spec;
+  }
+
+  List<String> createReplicaCommand(ProcessDirectory directory) {
+    return createCommand(
+        "ledger", directory, REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
+  }
+
+  List<String> createHostCommand(ProcessDirectory directory) {
+    PlanDirectory plans = spec.plans();
+    long heapBytes =
+        HOST_HEAP_BYTES_PER_AGENT * plans.agents().size()
+            + PLAN_HEAP_FACTOR * plans.valueCount() * Integer.BYTES;
+    List<String> command = createCommand("host", directory, heapBytes / spec.hostCount());
+    Collections.addAll(command, "--plans", plans.path().toString());
+    Collections.addAll(command, "--scale", Double.toString(plans.wattsPerUnit()));
+    Collections.addAll(command, "--date", spec.day().date().toString());
+    return command;
+  }
+
+  private List<String> createCommand(
+      String subcommand, ProcessDirectory directory, long dataHeapBytes) {
+    List<String> jvmOptions = computeJvmOptions(BASE_HEAP_BYTES + dataHeapBytes);
+    jvmOptions.addAll(spec.jvmOptions());
+    List<String> command = JavaCommand.createCliCommand(jvmOptions);
+    command.add(subcommand);
+    Collections.addAll(command, "--config", directory.getConfigDirectory().toString());
+    Collections.addAll(command, "--data-dir", directory.getDataDirectory().toString());
+    if (spec.enablesFaultInjection()) {
+      command.add("--enable-fault-injection");
+    }
+    return command;
+  }
+
+  private List<String> computeJvmOptions(long heapBytes) {
+    int processCount = spec.hostCount() + spec.replicaCount();
+    int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / processCount);
+    long heapMebibytes = heapBytes >> 20;
+    return new ArrayList<>(
+        List.of(
+            "-XX:ActiveProcessorCount=" + processorCount,
+            "-XX:+UseParallelGC",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-Xms" + heapMebibytes / 2 + "m",
+            "-Xmx" + 2 * heapMebibytes + "m"));
+  }
+}

@@ -1,0 +1,60 @@
+package org.treeplan.cli.local;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Child processes that end when this group is closed or this process dies. Thread-safe. */
+final class ProcessGroup implements Closeable {
+  private static final int LOG_TAIL_LINE_COUNT = 10;
+
+  private final Map<Process, Path> logFiles = new LinkedHashMap<>();
+  private boolean isClosed;
+
+  /** Starts {@code command}, appends its output to {@code logFile} and returns its pid. */
+  synchronized long startProcess(List<String> command, Path logFile) throws IOException {
+    if (isClosed) {
+      throw new IOException("the cluster was stopped");
+    }
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().put(ParentWatchdog.ENVIRONMENT_VARIABLE, "1");
+    Process process = builder.start();
+    logFiles.put(process, logFile);
+    return process.pid();
+  }
+
+  /** Throws an exception with the end of the log if a process has exited. */
+  synchronized void requireAllAlive() throws IOException {
+    for (var entry : logFiles.entrySet()) {
+      if (!entry.getKey().isAlive()) {
+        List<String> lines =
+            new String(Files.readAllBytes(entry.getValue()), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
+        List<String> tail =
+            lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
+        throw new IOException(
+            "a cluster process exited with status %s; %s ends with:%n%s"
+                .formatted(entry.getKey().exitValue(), entry.getValue(), String.join("\n", tail)));
+      }
+    }
+  }
+
+  /** Sends SIGKILL, which also ends a paused process. Hosts and replicas are crash-safe. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    logFiles.keySet().forEach(Process::destroyForcibly);
+    logFiles.keySet().forEach(process -> process.onExit().join());
+    logFiles.clear();
+  }
+}

@@ -1,0 +1,52 @@
+package org.treeplan.cli.solve;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.treeplan.cli.enroll.AgentCsv;
+import org.treeplan.node.dashboard.Pages;
+import org.treeplan.node.hostapi.HostSelections;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.storage.DurableFiles;
+
+/** Writes the files of {@code --output}, each atomically. */
+public final class ResultFiles {
+  private static final CSVFormat CSV_FORMAT =
+      CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+
+  private ResultFiles() {}
+
+  public static void writeResult(Path directory, SolveResult result) throws IOException {
+    StringBuilder total = new StringBuilder("slot,watts\n");
+    long[] totalWatts = result.getFinalRound().totalWatts();
+    for (int slot = 0; slot < totalWatts.length; slot++) {
+      CSV_FORMAT.printRecord(total, slot, totalWatts[slot]);
+    }
+    StringBuilder selections = new StringBuilder("agent_id,plan_index\n");
+    for (HostSelections.AgentEntry selection : result.selections()) {
+      CSV_FORMAT.printRecord(
+          selections, AgentCsv.escapeText(selection.agentId()), selection.planIndex());
+    }
+    Map<String, String> contentByName =
+        Map.of(
+            "total.csv", total.toString(),
+            "selections.csv", selections.toString(),
+            "rounds.jsonl",
+                result.rounds().stream()
+                    .map(round -> Json.format(round) + "\n")
+                    .collect(Collectors.joining()),
+            "report.html", Pages.renderReport(result.run(), result.rounds()));
+    // An interrupted write must not leave files of two different runs side by side.
+    for (String name : contentByName.keySet()) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+    for (var file : contentByName.entrySet()) {
+      DurableFiles.writeAtomically(
+          directory.resolve(file.getKey()), file.getValue().getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package org.treeplan.testkit.benchmark;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A lower bound on the optimal peak that shares no code with the product's certificate.
+ *
+ * <p>For any nonnegative slot prices that sum to 1, the peak is at least the sum of each agent's
+ * cheapest plan. BFGS with a weak Wolfe line search, which tolerates kinks, maximizes that dual
+ * function. Prices are the normalized squares of free variables, so every evaluation is a valid
+ * bound.
+ */
+public final class PeakBound {
+  private static final int MAX_ITERATIONS = 1000;
+  private static final int STALL_ITERATIONS = 50;
+  private static final double STALL_TOLERANCE = 2e-5;
+  private static final int MAX_LINE_SEARCH_STEPS = 40;
+
+  private record Point(double[] variables, double value, double[] gradient) {}
+
+  private PeakBound() {}
+
+  /** Returns the bound for {@code watts}, which is indexed by agent, plan and slot. */
+  public static double computeBound(List<int[][]> watts) {
+    int slotCount = watts.get(0)[0].length;
+    double[] ones = new double[slotCount];
+    Arrays.fill(ones, 1);
+    Point point = evaluateDual(watts, ones);
+    double[][] inverseHessian = new double[slotCount][slotCount];
+    for (int i = 0; i < slotCount; i++) {
+      inverseHessian[i][i] =
+          1 / Math.max(1e-9, Math.sqrt(computeDot(point.gradient, point.gradient)));
+    }
+    double earlierValue = Double.NEGATIVE_INFINITY;
+    for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
+      if (iteration % STALL_ITERATIONS == 0) {
+        if (point.value - earlierValue < STALL_TOLERANCE * Math.abs(point.value)) {
+          break;
+        }
+        earlierValue = point.value;
+      }
+      Optional<Point> next =
+          searchLine(watts, point, multiplyMatrix(inverseHessian, point.gradient));
+      if (next.isEmpty()) {
+        break;
+      }
+      updateInverseHessian(
+          inverseHessian,
+          addScaled(next.get().variables, -1, point.variables),
+          addScaled(point.gradient, -1, next.get().gradient));
+      point = next.get();
+    }
+    return point.value;
+  }
+
+  private static Optional<Point> searchLine(List<int[][]> watts, Point start, double[] direction) {
+    double slope = computeDot(start.gradient, direction);
+    double minStep = 0;
+    double maxStep = Double.POSITIVE_INFINITY;
+    double step = 1;
+    for (int i = 0; i < MAX_LINE_SEARCH_STEPS && slope > 0; i++) {
+      Point point = evaluateDual(watts, addScaled(start.variables, step, direction));
+      if (!(point.value > start.value + 1e-4 * step * slope)) {
+        maxStep = step;
+      } else if (computeDot(point.gradient, direction) > 0.9 * slope) {
+        minStep = step;
+      } else {
+        return Optional.of(point);
+      }
+      step = Double.isInfinite(maxStep) ? 2 * step : (minStep + maxStep) / 2;
+    }
+    return Optional.empty();
+  }
+
+  private static void updateInverseHessian(
+      double[][] matrix, double[] step, double[] gradientChange) {
+    double curvature = computeDot(step, gradientChange);
+    double[] product = multiplyMatrix(matrix, gradientChange);
+    double factor = 1 + computeDot(gradientChange, product) / curvature;
+    for (int i = 0; i < step.length; i++) {
+      for (int j = 0; j < step.length; j++) {
+        matrix[i][j] +=
+            (factor * step[i] * step[j] - product[i] * step[j] - step[i] * product[j]) / curvature;
+      }
+    }
+  }
+
+  private static Point evaluateDual(List<int[][]> watts, double[] variables) {
+    double squaredNorm = computeDot(variables, variables);
+    double[] prices = Arrays.stream(variables).map(x -> x * x / squaredNorm).toArray();
+    double[] total =
+        watts.parallelStream()
+            .collect(
+                () -> new double[prices.length],
+                (sum, plans) -> addCheapestPlan(sum, plans, prices),
+                (sum, other) -> Arrays.setAll(sum, slot -> sum[slot] + other[slot]));
+    double value = computeDot(prices, total);
+    double[] gradient = new double[prices.length];
+    Arrays.setAll(gradient, slot -> 2 * variables[slot] * (total[slot] - value) / squaredNorm);
+    return new Point(variables, value, gradient);
+  }
+
+  private static void addCheapestPlan(double[] sum, int[][] plans, double[] prices) {
+    int[] cheapestPlan = plans[0];
+    double minCost = Double.POSITIVE_INFINITY;
+    for (int[] plan : plans) {
+      double cost = 0;
+      for (int slot = 0; slot < plan.length; slot++) {
+        cost += prices[slot] * plan[slot];
+      }
+      if (cost < minCost) {
+        minCost = cost;
+        cheapestPlan = plan;
+      }
+    }
+    for (int slot = 0; slot < sum.length; slot++) {
+      sum[slot] += cheapestPlan[slot];
+    }
+  }
+
+  private static double[] multiplyMatrix(double[][] matrix, double[] vector) {
+    return Arrays.stream(matrix).mapToDouble(row -> computeDot(row, vector)).toArray();
+  }
+
+  private static double[] addScaled(double[] base, double factor, double[] addend) {
+    return IntStream.range(0, base.length).mapToDouble(i -> base[i] + factor * addend[i]).toArray();
+  }
+
+  private static double computeDot(double[] left, double[] right) {
+    return IntStream.range(0, left.length).mapToDouble(i -> left[i] * right[i]).sum();
+  }
+}
