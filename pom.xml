@@ -24,6 +24,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Tests that take over a minute; run them with -Dgroups=slow -DexcludedGroups=. -->
+    <excludedGroups>slow</excludedGroups>
     <bouncycastle.version>1.87</bouncycastle.version>
     <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>

@@ -133,6 +133,7 @@ final class LocalReplica implements Closeable {
   /** Joins the Raft group, without the right to vote for another replica in {@code log.term()}. */
   void startRaft(LogSummary log) throws IOException {
     storage.getLog().writeTerm(log.term(), server.getId());
+    storage.getLog().syncDirectories();
     storedLog = log;
     BootstrapMarker.delete(config.credentialsDirectory());
     RaftServerConfigKeys.setStorageDir(

@@ -52,8 +52,7 @@ record LogDirectory(Path root) {
   /** Deletes any content and creates the subdirectories. */
   void createEmpty() throws IOException {
     DurableFiles.deleteRecursively(root);
-    DurableFiles.createDirectories(getSegmentDirectory());
-    DurableFiles.createDirectories(getSnapshotDirectory());
+    syncDirectories();
   }
 
   /** Returns the sorted relative paths of the segments, snapshots and snapshot digests. */
@@ -122,6 +121,7 @@ record LogDirectory(Path root) {
     return last;
   }
 
+  /** Creates any missing subdirectory, and makes all directory entries durable. */
   void syncDirectories() throws IOException {
     for (Path directory : List.of(getSegmentDirectory(), getSnapshotDirectory(), root)) {
       DurableFiles.createDirectories(directory);

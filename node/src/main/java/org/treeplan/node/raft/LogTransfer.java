@@ -62,11 +62,12 @@ final class LogTransfer {
   }
 
   /**
-   * Copies the log of {@code replica} into the staging directory, reusing identical local files,
-   * and returns its last position. Throws unless the copy is intact and reaches {@code minimum}.
+   * Copies the log of {@code source} into the staging directory, reusing identical local files, and
+   * returns its last position. Throws unless the copy is intact and reaches {@code
+   * source.position()}.
    */
   static LogPosition downloadLog(
-      ReplicaClient client, int replica, ReplicaStorage storage, LogPosition minimum)
+      ReplicaClient client, ReplicaClient.LogSource source, ReplicaStorage storage)
       throws IOException {
     LogDirectory local = storage.getLog();
     LogDirectory staging = storage.getStaging();
@@ -78,7 +79,7 @@ final class LogTransfer {
       }
     }
     client.download(
-        replica,
+        source.replica(),
         new DownloadRequest(localFiles),
         chunk -> {
           Path file = staging.resolveDataFile(chunk.name());
@@ -90,9 +91,8 @@ final class LogTransfer {
           }
         });
     LogPosition last = staging.verifyAndTrim();
-    if (last.compareTo(minimum) < 0) {
-      throw new CorruptLogException(
-          "the copy from replica " + replica + " ends at " + last + ", expected " + minimum);
+    if (last.compareTo(source.position()) < 0) {
+      throw new CorruptLogException("the copy ends at " + last + ", expected " + source.position());
     }
     return last;
   }

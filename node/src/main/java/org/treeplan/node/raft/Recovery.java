@@ -1,8 +1,6 @@
 package org.treeplan.node.raft;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,12 +12,10 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
-import org.treeplan.node.raft.ReplicaProtocol.Submission;
 
 /**
  * Brings the stored log up to date before Raft starts. It runs at every boot, because a replica
@@ -27,12 +23,11 @@ import org.treeplan.node.raft.ReplicaProtocol.Submission;
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
   private static final long WARNING_DELAY_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
-  /** The local log must reach {@code position}, which replica {@code source} has. */
-  private record Target(String mode, int source, LogPosition position, long term) {}
+  /** The log position and the term that this replica must reach. */
+  private record Target(String mode, ReplicaClient.LogSource source, long term) {}
 
   private final RaftConfig config;
   private final LocalReplica replica;
@@ -57,7 +52,10 @@ final class Recovery {
         try {
           return reachTarget(target.get());
         } catch (CorruptLogException | StatusRuntimeException e) {
-          LOG.info("Retrying the copy from replica {}: {}", target.get().source(), e.getMessage());
+          LOG.info(
+              "Retrying the copy from replica {}: {}",
+              target.get().source().replica(),
+              e.getMessage());
         }
       }
       if (getElapsedMillis() >= nextWarningMillis) {
@@ -75,28 +73,9 @@ final class Recovery {
     if (getElapsedMillis() < RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS) {
       return Optional.empty();
     }
-    var barrier =
-        new Submission(
-            EntryKind.BARRIER,
-            ByteBuffer.allocate(Long.BYTES).putLong(replica.getReport().bootNonce()).array());
-    return reports.values().stream()
-        .map(ReplicaReport::health)
-        .filter(health -> health.role() == ReplicaHealth.Role.LEADER)
-        .max(Comparator.comparingLong(ReplicaHealth::term))
-        .flatMap(
-            leader ->
-                client
-                    .submit(leader.index(), barrier, BARRIER_TIMEOUT)
-                    .thenApply(
-                        receipt ->
-                            Optional.of(
-                                new Target(
-                                    "warm",
-                                    leader.index(),
-                                    receipt.position(),
-                                    Math.max(receipt.position().term(), getHighestTerm(reports)))))
-                    .exceptionally(failure -> Optional.empty())
-                    .join());
+    return client
+        .commitBarrier(reports.values(), replica.getReport().bootNonce())
+        .map(source -> new Target("warm", source, getHighestTerm(reports)));
   }
 
   /** Cold recovery: the highest log of all replicas, none of which rebooted between two polls. */
@@ -135,16 +114,20 @@ final class Recovery {
       return Optional.empty();
     }
     return Optional.of(
-        new Target("cold", best.health().index(), best.log().last(), getHighestTerm(reports)));
+        new Target(
+            "cold",
+            new ReplicaClient.LogSource(best.health().index(), best.log().last()),
+            getHighestTerm(reports)));
   }
 
   private LogSummary reachTarget(Target target) throws IOException {
     LogSummary stored = replica.getReport().log();
     LogPosition last = stored.last();
     long term = Math.max(stored.term(), target.term());
-    if (last.compareTo(target.position()) < 0 || stored.condition() == LogCondition.CORRUPT) {
-      replica.setRecoveryDetail("copying the log from replica " + target.source());
-      last = LogTransfer.downloadLog(client, target.source(), storage, target.position());
+    if (last.compareTo(target.source().position()) < 0
+        || stored.condition() == LogCondition.CORRUPT) {
+      replica.setRecoveryDetail("copying the log from replica " + target.source().replica());
+      last = LogTransfer.downloadLog(client, target.source(), storage);
       term = Math.max(term, last.term());
       storage.getStaging().writeTerm(term, LocalReplica.getPeerId(config.replicaIndex()));
       storage.installStaging();

@@ -2,10 +2,14 @@ package org.treeplan.node.raft;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +28,9 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
+import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
+import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.raft.ReplicaProtocol.ReportRequest;
@@ -38,6 +44,11 @@ final class ReplicaClient implements Closeable {
   static final long KEEPALIVE_SECONDS = 10;
 
   private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A replica whose log has reached {@code position}. */
+  record LogSource(int replica, LogPosition position) {}
 
   private final List<ManagedChannel> channels;
 
@@ -87,6 +98,23 @@ final class ReplicaClient implements Closeable {
 
   CompletableFuture<Receipt> submit(int replica, Submission submission, Duration timeout) {
     return callUnary(replica, ReplicaProtocol.SUBMIT, submission, timeout);
+  }
+
+  /** Blocks until the leader among {@code reports} has committed a new barrier, if it can. */
+  Optional<LogSource> commitBarrier(Collection<ReplicaReport> reports, long nonce) {
+    var barrier =
+        new Submission(EntryKind.BARRIER, ByteBuffer.allocate(Long.BYTES).putLong(nonce).array());
+    return reports.stream()
+        .map(ReplicaReport::health)
+        .filter(health -> health.role() == ReplicaHealth.Role.LEADER)
+        .max(Comparator.comparingLong(ReplicaHealth::term))
+        .flatMap(
+            leader ->
+                submit(leader.index(), barrier, BARRIER_TIMEOUT)
+                    .thenApply(
+                        receipt -> Optional.of(new LogSource(leader.index(), receipt.position())))
+                    .exceptionally(failure -> Optional.empty())
+                    .join());
   }
 
   /** Blocks until the last chunk; throws {@link StatusRuntimeException} if the call fails. */

@@ -33,12 +33,27 @@ final class SnapshotStore extends SimpleStateMachineStorage {
   private final Path stagingDirectory;
   private final AtomicReference<@Nullable Path> writtenFile = new AtomicReference<>();
   private volatile @Nullable Path syncedFile;
+  private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile CompletableFuture<Boolean> installation =
       CompletableFuture.completedFuture(true);
 
   SnapshotStore(ReplicaStorage storage) {
     log = storage.getLog();
     stagingDirectory = storage.getStaging().root();
+  }
+
+  /**
+   * While there is no snapshot, the superclass lists the directory on each call: once per entry.
+   */
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
+  }
+
+  @Override
+  public @Nullable SingleFileSnapshotInfo loadLatestSnapshot() {
+    latestSnapshot = super.loadLatestSnapshot();
+    return latestSnapshot;
   }
 
   long getSnapshotBytes() {
@@ -84,10 +99,8 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     }
     syncedFile = null;
     SingleFileSnapshotInfo latest = getLatestSnapshot();
-    boolean superseded =
-        !installation.isDone()
-            || (latest != null
-                && latest.getIndex() >= getTermIndexFromSnapshotFile(file.toFile()).getIndex());
+    long index = getTermIndexFromSnapshotFile(file.toFile()).getIndex();
+    boolean superseded = !installation.isDone() || (latest != null && latest.getIndex() >= index);
     for (Path source : List.of(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(), file)) {
       if (superseded) {
         Files.delete(source);
@@ -96,7 +109,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
             source, log.getSnapshotDirectory().resolve(source.getFileName()));
       }
     }
-    return superseded ? RaftLog.INVALID_LOG_INDEX : loadLatestSnapshot().getIndex();
+    return superseded ? RaftLog.INVALID_LOG_INDEX : index;
   }
 
   /**

@@ -199,6 +199,11 @@ final class StateMachineAdapter extends BaseStateMachine {
    */
   @Override
   public long takeSnapshot() throws IOException {
-    return snapshots.publishSnapshot();
+    try {
+      return snapshots.publishSnapshot();
+    } catch (IOException e) {
+      failureHandler.accept(e);
+      throw e;
+    }
   }
 }

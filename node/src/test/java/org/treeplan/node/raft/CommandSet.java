@@ -1,0 +1,54 @@
+package org.treeplan.node.raft;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+
+/** A state machine that stores the set of applied command ids. Applying returns a checksum. */
+final class CommandSet implements ReplicatedLog.StateMachine {
+  static final int FAILING_ID = -1;
+
+  private BitSet ids = new BitSet();
+  private long leaderTimeMillis;
+
+  static byte[] createCommand(int id, int byteCount) {
+    byte[] command = new byte[byteCount];
+    new SplittableRandom(id).nextBytes(command);
+    return ByteBuffer.wrap(command).putInt(id).array();
+  }
+
+  static byte[] computeChecksum(byte[] command) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(Arrays.hashCode(command)).array();
+  }
+
+  synchronized List<Integer> getIds() {
+    return ids.stream().boxed().toList();
+  }
+
+  synchronized long getLeaderTimeMillis() {
+    return leaderTimeMillis;
+  }
+
+  @Override
+  public synchronized byte[] apply(byte[] command, long leaderTimeMillis) {
+    ids.set(ByteBuffer.wrap(command).getInt());
+    this.leaderTimeMillis = leaderTimeMillis;
+    return computeChecksum(command);
+  }
+
+  @Override
+  public synchronized void writeSnapshot(OutputStream output) throws IOException {
+    output.write(ids.toByteArray());
+  }
+
+  @Override
+  public synchronized void readSnapshot(InputStream input) throws IOException {
+    ids = BitSet.valueOf(input.readAllBytes());
+  }
+}

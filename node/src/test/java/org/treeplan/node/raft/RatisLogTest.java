@@ -1,0 +1,146 @@
+package org.treeplan.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.node.raft.TestCluster.waitUntil;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.runtime.RefusedException;
+
+@Timeout(120)
+class RatisLogTest {
+  @TempDir Path directory;
+
+  @Test
+  void everyReplicaAppendsAndReads() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      cluster.startReplicas();
+      for (int index = 0; index < 3; index++) {
+        cluster.getLog(index).awaitReady().get();
+        long beforeMillis = System.currentTimeMillis();
+        cluster.commitCommands(index);
+        cluster.assertConfirmedCommands();
+        assertThat(cluster.getState(index).getLeaderTimeMillis())
+            .isBetween(beforeMillis, System.currentTimeMillis())
+            .isEqualTo(cluster.getState(0).getLeaderTimeMillis());
+      }
+      int leader = cluster.awaitLeader();
+      int follower = (leader + 1) % 3;
+      byte[] forwarded = CommandSet.createCommand(0, (32 << 20) + 1);
+      byte[] concurrent = CommandSet.createCommand(1, 3 << 20);
+      var forwardedResult = cluster.getLog(follower).append(forwarded);
+      assertThat(cluster.getLog(leader).append(concurrent).get())
+          .isEqualTo(CommandSet.computeChecksum(concurrent));
+      assertThat(forwardedResult.get()).isEqualTo(CommandSet.computeChecksum(forwarded));
+      assertThatThrownBy(cluster.getLog(leader).append(new byte[(64 << 20) + 1])::get)
+          .hasMessageContaining("the limit is 67108864");
+
+      cluster.stopReplica(follower);
+      assertThat(cluster.getLog(leader).pollHealth().get())
+          .filteredOn(health -> health.role() == ReplicaHealth.Role.UNREACHABLE)
+          .extracting(ReplicaHealth::index)
+          .containsExactly(follower);
+    }
+  }
+
+  @Test
+  void silentlyPartitionedLeaderRefusesReadsWhileTheMajorityCommits() throws Exception {
+    try (var cluster = new TestCluster(directory, 5)) {
+      cluster.startReplicas();
+      cluster.assertConfirmedCommands();
+      int leader = cluster.awaitLeader();
+      cluster.isolateReplicas(leader, (leader + 1) % 5);
+      var read = cluster.getLog(leader).awaitReadBarrier();
+      cluster.commitCommands((leader + 2) % 5);
+      assertThatThrownBy(read::get).hasCauseInstanceOf(RefusedException.class);
+      cluster.isolateReplicas();
+      cluster.assertConfirmedCommands();
+    }
+  }
+
+  @Test
+  void laggingFollowerInstallsASnapshotAfterThePurge() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      cluster.startReplicas();
+      cluster.assertConfirmedCommands();
+      int leader = cluster.awaitLeader();
+      int follower = (leader + 1) % 3;
+      cluster.isolateReplicas(follower);
+      cluster.commitCommands(leader, 20, 1 << 20);
+      cluster.commitCommands(leader, 300, 10);
+      cluster.createSnapshot(leader);
+      waitUntil(() -> cluster.listFiles(leader, "log_").size() == 1);
+      cluster.isolateReplicas();
+      cluster.assertConfirmedCommands();
+      assertThat(cluster.listFiles(follower, "snapshot")).isNotEmpty();
+      cluster.commitCommands(follower);
+      cluster.assertConfirmedCommands();
+      cluster.stopReplicas();
+      cluster.startReplicas();
+      cluster.assertConfirmedCommands();
+    }
+  }
+
+  @Test
+  void onlyReplicaCertificatesReachRaft() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      cluster.startReplicas();
+      cluster.commitCommands(0);
+      Credentials foreign = CertificateAuthority.create().issueCredentials(-1, List.of());
+      assertThat(countReports(cluster, cluster.authority.issueCredentials(-1, List.of()))).isOne();
+      assertThat(countReports(cluster, cluster.authority.issueCredentials(0, List.of()))).isZero();
+      assertThat(
+              countReports(
+                  cluster,
+                  new Credentials(
+                      cluster.authority.getCertificate(),
+                      foreign.certificate(),
+                      foreign.privateKey())))
+          .isZero();
+    }
+  }
+
+  @Test
+  void stateMachineFailureStopsTheReplica() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      cluster.startReplicas();
+      cluster.commitCommands(0);
+      RatisLog log = cluster.getLog(0);
+      assertThatThrownBy(log.append(CommandSet.createCommand(CommandSet.FAILING_ID, 10))::get)
+          .hasCauseInstanceOf(RefusedException.class);
+      assertThat(log.awaitFailure().get()).hasMessageContaining("IndexOutOfBoundsException");
+      assertThatThrownBy(log.awaitReadBarrier()::get).hasMessageContaining("restart the replica");
+    }
+  }
+
+  @Test
+  void startRefusesALockedDirectoryAnOccupiedPortAndAnotherLedgersData() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      try (var socket =
+          new ServerSocket(cluster.getConfig(0).getPort(), 0, InetAddress.getLoopbackAddress())) {
+        assertThatThrownBy(cluster::startReplicas)
+            .hasMessageContaining(socket.getLocalPort() + "; check that the port is free");
+      }
+      cluster.startReplicas();
+      cluster.commitCommands(0);
+      assertThatThrownBy(() -> cluster.startReplica(0)).hasMessageContaining("is in use");
+    }
+    try (var other = new TestCluster(directory, 1)) {
+      assertThatThrownBy(other::startReplicas).hasMessageContaining("another cluster CA");
+    }
+  }
+
+  private static int countReports(TestCluster cluster, Credentials credentials) {
+    try (var client = new ReplicaClient(cluster.getConfig(0).addresses(), credentials)) {
+      return client.pollReports().join().size();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package org.treeplan.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.node.raft.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.node.storage.DurableFiles;
+
+@Timeout(120)
+class RecoveryTest {
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = new TestCluster(directory, 3);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.assertConfirmedCommands();
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  /** Plain Ratis loses the write: 0 and 1 commit, 0 stops, and the old 1 and 2 elect a leader. */
+  @Test
+  void rolledBackReplicaCannotEraseAConfirmedWrite() throws Exception {
+    Path backup = directory.resolve("old.zip");
+    LogBackup.createBackup(cluster.getConfig(1), backup, false);
+    cluster.stopReplica(2);
+    cluster.commitCommands(0);
+    cluster.stopReplicas();
+    deleteData(1);
+    LogBackup.restoreBackup(cluster.getConfig(1), backup);
+    cluster.startReplica(1);
+    cluster.startReplica(2);
+    assertRecoveryBlocks(1, "start or reconnect replica 0");
+    cluster.startReplica(0);
+    cluster.assertConfirmedCommands();
+  }
+
+  @Test
+  void emptyReplicaCatchesUpBeforeItVotesEvenWithABootstrapMarker() throws Exception {
+    cluster.createSnapshot(0);
+    cluster.isolateReplicas(2);
+    cluster.commitCommands(0);
+    cluster.stopReplica(1);
+    deleteData(1);
+    BootstrapMarker.create(cluster.getConfig(1).credentialsDirectory());
+    cluster.startReplica(1);
+    assertRecoveryBlocks(1, "start or reconnect replica 2");
+    cluster.isolateReplicas();
+    waitUntil(() -> cluster.getLog(1).getHealth().role() != ReplicaHealth.Role.RECOVERING);
+    cluster.stopReplica(0);
+    cluster.assertConfirmedCommands();
+  }
+
+  @Test
+  void tornTailsAtEveryReplicaAreRemoved() throws Exception {
+    cluster.stopReplicas();
+    for (int index = 0; index < 3; index++) {
+      byte[] tail = Arrays.copyOf(new byte[] {100, 8, 1, 16, 42}, 5 + 1000 * index);
+      Files.write(cluster.listFiles(index, "inprogress").get(0), tail, StandardOpenOption.APPEND);
+    }
+    cluster.startReplicas();
+    cluster.commitCommands(1);
+    cluster.assertConfirmedCommands();
+  }
+
+  @Test
+  void corruptFilesAreReplaced() throws Exception {
+    Path snapshot = cluster.createSnapshot(1);
+    for (Callable<Path> file :
+        List.<Callable<Path>>of(
+            () -> snapshot,
+            () -> cluster.listFiles(1, "inprogress").get(0),
+            () -> cluster.listFiles(1, "log_").get(0).resolveSibling("raft-meta"))) {
+      cluster.commitCommands(0);
+      cluster.assertConfirmedCommands();
+      cluster.stopReplica(1);
+      corruptFile(file.call());
+      cluster.startReplica(1);
+      cluster.assertConfirmedCommands();
+    }
+  }
+
+  @Test
+  void lostMajorityBlocksUntilEveryReplicaIsRestored() throws Exception {
+    cluster.stopReplicas();
+    deleteData(0);
+    corruptFile(cluster.listFiles(1, "inprogress").get(0));
+    cluster.startReplicas();
+    assertRecoveryBlocks(2, "no usable log {0=MISSING, 1=CORRUPT}");
+
+    Path backup = directory.resolve("survivor.zip");
+    assertThatThrownBy(() -> LogBackup.createBackup(cluster.getConfig(0), backup, false))
+        .hasMessageContaining("--allow-stale");
+    assertThat(LogBackup.createBackup(cluster.getConfig(0), backup, true).isCurrent()).isFalse();
+    cluster.stopReplicas();
+    assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(2), backup))
+        .hasMessageContaining("contains a log");
+    Path corrupt = Files.copy(backup, directory.resolve("corrupt.zip"));
+    corruptFile(corrupt);
+    assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(0), corrupt))
+        .hasMessageContaining("not an intact Treeplan backup");
+    for (int index = 0; index < 3; index++) {
+      deleteData(index);
+      LogBackup.restoreBackup(cluster.getConfig(index), backup);
+    }
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.assertConfirmedCommands();
+  }
+
+  @Test
+  void ledgerIsFormattedOnlyOnce() throws Exception {
+    cluster.stopReplicas();
+    for (int index = 0; index < 3; index++) {
+      deleteData(index);
+    }
+    cluster.startReplicas();
+    assertRecoveryBlocks(0, "treeplan restore");
+  }
+
+  @Test
+  void replicaIsReplacedAtANewAddressByARollingRestart() throws Exception {
+    cluster.stopReplica(2);
+    deleteData(2);
+    cluster.assignNewAddress(2);
+    cluster.startReplica(2);
+    waitUntil(() -> cluster.getLog(2).getHealth().role() != ReplicaHealth.Role.RECOVERING);
+    for (int index = 0; index < 2; index++) {
+      cluster.stopReplica(index);
+      cluster.startReplica(index);
+      cluster.commitCommands(index);
+    }
+    cluster.stopReplica(0);
+    cluster.commitCommands(2);
+    cluster.assertConfirmedCommands();
+  }
+
+  private void assertRecoveryBlocks(int index, String expectedDetail) throws Exception {
+    RatisLog log = cluster.getLog(index);
+    waitUntil(
+        () ->
+            log.getHealth().role() != ReplicaHealth.Role.RECOVERING
+                || log.getHealth().detail().contains(expectedDetail));
+    assertThatThrownBy(log.awaitReadBarrier()::get).hasMessageContaining(expectedDetail);
+  }
+
+  private void deleteData(int index) throws IOException {
+    DurableFiles.deleteRecursively(cluster.getConfig(index).dataDirectory());
+  }
+
+  /** Inverts up to 200 bytes in the first half of a large file, and most of a small one. */
+  private static void corruptFile(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    int start = content.length / 4;
+    for (int offset = start; offset < Math.min(content.length, start + 200); offset++) {
+      content[offset] = (byte) ~content[offset];
+    }
+    Files.write(file, content);
+  }
+}

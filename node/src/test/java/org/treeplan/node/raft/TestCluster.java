@@ -1,0 +1,202 @@
+package org.treeplan.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Certificates;
+
+/** Replicas in this JVM, with real files and TLS, and a {@link TcpProxy} on every link. */
+final class TestCluster implements Closeable {
+  private static final String LOOPBACK = "127.0.0.1";
+
+  final CertificateAuthority authority = CertificateAuthority.create();
+  private final List<RaftConfig> configs = new ArrayList<>();
+  private final List<TcpProxy> proxies = new ArrayList<>();
+  private final Map<Integer, RatisLog> logs = new ConcurrentHashMap<>();
+  private final Map<Integer, CommandSet> states = new ConcurrentHashMap<>();
+  private final List<Integer> confirmedIds = new ArrayList<>();
+  private volatile Set<Integer> isolated = Set.of();
+
+  TestCluster(Path directory, int replicaCount) throws IOException {
+    List<ServerSocket> reserved = new ArrayList<>();
+    for (int index = 0; index < replicaCount; index++) {
+      reserved.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
+    }
+    for (int index = 0; index < replicaCount; index++) {
+      List<String> addresses = new ArrayList<>();
+      for (int target = 0; target < replicaCount; target++) {
+        addresses.add(
+            LOOPBACK + ":" + openLink(index, target, reserved.get(target).getLocalPort()));
+      }
+      Path credentials = directory.resolve("config-" + index);
+      authority.issueCredentials(Certificates.getReplicaPeer(index), List.of()).write(credentials);
+      BootstrapMarker.create(credentials);
+      configs.add(
+          new RaftConfig(
+              index, addresses, LOOPBACK, directory.resolve("data-" + index), credentials));
+    }
+    for (ServerSocket socket : reserved) {
+      socket.close();
+    }
+  }
+
+  private int openLink(int source, int target, int port) throws IOException {
+    if (source == target) {
+      return port;
+    }
+    var proxy = new TcpProxy(port, () -> isolated.contains(source) != isolated.contains(target));
+    proxies.add(proxy);
+    return proxy.getPort();
+  }
+
+  /** Polls until the test's own timeout interrupts it. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  static boolean awaitSuccess(CompletableFuture<?> future) {
+    return future.handle((result, failure) -> failure == null).join();
+  }
+
+  RaftConfig getConfig(int index) {
+    return configs.get(index);
+  }
+
+  RatisLog getLog(int index) {
+    return logs.get(index);
+  }
+
+  CommandSet getState(int index) {
+    return states.get(index);
+  }
+
+  /** Changes the address of {@code index} in every configuration, for the next start. */
+  void assignNewAddress(int index) throws IOException {
+    try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      configs.replaceAll(
+          config -> {
+            List<String> addresses = new ArrayList<>(config.addresses());
+            addresses.set(index, LOOPBACK + ":" + socket.getLocalPort());
+            return new RaftConfig(
+                config.replicaIndex(),
+                addresses,
+                LOOPBACK,
+                config.dataDirectory(),
+                config.credentialsDirectory());
+          });
+    }
+  }
+
+  void startReplica(int index) throws IOException {
+    states.put(index, new CommandSet());
+    logs.put(index, RatisLog.start(configs.get(index), states.get(index)));
+  }
+
+  /** Starts the replicas that are not running. */
+  void startReplicas() throws IOException {
+    for (int index = 0; index < configs.size(); index++) {
+      if (!logs.containsKey(index)) {
+        startReplica(index);
+      }
+    }
+  }
+
+  void stopReplica(int index) {
+    try {
+      logs.remove(index).close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void stopReplicas() {
+    List.copyOf(logs.keySet()).parallelStream().forEach(this::stopReplica);
+  }
+
+  /**
+   * Silently partitions {@code indexes} from the other replicas; no arguments end the partition.
+   */
+  void isolateReplicas(Integer... indexes) {
+    isolated = Set.of(indexes);
+  }
+
+  int awaitLeader() throws Exception {
+    var leader = new AtomicInteger();
+    waitUntil(
+        () -> {
+          leader.set(
+              logs.keySet().stream()
+                  .filter(index -> getLog(index).isLeader())
+                  .findAny()
+                  .orElse(-1));
+          return leader.get() >= 0;
+        });
+    return leader.get();
+  }
+
+  /** Commits new commands through replica {@code index}, retrying while it is unavailable. */
+  void commitCommands(int index, int commandCount, int byteCount) throws Exception {
+    for (int i = 0; i < commandCount; i++) {
+      byte[] command = CommandSet.createCommand(confirmedIds.size(), byteCount);
+      waitUntil(() -> awaitSuccess(getLog(index).append(command)));
+      confirmedIds.add(confirmedIds.size());
+    }
+  }
+
+  void commitCommands(int index) throws Exception {
+    commitCommands(index, 5, 1000);
+  }
+
+  /** Checks the first successful linearizable read at every running replica. */
+  void assertConfirmedCommands() throws Exception {
+    for (int index : logs.keySet()) {
+      waitUntil(() -> awaitSuccess(getLog(index).awaitReadBarrier()));
+      assertThat(getState(index).getIds()).as("replica %d", index).isEqualTo(confirmedIds);
+    }
+  }
+
+  /** Lists the segments and snapshots of a replica whose relative path matches {@code regex}. */
+  List<Path> listFiles(int index, String regex) throws IOException {
+    try (Stream<Path> groups = Files.list(getConfig(index).dataDirectory().resolve("raft"))) {
+      var log = new LogDirectory(groups.findAny().orElseThrow());
+      return log.listDataFiles().stream()
+          .filter(Pattern.compile(regex).asPredicate())
+          .map(log.root()::resolve)
+          .toList();
+    }
+  }
+
+  /** Orders the cluster's first snapshot, and returns the file of replica {@code index}. */
+  Path createSnapshot(int index) throws Exception {
+    getLog(index).requestSnapshot().get();
+    waitUntil(() -> listFiles(index, "snapshot").size() == 2);
+    return listFiles(index, "snapshot").get(0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (TcpProxy proxy : proxies) {
+      proxy.close();
+    }
+    stopReplicas();
+  }
+}
