@@ -86,6 +86,8 @@ public final class HttpServer implements Closeable {
           tls.setSslContext(sslContext);
           // There is one certificate and no virtual host; clients verify the host name.
           http.addCustomizer(new SecureRequestCustomizer(false));
+          // By default a connection reuses a cached token that differs only in case.
+          http.setHeaderCacheCaseSensitive(true);
           ServerConnector connector =
               new ServerConnector(
                   server,

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,21 +47,24 @@ public record DailySchedule(
   }
 
   private Occurrence createOccurrence(LocalDate runDay, ZoneId timeZone) {
-    Function<LocalTime, OffsetDateTime> resolveTime =
-        time -> runDay.atTime(time).atZone(timeZone).toOffsetDateTime();
-    OffsetDateTime end = resolveTime.apply(cutoff);
-    OffsetDateTime start =
+    Function<LocalTime, ZonedDateTime> resolveTime = time -> runDay.atTime(time).atZone(timeZone);
+    ZonedDateTime end = resolveTime.apply(cutoff);
+    ZonedDateTime start =
         keepBefore(resolveTime.apply(startAt), end, Duration.between(startAt, cutoff));
-    OffsetDateTime open =
+    ZonedDateTime open =
         keepBefore(resolveTime.apply(openAt), start, Duration.between(openAt, startAt));
-    return new Occurrence(runDay.plusDays(1), open, start, end);
+    return new Occurrence(
+        runDay.plusDays(1),
+        open.toOffsetDateTime(),
+        start.toOffsetDateTime(),
+        end.toOffsetDateTime());
   }
 
   /**
    * Restores the nominal {@code interval} if a DST gap has moved {@code time} past its successor.
    */
-  private static OffsetDateTime keepBefore(
-      OffsetDateTime time, OffsetDateTime successor, Duration interval) {
+  private static ZonedDateTime keepBefore(
+      ZonedDateTime time, ZonedDateTime successor, Duration interval) {
     return time.isBefore(successor) ? time : successor.minus(interval);
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.optimize.SearchSettings;
@@ -73,7 +74,7 @@ final class RunRequests {
           selectStartAt(body, now, cutoff).toEpochMilli(),
           cutoff.toEpochMilli(),
           body.finalize == OpenRunBody.Finalization.CONVERGED,
-          body.createTreeSettings(nonce & Integer.MAX_VALUE),
+          body.createTreeSettings(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
           search);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.INVALID, String.valueOf(e.getMessage()));

@@ -1,0 +1,49 @@
+# Example rules for a scrape job named treeplan-ledger that lists every replica.
+groups:
+  - name: treeplan
+    rules:
+      - alert: TreeplanNoLeader
+        expr: absent(treeplan_ledger_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Nothing can commit. Run `treeplan status` and start every stopped replica.
+      - alert: TreeplanReplicaDown
+        expr: up{job="treeplan-ledger"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} is down. Restart or replace it.
+      - alert: TreeplanScheduledRunNotOpen
+        expr: max(treeplan_schedule_overdue and treeplan_ledger_leader == 1) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The scheduled run was refused. The leader's log names the cause.
+      - alert: TreeplanDayMissed
+        expr: time() - max(treeplan_run_cutoff_timestamp_seconds) > 25 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: A daily cutoff passed without a run. Open one with `treeplan run`.
+      - alert: TreeplanCutoffMissed
+        expr: max(treeplan_run_final) == 0 and max(treeplan_run_cutoff_timestamp_seconds) < time()
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The run is not final after its cutoff. Restore the ledger's quorum.
+      - alert: TreeplanFewHomesJoined
+        expr: >-
+          max(treeplan_run_joined_agents / treeplan_run_agents) < 0.9
+          and max(treeplan_run_round) >= 0 and max(treeplan_run_final) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the homes count at their standard profile. Check their hosts and plans.
+      - alert: TreeplanNotConverging
+        expr: >-
+          (max(treeplan_run_round) == 0 or max(treeplan_run_certified_gap_ratio) > 0.01)
+          and max(treeplan_run_final) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The run is not within 1% of optimal. Look for failed cohorts in `treeplan status`.

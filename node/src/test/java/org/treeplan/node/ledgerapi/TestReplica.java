@@ -1,0 +1,170 @@
+package org.treeplan.node.ledgerapi;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.http.TestServer;
+import org.treeplan.node.raft.ReplicaHealth;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerNode;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.runtime.Scheduler;
+
+/**
+ * The real {@link LedgerApi} and ledger state on an in-memory log, with a manual clock and offline
+ * homes.
+ */
+final class TestReplica implements ReplicatedLog, AutoCloseable {
+  static final String OPERATOR_TOKEN = "operator-token";
+  static final String READER_TOKEN = "reader-token";
+  static final int HOST_COUNT = 4;
+  static final int AGENTS_PER_HOST = 50;
+  private static final Endpoint ADDRESS = Endpoint.createLoopback(1);
+  private static final ClusterConfig CLUSTER =
+      new ClusterConfig(
+          List.of(new ClusterConfig.Replica(ADDRESS, ADDRESS, ADDRESS)),
+          ZoneId.of("Europe/Amsterdam"),
+          900);
+
+  volatile boolean hasQuorum = true;
+  TestServer server;
+  private volatile Instant now = Instant.parse("2027-01-11T09:00:00+01:00");
+  private Ledger ledger;
+  private LedgerApi api;
+
+  TestReplica() {
+    startApi(new LedgerState(new Registry()));
+    administerRegistry(
+        new RegistryCommand.AddCredential(
+            new ApiCredential(
+                "operator", ApiCredential.Role.OPERATOR, Fingerprints.hashToken(OPERATOR_TOKEN))));
+    administerRegistry(
+        new RegistryCommand.AddCredential(
+            new ApiCredential(
+                "reader", ApiCredential.Role.READ_ONLY, Fingerprints.hashToken(READER_TOKEN))));
+    for (int host = 0; host < HOST_COUNT; host++) {
+      String name = "host-" + host;
+      List<AgentTable.Row> agents =
+          IntStream.range(0, AGENTS_PER_HOST)
+              .mapToObj(
+                  index -> new AgentTable.Row(name + "-" + index, new byte[Keys.KEY_BYTES], 10_000))
+              .toList();
+      administerRegistry(
+          new RegistryCommand.AddHost(
+              name, Optional.of(ADDRESS.toString()), name, AgentTable.of(agents)));
+    }
+  }
+
+  void administerRegistry(RegistryCommand command) {
+    ledger.execute(new Command.Administer(command)).join();
+  }
+
+  /** Sends a request as the operator. Single quotes in {@code json} stand for double quotes. */
+  HttpResponse<String> sendRequest(String method, String path, String json) {
+    return server.sendRequest(method, path, OPERATOR_TOKEN, json.replace('\'', '"'));
+  }
+
+  JsonNode getJson(String path) {
+    return TestServer.readSuccess(server.sendRequest("GET", path, READER_TOKEN, ""));
+  }
+
+  List<String> listRunIds(String query) {
+    return getJson("/v1/runs" + query).findValuesAsText("id");
+  }
+
+  /** Sets the clock, then lets the ledger apply its deadlines and the schedule open its run. */
+  void advanceClock(String instant) {
+    now = Instant.parse(instant);
+    new LedgerNode(ledger, new ImmediateScheduler(), new DisconnectedNetwork(), now::toEpochMilli)
+        .start();
+    api.runPeriodicTasks();
+  }
+
+  void restartFromSnapshot() throws IOException {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    ledger.getLocalState().writeSnapshot(snapshot);
+    close();
+    LedgerState restored = new LedgerState(new Registry());
+    restored.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+    startApi(restored);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> append(byte[] command) {
+    return awaitReadBarrier()
+        .thenApply(unused -> ledger.getLocalState().apply(command, now.toEpochMilli()));
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return hasQuorum
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(new IOException("no quorum"));
+  }
+
+  @Override
+  public boolean isLeader() {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    api.close();
+  }
+
+  private void startApi(LedgerState state) {
+    ledger = new Ledger(this, state);
+    var health = new ReplicaHealth(0, ADDRESS.toString(), ReplicaHealth.Role.LEADER, 1, 1, "");
+    api =
+        new LedgerApi(
+            ledger, CLUSTER, () -> CompletableFuture.completedFuture(List.of(health)), () -> now);
+    server = new TestServer(api);
+  }
+
+  /** Runs tasks inline and drops timers, so that {@link LedgerNode#start} checks each run once. */
+  private static final class ImmediateScheduler implements Scheduler {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public long getNanoTime() {
+      return 0;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+  }
+
+  private static final class DisconnectedNetwork implements Network<Message> {
+    @Override
+    public void send(int peer, Message message) {}
+
+    @Override
+    public List<Integer> getReplicas() {
+      return List.of();
+    }
+  }
+}
