@@ -21,6 +21,7 @@ import org.treeplan.cli.command.StatusCommand;
 import org.treeplan.cli.enroll.EnrollCommand;
 import org.treeplan.cli.enroll.InitCommand;
 import org.treeplan.cli.local.ParentWatchdog;
+import org.treeplan.node.config.Endpoint;
 import org.treeplan.protocol.runtime.RefusedException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -79,6 +80,7 @@ public final class Main {
     Main main = new Main();
     return new CommandLine(main)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Endpoint.class, Endpoint::parse)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((error, arguments) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> main.reportError(error, command));

@@ -22,7 +22,7 @@ public final class RenewalSignature {
     return signature.sign();
   }
 
-  static boolean isValid(EnrollmentBodies.RenewRequest request) {
+  public static boolean isValid(EnrollmentBodies.RenewRequest request) {
     try {
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(Certificates.decodePublicKey(request.oldTlsPublicKey()));

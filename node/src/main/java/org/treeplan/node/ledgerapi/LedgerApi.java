@@ -18,6 +18,7 @@ import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.raft.ReplicaHealth;
+import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -32,6 +33,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final ClusterConfig cluster;
   private final LedgerAccess access;
   private final RunRoutes runRoutes;
+  private final EnrollmentRoutes enrollmentRoutes;
   private final RunScheduler scheduler;
   private final RunLogger runLogger;
   private final Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas;
@@ -43,12 +45,14 @@ public final class LedgerApi implements HttpApi, Closeable {
   public LedgerApi(
       Ledger ledger,
       ClusterConfig cluster,
+      CertificateAuthority authority,
       Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas,
       InstantSource clock) {
     this.ledger = ledger;
     this.cluster = cluster;
     this.access = new LedgerAccess(ledger);
     this.runRoutes = new RunRoutes(ledger, cluster, clock);
+    this.enrollmentRoutes = new EnrollmentRoutes(ledger, cluster, authority, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
     this.runLogger = new RunLogger(clock.instant());
     this.pollReplicas = pollReplicas;
@@ -75,6 +79,7 @@ public final class LedgerApi implements HttpApi, Closeable {
                 .contentType("text/html; charset=utf-8")
                 .result(Pages.renderDashboard()));
     runRoutes.registerRoutes(routes);
+    enrollmentRoutes.registerRoutes(routes);
     routes.get("/v1/replicas", this::listReplicas);
     routes.get(
         "/v1/schedule",

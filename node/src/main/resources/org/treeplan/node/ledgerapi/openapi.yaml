@@ -156,12 +156,210 @@ paths:
       security: []
       responses:
         "200": {description: OpenAPI 3.1., content: {application/yaml: {}}}
+  /v1/agents:
+    get:
+      operationId: listAgents
+      summary: List up to 5,000 enrolled agents in number order
+      parameters:
+        - {name: from, in: query, description: The lowest agent number., schema: {type: integer}}
+      responses:
+        "200":
+          description: One page. The page after the last is empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  agents:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        agent_id: {type: string}
+                        agent_number: {type: integer}
+                        daily_watt_hours: {type: integer, format: int64}
+                        host: {type: string}
+                        address: {type: [string, "null"]}
+                        revoked: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}:
+    delete:
+      operationId: removeAgent
+      summary: Exclude an agent from later runs (operator only)
+      description: Also revokes the certificate of its host if that has no other agent.
+      parameters: [{$ref: "#/components/parameters/AgentId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/revocation:
+    post:
+      operationId: revokeAgent
+      summary: Revoke an agent's unused tokens and its host's certificate (operator only)
+      parameters: [{$ref: "#/components/parameters/AgentId"}]
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/replacement:
+    post:
+      operationId: inviteReplacement
+      summary: Issue a one-time token for an enrolled agent's new device (operator only)
+      parameters:
+        - $ref: "#/components/parameters/AgentId"
+        - $ref: "#/components/parameters/ValidDays"
+      responses:
+        "200":
+          description: The token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/invitations:
+    post:
+      operationId: inviteAgents
+      summary: Issue one-time enrollment tokens (operator only)
+      parameters: [{$ref: "#/components/parameters/ValidDays"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [agents]
+              properties:
+                agents:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [agent_id, daily_watt_hours]
+                    properties:
+                      agent_id: {type: string, minLength: 1, maxLength: 128}
+                      daily_watt_hours: {type: integer, format: int64}
+      responses:
+        "200":
+          description: One token for each agent that is not yet enrolled.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  invitations: {type: array, items: {$ref: "#/components/schemas/Invitation"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/enrollments:
+    post:
+      operationId: enrollDevice
+      summary: Redeem a one-time token
+      description: >-
+        The bearer token is the second dot-separated field of the enrollment token. A retry with
+        the same keys returns the same identity.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tls_public_key, agent_public_key]
+              properties:
+                tls_public_key: {$ref: "#/components/schemas/TlsPublicKey"}
+                agent_public_key: {type: string, contentEncoding: base64, description: X25519.}
+                address: {type: [string, "null"], description: "host:port, or null to dial out only."}
+      responses:
+        "200":
+          description: The device's identity.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  agent_id: {type: string}
+                  agent_number: {type: integer}
+                  host_number: {type: integer}
+                  certificate: {type: string, description: PEM.}
+                  cluster: {type: object, description: The `cluster` field of host.json.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/renewals:
+    post:
+      operationId: renewCertificate
+      summary: Replace a host's TLS key and revoke the old one
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [old_tls_public_key, tls_public_key, signature]
+              properties:
+                old_tls_public_key: {$ref: "#/components/schemas/TlsPublicKey"}
+                tls_public_key: {$ref: "#/components/schemas/TlsPublicKey"}
+                signature:
+                  type: string
+                  contentEncoding: base64
+                  description: SHA256withECDSA by the old key over `treeplan/1/renewal/` and the new key.
+      responses:
+        "200":
+          description: The new certificate.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  certificate: {type: string, description: PEM.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/credentials:
+    get:
+      operationId: listCredentials
+      summary: List the valid API credentials
+      responses:
+        "200":
+          description: The credentials.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  credentials:
+                    type: array
+                    items:
+                      type: object
+                      properties: {name: {type: string}, read_only: {type: boolean}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/credentials/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: addCredential
+      summary: Register the hash of a random bearer token that the caller generated (operator only)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [read_only, token_sha256]
+              properties:
+                read_only: {type: boolean}
+                token_sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: revokeCredential
+      summary: Revoke a credential other than the last operator's (operator only)
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
   parameters:
     RunId: {name: id, in: path, required: true, schema: {type: string}}
+    AgentId: {name: agent, in: path, required: true, schema: {type: string}}
+    ValidDays:
+      name: valid_days
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 365, default: 30}
   responses:
+    Committed:
+      description: The change is committed. The object is empty.
+      content: {application/json: {schema: {type: object}}}
     Problem:
       description: >-
         RFC 9457 problem details: 400 bad input, 401 missing or unknown token, 403 read-only token,
@@ -196,6 +394,13 @@ components:
                   start_at: {type: string, format: date-time}
                   cutoff: {type: string, format: date-time}
   schemas:
+    Invitation:
+      type: object
+      properties:
+        agent_id: {type: string}
+        token: {type: string}
+        expires_at: {type: string, format: date-time}
+    TlsPublicKey: {type: string, contentEncoding: base64, description: An X.509-encoded P-256 key.}
     RunOptions:
       type: object
       properties:

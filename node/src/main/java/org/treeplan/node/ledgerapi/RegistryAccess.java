@@ -1,4 +1,4 @@
-package org.treeplan.node.enrollment;
+package org.treeplan.node.ledgerapi;
 
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.treeplan.node.http.Requests;
-import org.treeplan.node.ledgerapi.LedgerAccess;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.ApiCredential;

@@ -1,4 +1,4 @@
-package org.treeplan.node.enrollment;
+package org.treeplan.node.ledgerapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Secrets;
+import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.enrollment.EnrollmentBodies.AgentPage;
 import org.treeplan.node.enrollment.EnrollmentBodies.AgentView;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteResponse;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
 import org.treeplan.node.enrollment.EnrollmentBodies.IssuedToken;
+import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.ledger.Ledger;
@@ -32,7 +34,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The routes by which the operator invites, lists, revokes and removes agents. */
-public final class EnrollmentRoutes {
+final class EnrollmentRoutes {
   private static final int MAX_VALID_DAYS = 365;
 
   private final RegistryAccess access;
@@ -40,7 +42,7 @@ public final class EnrollmentRoutes {
   private final CertificateAuthority authority;
   private final InstantSource clock;
 
-  public EnrollmentRoutes(
+  EnrollmentRoutes(
       Ledger ledger, ClusterConfig cluster, CertificateAuthority authority, InstantSource clock) {
     this.access = new RegistryAccess(ledger);
     this.cluster = cluster;
@@ -49,7 +51,7 @@ public final class EnrollmentRoutes {
   }
 
   /** Also adds the {@link DeviceRoutes} and the {@link CredentialRoutes}. */
-  public void registerRoutes(RoutesConfig routes) {
+  void registerRoutes(RoutesConfig routes) {
     routes.get("/v1/agents", access.createQueryHandler(EnrollmentRoutes::createPageReader));
     routes.post("/v1/invitations", access.createOperatorHandler(this::inviteAgents));
     routes.post(

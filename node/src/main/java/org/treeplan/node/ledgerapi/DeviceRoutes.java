@@ -1,4 +1,4 @@
-package org.treeplan.node.enrollment;
+package org.treeplan.node.ledgerapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -13,6 +13,7 @@ import org.treeplan.node.enrollment.EnrollmentBodies.JoinRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.JoinResponse;
 import org.treeplan.node.enrollment.EnrollmentBodies.RenewRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.RenewResponse;
+import org.treeplan.node.enrollment.RenewalSignature;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;

@@ -1,4 +1,4 @@
-package org.treeplan.node.enrollment;
+package org.treeplan.node.ledgerapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;

@@ -1,0 +1,70 @@
+package org.treeplan.cli.enroll;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
+import org.treeplan.node.plans.DecimalSeparator;
+
+class AgentCsvTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "agent_id,daily_kwh\n0042,10\nMüller,-7.5\n",
+        "\uFEFFsep=;\r\nMembers;;\r\n\r\nName;Agent ID;Daily (kWh)\r\nA;0042;10;\r\n;;\r\nB; Müller ;-7,5",
+        "annual_kwh\tagent_id\n3,650\t0042\n-2,737.5\tMüller\n"
+      })
+  void readsSpreadsheetDialects(String text) throws IOException {
+    assertThat(readAgents(text, null))
+        .containsExactly(new Invitee("0042", 10_000L), new Invitee("Müller", -7500L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a;2|line 3: agent_id 'a' occurs twice",
+        "b;|line 3: annual_kwh is ''",
+        "b;3.500|is ambiguous",
+        "b;1;2|line 3: found 3 cells",
+        "b;1e99|line 3: daily energy",
+        "8,71E+17;1|rounded by a spreadsheet",
+        "Total;1|summary row"
+      })
+  void refusesInvalidRows(String row, String expectedMessage) {
+    assertThatThrownBy(() -> readAgents("agent_id;annual_kwh\na;1\n" + row, null))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void appliesExplicitDecimalSeparator() throws IOException {
+    assertThat(readAgents("agent_id;annual_kwh\na;3.650", DecimalSeparator.COMMA))
+        .containsExactly(new Invitee("a", 10_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=1+1", "@a", "'=b"})
+  void escapesFormulasReversibly(String agentId) throws IOException {
+    String cell = AgentCsv.escapeText(agentId);
+
+    assertThat(cell).isEqualTo("'" + agentId);
+    assertThat(readAgents("agent_id,daily_kwh\n" + cell + ",1", null))
+        .containsExactly(new Invitee(agentId, 1000L));
+  }
+
+  private List<Invitee> readAgents(String text, DecimalSeparator decimal) throws IOException {
+    return AgentCsv.readAgents(Files.writeString(directory.resolve("homes.csv"), text), decimal);
+  }
+}
