@@ -28,7 +28,7 @@ public final class CsvPlans {
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)date");
   private static final Pattern GRID_HEADER = Pattern.compile("(?i)" + EmhassPlan.GRID_COLUMN);
   private static final Pattern IGNORED_HEADER =
-      Pattern.compile("(?i)date|end|slot|index|notes?|comments?");
+      Pattern.compile("(?i)date|end|slot|index|notes?|comments?|remarks?");
   private static final Pattern UNIT_SUFFIX =
       Pattern.compile("(?i)(?:[(\\[]([km]?wh?)[)\\]]|(?:^|[ _])([km]wh?|wh)|(?:^|_)(w))$");
 
@@ -83,15 +83,22 @@ public final class CsvPlans {
   }
 
   private Candidate parseEmhassTable(CsvTable table) {
+    Row header = table.header();
+    List<Integer> powerColumns =
+        IntStream.range(0, header.cells().size())
+            .filter(column -> header.getCell(column).matches("(?i)P_.*"))
+            .boxed()
+            .toList();
+    DecimalSeparator decimal = resolveDecimalSeparator(table, powerColumns);
     var rows = new ArrayList<Map<String, String>>();
     for (Row row : table.rows()) {
       var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
       for (int column = 0; column < row.cells().size(); column++) {
-        cells.put(table.header().getCell(column), row.getCell(column));
+        cells.put(header.getCell(column), row.getCell(column));
       }
       rows.add(cells);
     }
-    var plan = new EmhassPlan(rows);
+    var plan = new EmhassPlan(rows, decimal::normalizeNumber);
     return new Candidate(
         plan.alignColumn(EmhassPlan.GRID_COLUMN, day, maxWatts),
         0,
@@ -118,20 +125,13 @@ public final class CsvPlans {
       throw InputErrors.createError(
           "line " + costRows.get(1).lineNumber() + ": duplicate cost row");
     }
-    List<Row> rows = table.rows().stream().filter(isCostRow.negate()).toList();
+    List<Row> rows =
+        table.rows().stream()
+            .filter(isCostRow.negate())
+            .filter(row -> !row.getCell(timeColumn).equalsIgnoreCase("total"))
+            .toList();
     List<Instant> starts = parseStarts(rows, header.findColumn(DATE_HEADER), timeColumn);
-    DecimalSeparator decimal =
-        options
-            .decimal()
-            .map(DecimalSeparator::parse)
-            .orElseGet(
-                () ->
-                    DecimalSeparator.inferFrom(
-                        table.rows().stream()
-                            .flatMap(row -> planColumns.stream().map(row::getCell))
-                            .filter(cell -> !cell.isEmpty())
-                            .toList(),
-                        table.delimiter()));
+    DecimalSeparator decimal = resolveDecimalSeparator(table, planColumns);
     for (int column : planColumns) {
       String name = header.getCell(column);
       candidates.add(
@@ -163,6 +163,21 @@ public final class CsvPlans {
         PlanValues.parseLocalCost(cost),
         false,
         new Submission.Annotation(id, Optional.empty()));
+  }
+
+  private DecimalSeparator resolveDecimalSeparator(CsvTable table, List<Integer> columns) {
+    if (options.decimal().isPresent()) {
+      return DecimalSeparator.parse(options.decimal().get());
+    }
+    List<String> cells =
+        table.rows().stream()
+            .flatMap(
+                row ->
+                    columns.stream()
+                        .takeWhile(column -> column < row.cells().size())
+                        .map(row::getCell))
+            .toList();
+    return DecimalSeparator.inferFrom(cells, table.delimiter());
   }
 
   private PowerUnit parseUnit(String columnName) {

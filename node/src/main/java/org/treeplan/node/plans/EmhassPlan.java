@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -16,8 +17,9 @@ import org.treeplan.node.http.Json;
  * One EMHASS optimization result, from its JSON API or its CSV file.
  *
  * @param rows the cells of each time step by column name
+ * @param numberNormalizer rewrites a numeric cell with a decimal point
  */
-record EmhassPlan(List<Map<String, String>> rows) {
+record EmhassPlan(List<Map<String, String>> rows, Function<String, String> numberNormalizer) {
   /** Watts at the grid connection; positive is import. */
   static final String GRID_COLUMN = "P_grid";
 
@@ -58,12 +60,15 @@ record EmhassPlan(List<Map<String, String>> rows) {
                     row.propertyStream()
                         .collect(
                             Collectors.toMap(Map.Entry::getKey, cell -> cell.getValue().asText())))
-            .toList());
+            .toList(),
+        Function.identity());
   }
 
   /** Returns a power column for each slot of {@code day}. */
   int[] alignColumn(String column, DeliveryDay day, long maxWatts) {
-    double[] watts = PlanValues.parseWatts(rows.size(), slot -> getCell(slot, column), 1, maxWatts);
+    double[] watts =
+        PlanValues.parseWatts(
+            rows.size(), slot -> numberNormalizer.apply(getCell(slot, column)), 1, maxWatts);
     List<Instant> starts =
         IntStream.range(0, rows.size())
             .mapToObj(
@@ -78,7 +83,7 @@ record EmhassPlan(List<Map<String, String>> rows) {
   String createPayload(DeliveryDay day) {
     var setpoints = new TreeMap<String, int[]>();
     for (String column : rows.get(0).keySet()) {
-      if (column.matches("P_deferrable\\d+|P_batt|P_PV_curtailment")) {
+      if (column.matches("(?i)P_deferrable\\d+|P_batt|P_PV_curtailment")) {
         setpoints.put(
             column, InputErrors.parseAt(column, () -> alignColumn(column, day, PlanSet.MAX_WATTS)));
       }

@@ -36,6 +36,8 @@ class CsvPlansTest {
   static Stream<String> listEquivalentSheets() {
     return Stream.of(
         SHEET,
+        SHEET + "Total,120,1104",
+        SHEET.replace("\n", ",Remarks\n"),
         "\uFEFF" + SHEET.replace("\n", "\r\n"),
         "sep=;\n" + SHEET.replace(',', ';').replace('.', ','),
         SHEET.replace(',', '\t'),
@@ -135,6 +137,16 @@ class CsvPlansTest {
     assertThatThrownBy(
             () -> parseSheet(AUTUMN, file + file.replace("Optimal", "Infeasible"), NO_OPTIONS))
         .hasMessageStartingWith("plan 1: slot 0: optim_status");
+  }
+
+  @Test
+  void readsAnEmhassFileThatASpreadsheetSavedAgain() {
+    String file =
+        "TIMESTAMP;P_BATT;P_GRID\n"
+            + formatRows(WINTER, "yyyy-MM-dd HH:mmxxx", slot -> ";-2,0;1.001,25");
+    Submission submission = parseSheet(WINTER, file, NO_OPTIONS);
+    assertThat(submission.plans().getWatts(0)).containsOnly(1001);
+    assertThat(submission.getAnnotation(0).payload().orElseThrow()).startsWith("{\"P_BATT\":[-2,");
   }
 
   @Test
