@@ -58,11 +58,6 @@ public final class Certificates {
     return Integer.parseInt(matcher.group(1));
   }
 
-  /** Returns the random, positive serial number by which a certificate is revoked. */
-  public static long getSerial(X509Certificate certificate) {
-    return certificate.getSerialNumber().longValueExact();
-  }
-
   static X500Principal createSubject(int peer) {
     return new X500Principal(SUBJECT_PREFIX + peer);
   }

@@ -2,12 +2,12 @@ package org.treeplan.node.tls;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -19,6 +19,7 @@ import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.treeplan.node.storage.DurableFiles;
 
 /** PEM text and files for X.509 certificates and PKCS #8 private keys. */
 public final class Pem {
@@ -65,26 +66,22 @@ public final class Pem {
 
   public static PrivateKey readPrivateKey(Path file) throws IOException {
     String problem = file + " is not a PEM PKCS #8 EC private key in ASCII without a BOM";
-    try (PemReader reader =
-        new PemReader(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    try (PemReader reader = new PemReader(new StringReader(text))) {
       PemObject object = reader.readPemObject();
       if (object == null) {
         throw new IOException(problem);
       }
       return KeyFactory.getInstance("EC")
           .generatePrivate(new PKCS8EncodedKeySpec(object.getContent()));
-    } catch (GeneralSecurityException | DecoderException e) {
+    } catch (IOException | GeneralSecurityException | DecoderException e) {
       throw new IOException(problem, e);
     }
   }
 
   /** Writes a file that only its owner can read. */
   static void writeFile(Path file, String text) throws IOException {
-    Files.createDirectories(file.toAbsolutePath().getParent());
-    Files.deleteIfExists(file);
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text);
+    DurableFiles.writeAtomically(file, text.getBytes(StandardCharsets.US_ASCII));
   }
 
   private static X509Certificate parseCertificate(byte[] text) throws CertificateException {

@@ -59,7 +59,11 @@ public final class Codec<T> {
 
   /** Decodes exactly one value, or throws {@link MalformedDataException}. */
   public T decode(byte[] bytes) {
-    ByteBuffer input = ByteBuffer.wrap(bytes);
+    return decode(ByteBuffer.wrap(bytes));
+  }
+
+  /** Decodes the remaining bytes of {@code input} like {@link #decode(byte[])}. */
+  public T decode(ByteBuffer input) {
     T value = read(input);
     if (input.hasRemaining()) {
       throw new MalformedDataException(input.remaining() + " bytes follow " + type.getSimpleName());

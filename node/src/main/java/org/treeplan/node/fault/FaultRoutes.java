@@ -1,0 +1,38 @@
+package org.treeplan.node.fault;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.HttpStatus;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.treeplan.node.http.Requests;
+
+/** The HTTP routes that inject faults. Each PUT replaces the previous one; {@code {}} clears it. */
+public final class FaultRoutes {
+  private final RoutesConfig routes;
+  private final Predicate<String> isAuthorizedToken;
+
+  public FaultRoutes(RoutesConfig routes, Predicate<String> isAuthorizedToken) {
+    this.routes = routes;
+    this.isAuthorizedToken = isAuthorizedToken;
+  }
+
+  public void registerAgentRoute(AgentFaultInjector injector) {
+    registerRoute("/v1/faults/agents", AgentFaultInjector.Request.class, injector::replaceFaults);
+  }
+
+  public void registerLinkRoute(LinkFaultInjector injector) {
+    registerRoute("/v1/faults/links", LinkFaultInjector.Request.class, injector::replaceFaults);
+  }
+
+  private <T> void registerRoute(String path, Class<T> requestType, Consumer<T> action) {
+    routes.put(
+        path,
+        context -> {
+          Requests.authenticateBearer(
+              context, token -> Optional.of(token).filter(isAuthorizedToken));
+          action.accept(Requests.readJson(context, requestType));
+          context.status(HttpStatus.NO_CONTENT);
+        });
+  }
+}

@@ -1,0 +1,43 @@
+package org.treeplan.node.fault;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.transport.LinkFaults;
+
+/** Link faults that any thread can replace. */
+public final class LinkFaultInjector implements LinkFaults {
+  /**
+   * The faults on what this process sends.
+   *
+   * @param delayMs the delay to every peer that the other two fields do not name
+   */
+  public record Request(
+      @Nullable List<Integer> dropPeers,
+      int delayMs,
+      @Nullable Map<Integer, Integer> peerDelayMs) {}
+
+  private volatile LinkFaults current = NONE;
+
+  public void replaceFaults(Request request) {
+    Map<Integer, Long> delays = new HashMap<>();
+    if (request.peerDelayMs() != null) {
+      request
+          .peerDelayMs()
+          .forEach(
+              (peer, millis) ->
+                  delays.put(peer, FaultDurations.convertToNanos("peer_delay_ms", millis)));
+    }
+    if (request.dropPeers() != null) {
+      request.dropPeers().forEach(peer -> delays.put(peer, DROP));
+    }
+    Long defaultDelay = FaultDurations.convertToNanos("delay_ms", request.delayMs());
+    current = peer -> delays.getOrDefault(peer, defaultDelay);
+  }
+
+  @Override
+  public long getDelayNanos(int peer) {
+    return current.getDelayNanos(peer);
+  }
+}

@@ -1,0 +1,268 @@
+package org.treeplan.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.tls.Certificates;
+
+/**
+ * One TLS connection. After the TLS handshake each side checks the other in its {@link
+ * PeerDirectory} and then sends HELLO. Messages flow once HELLO has been both sent and received, so
+ * a refused attempt loses no queued message.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive at exceptionCaught.
+final class Connection extends SimpleChannelInboundHandler<ByteBuf>
+    implements FrameReader.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int MAX_SILENT_INTERVALS = 3;
+
+  /** Six hours at the default interval. Each run has other peers, so connections must expire. */
+  private static final int MAX_IDLE_INTERVALS = 4320;
+
+  private final TransportContext context;
+  private final Channel channel;
+  private final IntFunction<RemoteLink> links;
+  private final OptionalInt dialedPeer;
+  private final FrameReader reader;
+  private final ReadRateLimiter rateLimiter;
+
+  private int peer;
+  private byte[] publicKey = {};
+  private boolean isHelloSent;
+  private boolean isHelloReceived;
+  private boolean isOutputShutDown;
+  private boolean isClosed;
+  private long openedNanos;
+  private long lastInputNanos;
+  private int silentIntervalCount;
+  private int idleIntervalCount;
+
+  Connection(
+      TransportContext context,
+      Channel channel,
+      IntFunction<RemoteLink> links,
+      OptionalInt dialedPeer) {
+    super(ByteBuf.class);
+    this.context = context;
+    this.channel = channel;
+    this.links = links;
+    this.dialedPeer = dialedPeer;
+    rateLimiter = new ReadRateLimiter(context, channel.config());
+    reader = new FrameReader(context.inputBudget(), this);
+  }
+
+  boolean isOutbound() {
+    return dialedPeer.isPresent();
+  }
+
+  /** Stays true after the connection closes. */
+  boolean hasOpened() {
+    return isHelloSent && isHelloReceived;
+  }
+
+  boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  boolean hasInputSinceOpeningOf(Connection other) {
+    return lastInputNanos - other.openedNanos > 0;
+  }
+
+  /** Writes and releases {@code frames}. */
+  void writeFrames(ByteBuf frames) {
+    if (frames.readableBytes() > Frames.HEADER_BYTES) {
+      idleIntervalCount = 0;
+    }
+    context.metrics().sentBytes += frames.readableBytes();
+    long delayNanos = context.faults().getDelayNanos(peer);
+    if (delayNanos == 0) {
+      channel.writeAndFlush(frames);
+    } else if (delayNanos == LinkFaults.DROP) {
+      frames.release();
+    } else {
+      context.scheduler().schedule(delayNanos, () -> channel.writeAndFlush(frames));
+    }
+  }
+
+  /** Closes without loss: input is read until the peer closes. */
+  void sendGoAway() {
+    writeControlFrame(Frames.GO_AWAY);
+    shutDownOutput();
+  }
+
+  void close() {
+    isClosed = true;
+    shutDownOutput();
+    channel.close();
+  }
+
+  /** Called once per keepalive interval. */
+  void checkLiveness() {
+    if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
+      context.metrics().silentConnections++;
+      close();
+    } else if (hasOpened() && !isOutputShutDown) {
+      if (++idleIntervalCount > MAX_IDLE_INTERVALS) {
+        sendGoAway();
+      } else {
+        writeControlFrame(Frames.KEEPALIVE);
+        checkAuthorization();
+      }
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext handlerContext, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      X509Certificate certificate =
+          (X509Certificate)
+              channel
+                  .pipeline()
+                  .get(SslHandler.class)
+                  .engine()
+                  .getSession()
+                  .getPeerCertificates()[0];
+      peer = Certificates.getPeer(certificate);
+      publicKey = certificate.getPublicKey().getEncoded();
+      if (dialedPeer.orElse(peer) == peer) {
+        checkAuthorization();
+      } else {
+        refusePeer("expected peer " + dialedPeer.getAsInt() + ", but peer " + peer + " answered");
+      }
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf input) {
+    if (!isClosed) {
+      int byteCount = input.readableBytes();
+      silentIntervalCount = 0;
+      lastInputNanos = System.nanoTime();
+      context.metrics().receivedBytes += byteCount;
+      reader.readFrames(input);
+      rateLimiter.recordRead(byteCount, lastInputNanos);
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+    if (hasOpened() && isWritable()) {
+      links.apply(peer).scheduleFlush();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext handlerContext) {
+    close();
+    reader.releaseBuffer();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+    if (cause instanceof IOException) {
+      LOG.debug("Lost the connection with {}", channel.remoteAddress(), cause);
+      close();
+    } else {
+      refusePeer(cause.toString());
+    }
+  }
+
+  @Override
+  public void onControlFrame(int header) {
+    rateLimiter.recordFrame();
+    if (!isHelloReceived) {
+      if (header != Frames.HELLO) {
+        throw new CorruptedFrameException(
+            "expected HELLO %08x of wire version %d, but received %08x"
+                .formatted(Frames.HELLO, Frames.VERSION, header));
+      }
+      isHelloReceived = true;
+      openIfReady();
+    } else if (header == Frames.GO_AWAY) {
+      close();
+    } else if (header != Frames.KEEPALIVE) {
+      throw new CorruptedFrameException("unknown control frame %08x".formatted(header));
+    }
+  }
+
+  @Override
+  public void onMessageHeader() {
+    if (!hasOpened()) {
+      throw new CorruptedFrameException("received a message before the HELLO exchange");
+    }
+    idleIntervalCount = 0;
+    rateLimiter.recordFrame();
+  }
+
+  @Override
+  public void onMessage(ByteBuffer body) {
+    context.receiver().receive(peer, body);
+  }
+
+  @Override
+  public void onMessageSkipped(int length) {
+    context.metrics().droppedMessages++;
+    LOG.warn(
+        "Dropped a message of {} bytes from peer {}: the input buffer has {} bytes free; raise -Xmx",
+        length,
+        peer,
+        context.inputBudget().getFreeBytes());
+  }
+
+  private void checkAuthorization() {
+    context
+        .directory()
+        .isAuthorized(peer, publicKey)
+        .thenAcceptAsync(this::onAuthorizationResult, context.scheduler());
+  }
+
+  private void onAuthorizationResult(boolean isAuthorized) {
+    if (!isAuthorized) {
+      refusePeer("peer " + peer + " is not enrolled, or its key is revoked");
+    } else if (!isHelloSent && !isClosed && channel.isActive()) {
+      isHelloSent = true;
+      writeControlFrame(Frames.HELLO);
+      openIfReady();
+    }
+  }
+
+  private void openIfReady() {
+    if (hasOpened()) {
+      openedNanos = System.nanoTime();
+      context.metrics().openedConnections++;
+      links.apply(peer).addConnection(this);
+    }
+  }
+
+  private void refusePeer(String reason) {
+    if (!isClosed) {
+      context.metrics().refusedConnections++;
+      LOG.warn("Refused the connection with {}: {}", channel.remoteAddress(), reason);
+      close();
+    }
+  }
+
+  private void shutDownOutput() {
+    if (!isOutputShutDown && hasOpened()) {
+      links.apply(peer).removeConnection(this);
+    }
+    isOutputShutDown = true;
+  }
+
+  private void writeControlFrame(int header) {
+    writeFrames(channel.alloc().ioBuffer(Frames.HEADER_BYTES).writeInt(header));
+  }
+}

@@ -1,0 +1,113 @@
+package org.treeplan.node.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.runtime.Scheduler;
+
+/**
+ * The one thread that runs a node's sockets and protocol code. Each loop turn reads the sockets,
+ * delivers the node's messages to itself, runs the timers that were due before the read, runs the
+ * submitted tasks, and flushes the output of all of these.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Tasks log their own failures.
+public final class EventLoopScheduler implements Scheduler, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
+
+  private final Queue<Runnable> localInput = new ArrayDeque<>();
+  private final Queue<Runnable> dueTimers = new ArrayDeque<>();
+  private final Queue<Runnable> flushes = new ArrayDeque<>();
+  private final Loop loop =
+      new Loop(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    if (delayNanos <= 0) {
+      dueTimers.add(task);
+    } else {
+      loop.schedule(() -> dueTimers.add(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropped a task because the event loop is closed", e);
+    }
+  }
+
+  /** Closes every socket on this loop and stops its thread. */
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+  }
+
+  EventLoop getEventLoop() {
+    return loop;
+  }
+
+  void addLocalInput(Runnable delivery) {
+    localInput.add(delivery);
+  }
+
+  void addFlush(Runnable flush) {
+    flushes.add(flush);
+  }
+
+  private static void runTasks(Queue<Runnable> tasks, int count) {
+    for (int i = 0; i < count; i++) {
+      try {
+        tasks.remove().run();
+      } catch (RuntimeException | Error e) {
+        LOG.error("A task failed", e);
+      }
+    }
+  }
+
+  private final class Loop extends SingleThreadIoEventLoop {
+    Loop(IoHandlerFactory ioHandlerFactory) {
+      super(null, new DefaultThreadFactory("treeplan-node"), ioHandlerFactory);
+    }
+
+    @Override
+    protected int runIo() {
+      int dueTimerCount = dueTimers.size();
+      int eventCount = super.runIo();
+      runTasks(localInput, localInput.size());
+      runTasks(dueTimers, dueTimerCount);
+      return eventCount;
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      runTasks(flushes, flushes.size());
+    }
+
+    /** Netty polls without blocking while this is true. */
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks()
+          || !localInput.isEmpty()
+          || !dueTimers.isEmpty()
+          || !flushes.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package org.treeplan.node.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.TooLongFrameException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a byte stream into {@link Frames}. Only a frame that spans input buffers is copied. */
+final class FrameReader {
+  /** Receives frames in stream order. */
+  interface Listener {
+    void onControlFrame(int header);
+
+    /** Called before the body is buffered; throws to refuse the stream. */
+    void onMessageHeader();
+
+    /** {@code body} is valid only during the call. */
+    void onMessage(ByteBuffer body);
+
+    void onMessageSkipped(int length);
+  }
+
+  /** Messages up to this length are buffered even when large ones have exhausted the budget. */
+  private static final int SMALL_MESSAGE_BYTES = 16 << 10;
+
+  private final ByteBudget budget;
+  private final Listener listener;
+  private int header;
+  private int headerByteCount;
+  private int missingBodyBytes;
+
+  /** Null between frames, and while a body is being skipped. */
+  private @Nullable ByteBuf partialBody;
+
+  FrameReader(ByteBudget budget, Listener listener) {
+    this.budget = budget;
+    this.listener = listener;
+  }
+
+  /** Consumes all of {@code input} without releasing it. */
+  void readFrames(ByteBuf input) {
+    while (input.isReadable()) {
+      if (missingBodyBytes > 0) {
+        continueBody(input);
+      } else if (headerByteCount == 0 && input.isReadable(Frames.HEADER_BYTES)) {
+        startFrame(input.readInt(), input);
+      } else {
+        header = header << Byte.SIZE | input.readUnsignedByte();
+        if (++headerByteCount == Frames.HEADER_BYTES) {
+          headerByteCount = 0;
+          startFrame(header, input);
+        }
+      }
+    }
+  }
+
+  void releaseBuffer() {
+    if (partialBody != null) {
+      budget.release(partialBody.maxCapacity());
+      partialBody.release();
+      partialBody = null;
+    }
+  }
+
+  private void startFrame(int length, ByteBuf input) {
+    if (length <= 0) {
+      listener.onControlFrame(length);
+      return;
+    }
+    if (length > Frames.MAX_MESSAGE_BYTES) {
+      throw new TooLongFrameException(
+          "message length " + length + " exceeds " + Frames.MAX_MESSAGE_BYTES + " bytes");
+    }
+    listener.onMessageHeader();
+    if (input.isReadable(length)) {
+      listener.onMessage(input.internalNioBuffer(input.readerIndex(), length).slice());
+      input.skipBytes(length);
+      return;
+    }
+    missingBodyBytes = length;
+    if (length <= Math.max(SMALL_MESSAGE_BYTES, budget.getFreeBytes())) {
+      partialBody = input.alloc().ioBuffer(length, length);
+      budget.reserve(length);
+    } else {
+      listener.onMessageSkipped(length);
+    }
+  }
+
+  private void continueBody(ByteBuf input) {
+    int byteCount = Math.min(missingBodyBytes, input.readableBytes());
+    missingBodyBytes -= byteCount;
+    if (partialBody == null) {
+      input.skipBytes(byteCount);
+      return;
+    }
+    partialBody.writeBytes(input, byteCount);
+    if (missingBodyBytes == 0) {
+      listener.onMessage(partialBody.nioBuffer());
+      releaseBuffer();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package org.treeplan.node.transport;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.wire.WireWriter;
+
+/**
+ * The {@link Network} over mutual TLS. It owns the node's event loop: {@link #send} and the
+ * receiver run there, and the other methods are called from any other thread.
+ *
+ * @param <M> the message type
+ */
+public final class Transport<M> implements Network<M>, AutoCloseable {
+  /** Handles a message from the authenticated {@code peer}. */
+  @FunctionalInterface
+  public interface Receiver<M> {
+    void receive(int peer, M message);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
+
+  private final WireWriter writer = new WireWriter();
+  private final IntObjectMap<RemoteLink> links = new IntObjectHashMap<>();
+  private final Codec<M> codec;
+  private final TransportContext context;
+  private final Connector connector;
+  private final LocalLink localLink;
+  private @Nullable Receiver<M> receiver;
+
+  public Transport(
+      Codec<M> codec,
+      Credentials credentials,
+      EventLoopScheduler scheduler,
+      PeerDirectory directory,
+      TransportSettings settings,
+      LinkFaults faults)
+      throws IOException {
+    this.codec = codec;
+    context =
+        new TransportContext(
+            credentials.getPeer(),
+            scheduler,
+            directory,
+            settings,
+            faults,
+            new TransportMetrics(),
+            new ByteBudget(settings.bufferBytes()),
+            new ByteBudget(settings.bufferBytes()),
+            this::deliverMessage);
+    connector = new Connector(context, credentials, this::getLink);
+    localLink = new LocalLink(context);
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    context.metrics().registerCounters(registry);
+    registry.gauge(TransportMetrics.PREFIX + "connections", connector.getConnections(), Set::size);
+    registry.gauge(
+        TransportMetrics.PREFIX + "queued.bytes", context.outputBudget(), ByteBudget::getUsedBytes);
+  }
+
+  /** Sets the receiver and starts keepalives. Call it once, before sending or listening. */
+  public void start(Receiver<M> receiver) {
+    this.receiver = receiver;
+    context.scheduler().execute(this::maintainLinks);
+  }
+
+  /** Accepts connections and returns the bound address. A host behind NAT does not call this. */
+  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    return connector.listen(address);
+  }
+
+  @Override
+  public void send(int peer, M message) {
+    writer.clear();
+    codec.write(writer, message);
+    if (writer.getLength() > Frames.MAX_MESSAGE_BYTES) {
+      context.metrics().droppedMessages++;
+      LOG.error(
+          "Dropped a {} of {} bytes to peer {}: the limit is {} bytes",
+          message.getClass().getSimpleName(),
+          writer.getLength(),
+          peer,
+          Frames.MAX_MESSAGE_BYTES);
+    } else if (peer == context.localPeer()) {
+      localLink.sendMessage(writer);
+    } else {
+      getLink(peer).sendMessage(writer);
+    }
+  }
+
+  @Override
+  public List<Integer> getReplicas() {
+    return context.directory().getReplicas();
+  }
+
+  /** Closes the connections and the event loop, and discards queued messages. */
+  @Override
+  public void close() {
+    context.scheduler().close();
+    if (context.scheduler().getEventLoop().isTerminated()) {
+      localLink.queue.clear();
+      links.values().forEach(link -> link.queue.clear());
+    }
+  }
+
+  private RemoteLink getLink(int peer) {
+    RemoteLink link = links.get(peer);
+    if (link == null) {
+      link = new RemoteLink(context, connector, peer);
+      links.put(peer, link);
+    }
+    return link;
+  }
+
+  /** A malformed body throws, which closes its connection. A receiver's failure does not. */
+  private void deliverMessage(int peer, ByteBuffer body) {
+    M message = codec.decode(body);
+    context.metrics().receivedMessages++;
+    try {
+      Objects.requireNonNull(receiver).receive(peer, message);
+    } catch (RuntimeException e) {
+      LOG.error("Failed to handle a {} from peer {}", message.getClass().getSimpleName(), peer, e);
+    }
+  }
+
+  private void maintainLinks() {
+    context
+        .scheduler()
+        .schedule(context.settings().keepaliveInterval().toNanos(), this::maintainLinks);
+    connector.getConnections().forEach(Connection::checkLiveness);
+    for (RemoteLink link : List.copyOf(links.values())) {
+      link.queue.dropStaleBatches();
+      link.removeDuplicateConnection();
+      if (link.isUnused()) {
+        links.remove(link.getPeer());
+      }
+    }
+  }
+}

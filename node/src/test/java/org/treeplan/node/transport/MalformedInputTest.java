@@ -1,0 +1,80 @@
+package org.treeplan.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Tls;
+
+/** Writes invalid streams to a transport over an authenticated TLS socket. */
+class MalformedInputTest {
+  private final TestNetwork network = new TestNetwork();
+  private TestNetwork.Peer recipient;
+
+  @BeforeEach
+  void startRecipient() throws IOException {
+    recipient = network.startPeer(1);
+  }
+
+  @AfterEach
+  void verifyThatOtherPeersAreServed() throws Exception {
+    try (network) {
+      network.startPeer(2).sendPacket(1, 7);
+      recipient.expectPacket(2, 7);
+    }
+  }
+
+  static Stream<int[]> listInvalidStreams() {
+    return Stream.of(
+        new int[] {Frames.HELLO + 1},
+        new int[] {Integer.BYTES, 0},
+        new int[] {Frames.HELLO, Frames.HELLO},
+        new int[] {Frames.HELLO, Frames.MAX_MESSAGE_BYTES + 1},
+        new int[] {Frames.HELLO, 2 * Integer.BYTES, -1, -1});
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidStreams")
+  void closesTheConnection(int[] words) throws IOException {
+    writeAndAwaitClose(words);
+    assertThat(recipient.getMetric("refused.connections")).isEqualTo(1);
+  }
+
+  @Test
+  void closesTheConnectionOnRandomBodies() throws IOException {
+    Random random = new Random(1);
+    for (int i = 0; i < 20; i++) {
+      int[] words = random.ints(random.nextInt(3, 100)).toArray();
+      words[0] = Frames.HELLO;
+      words[1] = (words.length - 2) * Integer.BYTES;
+      writeAndAwaitClose(words);
+    }
+    assertThat(recipient.getMetric("refused.connections")).isEqualTo(20);
+  }
+
+  private void writeAndAwaitClose(int[] words) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(words.length * Integer.BYTES);
+    bytes.asIntBuffer().put(words);
+    try (Socket socket =
+        Tls.createContext(network.issueCredentials(0), Certificates.ANY_PEER)
+            .getSocketFactory()
+            .createSocket()) {
+      socket.setSoTimeout(TestNetwork.TIMEOUT_SECONDS * 1000);
+      socket.connect(network.addresses.get(1));
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      assertThat(input.readInt()).isEqualTo(Frames.HELLO);
+      socket.getOutputStream().write(bytes.array());
+      assertThat(input.readAllBytes()).as("keepalive frames").hasSizeLessThan(16);
+    }
+  }
+}
