@@ -14,6 +14,8 @@ import org.treeplan.cli.command.ClusterCommand;
 import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.ExportCommand;
 import org.treeplan.cli.command.GenerateCommand;
+import org.treeplan.cli.command.HostCommand;
+import org.treeplan.cli.command.LedgerCommand;
 import org.treeplan.cli.command.RunCommand;
 import org.treeplan.cli.command.ScheduleCommand;
 import org.treeplan.cli.command.SolveCommand;
@@ -52,6 +54,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       ExportCommand.class,
       InitCommand.class,
+      LedgerCommand.class,
+      HostCommand.class,
       EnrollCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,

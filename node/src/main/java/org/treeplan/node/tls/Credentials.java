@@ -19,6 +19,17 @@ public record Credentials(
         Pem.readPrivateKey(directory.resolve(KEY_FILE)));
   }
 
+  /** Reads the credentials and verifies that they belong to {@code expectedPeer}. */
+  public static Credentials readForPeer(Path directory, int expectedPeer) throws IOException {
+    Credentials credentials = read(directory);
+    if (credentials.getPeer() != expectedPeer) {
+      throw new IllegalArgumentException(
+          "%s certifies peer %d, but the configuration is for peer %d"
+              .formatted(directory.resolve(CERTIFICATE_FILE), credentials.getPeer(), expectedPeer));
+    }
+    return credentials;
+  }
+
   public void write(Path directory) throws IOException {
     Pem.writeFile(directory.resolve(AUTHORITY_FILE), Pem.encode(authority));
     Pem.writeFile(directory.resolve(KEY_FILE), Pem.encode(privateKey));

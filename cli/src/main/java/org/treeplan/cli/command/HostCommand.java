@@ -1,0 +1,60 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.process.HostProcess;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code host} command. */
+@Command(name = "host", description = "Runs a host with its agents in the foreground.")
+public final class HostCommand implements Callable<Integer> {
+  @Mixin private ProcessOptions options = new ProcessOptions();
+
+  @ArgGroup(exclusive = false)
+  private @Nullable PlanFileOptions planFiles;
+
+  @Option(
+      names = "--date",
+      paramLabel = "YYYY-MM-DD",
+      description = "Delivery date of --plans. Agents with stored plans for it keep those.")
+  private @Nullable LocalDate date;
+
+  @Override
+  public Integer call() throws IOException {
+    if ((planFiles == null) != (date == null)) {
+      throw new IllegalArgumentException("--plans and --date must be given together");
+    }
+    return ProcessOptions.serveUntilStopped(
+        HostProcess.start(options.toSettings(), this::importPlans));
+  }
+
+  private void importPlans(List<AgentConfig> agents, PlanStore store) throws IOException {
+    if (planFiles == null || date == null) {
+      return;
+    }
+    Path directory = planFiles.getDirectory();
+    double wattsPerUnit = planFiles.getWattsPerUnit();
+    String isoDate = date.toString();
+    store.importPlans(
+        isoDate,
+        agents.parallelStream()
+            .filter(agent -> store.getVersions(agent.number(), isoDate).isEmpty())
+            .collect(
+                Collectors.toMap(
+                    AgentConfig::number,
+                    agent ->
+                        PlanFiles.readPlans(
+                            PlanFiles.getFile(directory, agent.id()), wattsPerUnit))));
+  }
+}

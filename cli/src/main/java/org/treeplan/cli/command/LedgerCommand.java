@@ -1,0 +1,18 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.treeplan.node.process.LedgerProcess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The {@code ledger} command. */
+@Command(name = "ledger", description = "Runs a ledger replica in the foreground.")
+public final class LedgerCommand implements Callable<Integer> {
+  @Mixin private ProcessOptions options = new ProcessOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    return ProcessOptions.serveUntilStopped(LedgerProcess.start(options.toSettings()));
+  }
+}

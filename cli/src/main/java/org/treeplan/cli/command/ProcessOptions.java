@@ -1,0 +1,61 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.process.NodeProcess;
+import org.treeplan.node.process.ProcessSettings;
+import picocli.CommandLine.Option;
+
+/** The options and the lifecycle that {@code host} and {@code ledger} share. */
+final class ProcessOptions {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "DIR",
+      description = "Configuration directory written by 'init' or 'enroll'.")
+  private Path configDirectory = Path.of("");
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Data directory. Default: 'data' beside the configuration directory.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Interface and port for connections from hosts. Default: as configured.")
+  private @Nullable String transportAddress;
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description = "Interface and port of the HTTP API. Default: as configured.")
+  private @Nullable String apiAddress;
+
+  @Option(
+      names = "--enable-fault-injection",
+      description = "Serve /v1/faults. For tests and benchmarks only.")
+  private boolean enablesFaultInjection;
+
+  ProcessSettings toSettings() {
+    return new ProcessSettings(
+        configDirectory,
+        Objects.requireNonNullElse(
+            dataDirectory, configDirectory.toAbsolutePath().normalize().resolveSibling("data")),
+        Optional.ofNullable(transportAddress).map(Endpoint::parse),
+        Optional.ofNullable(apiAddress).map(Endpoint::parse),
+        enablesFaultInjection);
+  }
+
+  /** Blocks until a signal stops the JVM, or throws if {@code process} fails. */
+  static int serveUntilStopped(NodeProcess process) throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(process::close, "shutdown"));
+    process.awaitTermination();
+    return 0;
+  }
+}

@@ -1,0 +1,129 @@
+package org.treeplan.node.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.InitialRegistry;
+import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.enrollment.EnrollmentRoutes;
+import org.treeplan.node.fault.FaultRoutes;
+import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.ledgerapi.LedgerApi;
+import org.treeplan.node.raft.RaftConfig;
+import org.treeplan.node.raft.RatisLog;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.node.transport.PeerDirectory;
+import org.treeplan.node.transport.RegistryDirectory;
+import org.treeplan.node.transport.Transport;
+import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerNode;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.protocol.wire.Codec;
+
+/** Wires a ledger replica: replicated log, state machine, transport and HTTP API. */
+public final class LedgerProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerProcess.class);
+
+  private final InstantSource clock = InstantSource.system();
+  private final LinkFaultInjector linkFaults = new LinkFaultInjector();
+  private final ProcessSettings settings;
+  private final LedgerConfig config;
+  private final Credentials credentials;
+  private final CertificateAuthority authority;
+  private final LedgerState state;
+
+  private LedgerProcess(ProcessSettings settings) throws IOException {
+    this.settings = settings;
+    Path directory = settings.configDirectory();
+    config = LedgerConfig.read(directory);
+    credentials =
+        Credentials.readForPeer(directory, Certificates.getReplicaPeer(config.replicaIndex()));
+    authority = CertificateAuthority.read(directory);
+    state = new LedgerState(InitialRegistry.read(directory).createRegistry());
+  }
+
+  /** Returns once the HTTP API is served. It responds 503 until the log has recovered. */
+  public static NodeProcess start(ProcessSettings settings) throws IOException {
+    return NodeProcess.start(new LedgerProcess(settings)::startServices);
+  }
+
+  private void startServices(NodeProcess process) throws IOException {
+    RatisLog log = process.addService(RatisLog.start(createRaftConfig(), state));
+    var unused = log.awaitFailure().thenAccept(process::reportFailure);
+    Ledger ledger = new Ledger(log, state);
+
+    EventLoopScheduler scheduler = new EventLoopScheduler();
+    PeerDirectory directory =
+        new RegistryDirectory(
+            config.cluster(), host -> state.readRegistry(registry -> registry.findHost(host)));
+    Transport<Message> transport =
+        process.addService(
+            new Transport<>(
+                Codec.of(Message.class),
+                credentials,
+                scheduler,
+                directory,
+                TransportSettings.createForReplica(),
+                linkFaults));
+    LedgerNode node = new LedgerNode(ledger, scheduler, transport, clock::millis);
+    ClusterConfig.Replica replica = config.getReplica();
+    transport.start(node::receive);
+    transport.listen(
+        settings
+            .transportAddress()
+            .map(Endpoint::toSocketAddress)
+            .orElseGet(replica.transportAddress()::toBindAddress));
+    node.start();
+
+    LedgerApi api =
+        process.addService(new LedgerApi(ledger, config.cluster(), log::pollHealth, clock));
+    process.startHttpServer(
+        settings
+            .apiAddress()
+            .map(Endpoint::toSocketAddress)
+            .orElseGet(replica.apiAddress()::toBindAddress),
+        credentials,
+        api,
+        transport,
+        routes -> {
+          new EnrollmentRoutes(ledger, config.cluster(), authority, clock).registerRoutes(routes);
+          if (settings.enablesFaultInjection()) {
+            new FaultRoutes(routes, this::isOperatorToken).registerLinkRoute(linkFaults);
+          }
+        });
+    api.startTimer();
+    LOG.info(
+        "Ledger replica {} serves at {}",
+        config.replicaIndex(),
+        settings.apiAddress().orElse(replica.apiAddress()).toHttpsUrl());
+  }
+
+  private RaftConfig createRaftConfig() {
+    return new RaftConfig(
+        config.replicaIndex(),
+        config.cluster().replicas().stream()
+            .map(replica -> replica.raftAddress().toString())
+            .toList(),
+        config.getReplica().raftAddress().toBindAddress().getHostString(),
+        settings.dataDirectory(),
+        settings.configDirectory());
+  }
+
+  /** Reads local state, so that faults can be cleared without a quorum. */
+  private boolean isOperatorToken(String token) {
+    return state
+        .readRegistry(registry -> registry.findCredential(token))
+        .filter(credential -> credential.role() == ApiCredential.Role.OPERATOR)
+        .isPresent();
+  }
+}

@@ -1,0 +1,111 @@
+package org.treeplan.node.process;
+
+import io.javalin.config.RoutesConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.http.HttpApi;
+import org.treeplan.node.http.HttpServer;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.tls.Tls;
+import org.treeplan.node.transport.Transport;
+
+/** A running host or ledger replica: the services that it has started, closed in reverse order. */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  @FunctionalInterface
+  interface Wiring {
+    void startServices(NodeProcess process) throws IOException;
+  }
+
+  private final Deque<AutoCloseable> services = new ArrayDeque<>();
+  private final CompletableFuture<Optional<IOException>> termination = new CompletableFuture<>();
+
+  private NodeProcess() {}
+
+  /** Runs {@code wiring}; if it throws, the services that it has added are closed. */
+  static NodeProcess start(Wiring wiring) throws IOException {
+    NodeProcess process = new NodeProcess();
+    try {
+      wiring.startServices(process);
+      return process;
+    } catch (IOException | RuntimeException | Error e) {
+      process.close();
+      throw e;
+    }
+  }
+
+  /** Blocks until {@link #close}, or throws the failure that has stopped a service. */
+  public void awaitTermination() throws IOException {
+    Optional<IOException> failure = termination.join();
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!services.isEmpty()) {
+      try {
+        services.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A service failed to close", e);
+      }
+    }
+    termination.complete(Optional.empty());
+  }
+
+  synchronized <T extends AutoCloseable> T addService(T service) {
+    services.push(service);
+    return service;
+  }
+
+  void reportFailure(IOException failure) {
+    termination.complete(Optional.of(failure));
+  }
+
+  /** Serves {@code api} together with {@code extraRoutes} and the metrics of {@code transport}. */
+  void startHttpServer(
+      InetSocketAddress address,
+      Credentials credentials,
+      HttpApi api,
+      Transport<?> transport,
+      Consumer<RoutesConfig> extraRoutes) {
+    HttpApi extendedApi =
+        new HttpApi() {
+          @Override
+          public void registerRoutes(RoutesConfig routes) {
+            api.registerRoutes(routes);
+            extraRoutes.accept(routes);
+          }
+
+          @Override
+          public String getOpenApiResource() {
+            return api.getOpenApiResource();
+          }
+
+          @Override
+          public CompletableFuture<?> checkHealth() {
+            return api.checkHealth();
+          }
+
+          @Override
+          public void registerMetrics(MeterRegistry registry) {
+            api.registerMetrics(registry);
+            transport.registerMetrics(registry);
+          }
+        };
+    addService(
+        HttpServer.start(
+            address, Tls.createContext(credentials, Certificates.ANY_PEER), extendedApi));
+  }
+}
