@@ -14,7 +14,7 @@ import org.treeplan.node.config.Endpoint;
  * <p>The ports are below the ephemeral range, so no outgoing connection takes one. Launchers
  * exclude each other by listening on the first port of their block.
  */
-final class PortBlock implements Closeable {
+public final class PortBlock implements Closeable {
   private static final int FIRST_PORT = 10_240;
   private static final int BLOCK_SIZE = 512;
   private static final int BLOCK_COUNT = 44;
@@ -27,7 +27,7 @@ final class PortBlock implements Closeable {
     lastPort = firstPort;
   }
 
-  static PortBlock reserveAnyBlock() throws IOException {
+  public static PortBlock reserveAnyBlock() throws IOException {
     int offset = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
     for (int attempt = 1; ; attempt++) {
       try {
@@ -52,7 +52,7 @@ final class PortBlock implements Closeable {
   }
 
   /** Returns the next address of this block on which no other program listens. */
-  Endpoint allocateAddress() throws IOException {
+  public Endpoint allocateAddress() throws IOException {
     while (++lastPort < reservation.getLocalPort() + BLOCK_SIZE) {
       if (isFree(lastPort)) {
         return Endpoint.createLoopback(lastPort);

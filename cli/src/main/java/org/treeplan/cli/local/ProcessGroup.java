@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Child processes that end when this group is closed or this process dies. Thread-safe. */
-final class ProcessGroup implements Closeable {
+public final class ProcessGroup implements Closeable {
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
   private final Map<Process, Path> logFiles = new LinkedHashMap<>();
   private boolean isClosed;
 
   /** Starts {@code command}, appends its output to {@code logFile} and returns its pid. */
-  synchronized long startProcess(List<String> command, Path logFile) throws IOException {
+  public synchronized long startProcess(List<String> command, Path logFile) throws IOException {
     if (isClosed) {
       throw new IOException("the cluster was stopped");
     }
@@ -33,7 +33,7 @@ final class ProcessGroup implements Closeable {
   }
 
   /** Throws an exception with the end of the log if a process has exited. */
-  synchronized void requireAllAlive() throws IOException {
+  public synchronized void requireAllAlive() throws IOException {
     for (var entry : logFiles.entrySet()) {
       if (!entry.getKey().isAlive()) {
         List<String> lines =

@@ -9,7 +9,6 @@ import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
-import org.treeplan.node.enrollment.EnrollmentRoutes;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.ledgerapi.LedgerApi;
@@ -86,7 +85,8 @@ public final class LedgerProcess {
     node.start();
 
     LedgerApi api =
-        process.addService(new LedgerApi(ledger, config.cluster(), log::pollHealth, clock));
+        process.addService(
+            new LedgerApi(ledger, config.cluster(), authority, log::pollHealth, clock));
     process.startHttpServer(
         settings
             .apiAddress()
@@ -96,7 +96,6 @@ public final class LedgerProcess {
         api,
         transport,
         routes -> {
-          new EnrollmentRoutes(ledger, config.cluster(), authority, clock).registerRoutes(routes);
           if (settings.enablesFaultInjection()) {
             new FaultRoutes(routes, this::isOperatorToken).registerLinkRoute(linkFaults);
           }

@@ -15,6 +15,7 @@ import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
+import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerNode;
@@ -138,7 +139,11 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     var health = new ReplicaHealth(0, ADDRESS.toString(), ReplicaHealth.Role.LEADER, 1, 1, "");
     api =
         new LedgerApi(
-            ledger, CLUSTER, () -> CompletableFuture.completedFuture(List.of(health)), () -> now);
+            ledger,
+            CLUSTER,
+            CertificateAuthority.create(),
+            () -> CompletableFuture.completedFuture(List.of(health)),
+            () -> now);
     server = new TestServer(api);
   }
 

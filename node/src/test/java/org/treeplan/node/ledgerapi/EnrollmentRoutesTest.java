@@ -1,0 +1,138 @@
+package org.treeplan.node.ledgerapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.http.TestServer.assertProblem;
+import static org.treeplan.node.http.TestServer.readSuccess;
+
+import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.treeplan.node.enrollment.EnrollmentBodies;
+import org.treeplan.node.enrollment.EnrollmentToken;
+import org.treeplan.node.enrollment.RenewalSignature;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Pem;
+import org.treeplan.protocol.member.AgentIdentity;
+
+class EnrollmentRoutesTest {
+  private static final String INVITATION =
+      "{'agents': [{'agent_id': 'home', 'daily_watt_hours': 9000}]}";
+  private static final byte[] AGENT_KEY = AgentIdentity.derivePublicKey(new byte[32]);
+
+  @AutoClose private final TestReplica replica = new TestReplica();
+  private final KeyPair firstKeys = Certificates.generateKeyPair();
+  private final KeyPair secondKeys = Certificates.generateKeyPair();
+
+  @Test
+  void acceptsRetryButNotSecondDevice() {
+    String secret = inviteHome();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(readSuccess(enrollDevice(secret, firstKeys, AGENT_KEY)).get("host_number").asInt())
+          .isEqualTo(TestReplica.HOST_COUNT);
+    }
+    assertProblem(enrollDevice(secret, secondKeys, AGENT_KEY), 403, "already used");
+    assertProblem(enrollDevice("unknown", firstKeys, AGENT_KEY), 403, "unknown");
+  }
+
+  @Test
+  void refusesExpiredAndCancelledTokens() {
+    String cancelled = inviteHome();
+    readSuccess(replica.sendRequest("POST", "/v1/agents/home/revocation", ""));
+    assertProblem(enrollDevice(cancelled, firstKeys, AGENT_KEY), 403, "cancelled");
+
+    String expired = inviteHome();
+    replica.advanceClock("2027-02-11T09:00:00+01:00");
+    assertProblem(enrollDevice(expired, firstKeys, AGENT_KEY), 403, "expired");
+  }
+
+  @Test
+  void keepsTokenAfterInvalidAgentKey() {
+    String secret = inviteHome();
+
+    assertProblem(enrollDevice(secret, firstKeys, new byte[32]), 400, "low-order");
+    assertProblem(enrollDevice(secret, firstKeys, new byte[31]), 400, "31 bytes");
+    readSuccess(enrollDevice(secret, firstKeys, AGENT_KEY));
+  }
+
+  @Test
+  void renewsOnlyWithSignatureOfCurrentKey() throws GeneralSecurityException {
+    readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    assertProblem(renewFirstKey(secondKeys, secondKeys), 403, "signature");
+
+    // The second signer repeats an interrupted renewal that already replaced key.pem.
+    for (KeyPair signer : List.of(firstKeys, secondKeys)) {
+      String certificate =
+          readSuccess(renewFirstKey(signer, secondKeys)).get("certificate").asText();
+      assertThat(Pem.decodeCertificate(certificate).getPublicKey())
+          .isEqualTo(secondKeys.getPublic());
+    }
+    assertProblem(renewFirstKey(firstKeys, Certificates.generateKeyPair()), 403, "revoked");
+  }
+
+  @Test
+  void refusesChangesByReadOnlyCredential() {
+    for (String route :
+        List.of(
+            "POST /v1/invitations",
+            "POST /v1/agents/host-0-0/replacement",
+            "POST /v1/agents/host-0-0/revocation",
+            "DELETE /v1/agents/host-0-0",
+            "PUT /v1/credentials/new",
+            "DELETE /v1/credentials/reader")) {
+      String[] fields = route.split(" ", 2);
+      assertProblem(
+          replica.server.sendRequest(fields[0], fields[1], TestReplica.READER_TOKEN, "{}"),
+          403,
+          "read-only");
+    }
+  }
+
+  @Test
+  void namesInvalidFields() {
+    assertProblem(
+        replica.sendRequest("POST", "/v1/invitations", "{'agents': [{'agent_id': 'a'}]}"),
+        400,
+        "daily_watt_hours is missing");
+    assertProblem(
+        replica.sendRequest("POST", "/v1/invitations?valid_days=0", INVITATION),
+        400,
+        "valid_days is 0");
+    assertProblem(
+        replica.sendRequest("PUT", "/v1/credentials/a", "{}"), 400, "read_only is missing");
+  }
+
+  private String inviteHome() {
+    return EnrollmentToken.parse(
+            readSuccess(replica.sendRequest("POST", "/v1/invitations", INVITATION))
+                .findValue("token")
+                .asText())
+        .secret();
+  }
+
+  private HttpResponse<String> enrollDevice(String secret, KeyPair tlsKeys, byte[] agentKey) {
+    return replica.server.sendRequest(
+        "POST",
+        "/v1/enrollments",
+        secret,
+        Json.format(
+            Map.of(
+                "tls_public_key", tlsKeys.getPublic().getEncoded(), "agent_public_key", agentKey)));
+  }
+
+  private HttpResponse<String> renewFirstKey(KeyPair signer, KeyPair newKeys)
+      throws GeneralSecurityException {
+    byte[] newKey = newKeys.getPublic().getEncoded();
+    var request =
+        new EnrollmentBodies.RenewRequest(
+            firstKeys.getPublic().getEncoded(),
+            newKey,
+            RenewalSignature.signKey(signer.getPrivate(), newKey));
+    return replica.server.sendRequest("POST", "/v1/renewals", "", Json.format(request));
+  }
+}

@@ -1,0 +1,129 @@
+package org.treeplan.testkit.enrollment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.treeplan.cli.Main;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.local.JavaCommand;
+import org.treeplan.cli.local.PortBlock;
+import org.treeplan.cli.local.ProcessGroup;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Pem;
+import org.treeplan.node.tls.Tls;
+
+/**
+ * Processes in directories written by {@code init} and {@code enroll}, and the CLI that manages
+ * them.
+ */
+final class TestDeployment implements AutoCloseable {
+  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
+
+  private final Path root;
+  private final PortBlock ports = PortBlock.reserveAnyBlock();
+  private final Map<String, ProcessGroup> processes = new HashMap<>();
+
+  TestDeployment(Path root) throws IOException {
+    this.root = root;
+  }
+
+  /** Returns the first of three consecutive free loopback ports. */
+  String allocateAddress() throws IOException {
+    while (true) {
+      Endpoint first = ports.allocateAddress();
+      ports.allocateAddress();
+      if (ports.allocateAddress().port() == first.port() + 2) {
+        return first.toString();
+      }
+    }
+  }
+
+  /** Runs a command in which {@code ~} is the root directory, and returns all of its output. */
+  String runCommand(int expectedStatus, String commandLine) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    String[] arguments =
+        Stream.of(commandLine.split(" ", -1))
+            .map(argument -> argument.replace("~", root.toString()))
+            .toArray(String[]::new);
+    int status = Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+    assertThat(status).as("%s: %s", commandLine, output).isEqualTo(expectedStatus);
+    return output.toString().strip();
+  }
+
+  String runAsOperator(String commandLine) {
+    return runCommand(0, commandLine + " --credentials ~/operator");
+  }
+
+  void startProcess(String subcommand, String name) throws IOException {
+    List<String> command =
+        JavaCommand.createCliCommand(
+            List.of(
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=2"));
+    Collections.addAll(command, subcommand, "--config", root.resolve(name + "/config").toString());
+    processes
+        .computeIfAbsent(name, key -> new ProcessGroup())
+        .startProcess(command, root.resolve(name + ".log"));
+  }
+
+  void killProcess(String name) {
+    processes.remove(name).close();
+  }
+
+  HostConfig readHost(String name) throws IOException {
+    return HostConfig.read(root.resolve(name + "/config"));
+  }
+
+  ApiClient createHostClient(String name, String token) throws IOException {
+    var authority = Pem.readCertificate(root.resolve("operator/ca.pem"));
+    return new ApiClient(
+        Tls.createClientContext(authority, Certificates.ANY_PEER),
+        List.of(readHost(name).apiAddress()),
+        token);
+  }
+
+  ApiClient createHostClient(String name) throws IOException {
+    return createHostClient(name, readHost(name).apiToken());
+  }
+
+  /** Polls {@code condition}; an {@link IOException} counts as false. */
+  void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+    IOException lastError = null;
+    while (System.nanoTime() - deadlineNanos < 0) {
+      try {
+        if (condition.call()) {
+          return;
+        }
+      } catch (IOException e) {
+        lastError = e;
+      }
+      for (ProcessGroup process : processes.values()) {
+        process.requireAllAlive();
+      }
+      Thread.sleep(100);
+    }
+    throw new AssertionError("condition is false after " + WAIT_TIMEOUT, lastError);
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.values().forEach(ProcessGroup::close);
+    ports.close();
+  }
+}
