@@ -45,8 +45,6 @@ final class RatisSettings {
     // Retries use new call ids, so cached replies would only occupy memory.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));
 
-    // Commit index entries cost a second fsync per command.
-    Log.setLogMetadataEnabled(properties, false);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);

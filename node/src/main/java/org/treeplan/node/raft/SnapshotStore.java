@@ -109,7 +109,11 @@ final class SnapshotStore extends SimpleStateMachineStorage {
             source, log.getSnapshotDirectory().resolve(source.getFileName()));
       }
     }
-    return superseded ? RaftLog.INVALID_LOG_INDEX : index;
+    if (superseded) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    loadLatestSnapshot();
+    return index;
   }
 
   /**
