@@ -10,12 +10,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.treeplan.cli.client.ApiException;
+import org.treeplan.cli.command.BackupCommand;
 import org.treeplan.cli.command.ClusterCommand;
 import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.ExportCommand;
 import org.treeplan.cli.command.GenerateCommand;
 import org.treeplan.cli.command.HostCommand;
 import org.treeplan.cli.command.LedgerCommand;
+import org.treeplan.cli.command.RestoreCommand;
 import org.treeplan.cli.command.RunCommand;
 import org.treeplan.cli.command.ScheduleCommand;
 import org.treeplan.cli.command.SolveCommand;
@@ -57,6 +59,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       LedgerCommand.class,
       HostCommand.class,
       EnrollCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       GenerateCommand.class,
       CommandLine.HelpCommand.class,
     })

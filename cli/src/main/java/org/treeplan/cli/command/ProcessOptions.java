@@ -1,29 +1,17 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.process.NodeProcess;
 import org.treeplan.node.process.ProcessSettings;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options and the lifecycle that {@code host} and {@code ledger} share. */
 final class ProcessOptions {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "DIR",
-      description = "Configuration directory written by 'init' or 'enroll'.")
-  private Path configDirectory = Path.of("");
-
-  @Option(
-      names = "--data-dir",
-      paramLabel = "DIR",
-      description = "Data directory. Default: 'data' beside the configuration directory.")
-  private @Nullable Path dataDirectory;
+  @Mixin private DirectoryOptions directories = new DirectoryOptions();
 
   @Option(
       names = "--listen",
@@ -44,9 +32,8 @@ final class ProcessOptions {
 
   ProcessSettings toSettings() {
     return new ProcessSettings(
-        configDirectory,
-        Objects.requireNonNullElse(
-            dataDirectory, configDirectory.toAbsolutePath().normalize().resolveSibling("data")),
+        directories.getConfigDirectory(),
+        directories.getDataDirectory(),
         Optional.ofNullable(transportAddress).map(Endpoint::parse),
         Optional.ofNullable(apiAddress).map(Endpoint::parse),
         enablesFaultInjection);

@@ -57,7 +57,10 @@ public final class LedgerProcess {
   }
 
   private void startServices(NodeProcess process) throws IOException {
-    RatisLog log = process.addService(RatisLog.start(createRaftConfig(), state));
+    RatisLog log =
+        process.addService(
+            RatisLog.start(
+                RaftConfig.read(settings.configDirectory(), settings.dataDirectory()), state));
     var unused = log.awaitFailure().thenAccept(process::reportFailure);
     Ledger ledger = new Ledger(log, state);
 
@@ -105,17 +108,6 @@ public final class LedgerProcess {
         "Ledger replica {} serves at {}",
         config.replicaIndex(),
         settings.apiAddress().orElse(replica.apiAddress()).toHttpsUrl());
-  }
-
-  private RaftConfig createRaftConfig() {
-    return new RaftConfig(
-        config.replicaIndex(),
-        config.cluster().replicas().stream()
-            .map(replica -> replica.raftAddress().toString())
-            .toList(),
-        config.getReplica().raftAddress().toBindAddress().getHostString(),
-        settings.dataDirectory(),
-        settings.configDirectory());
   }
 
   /** Reads local state, so that faults can be cleared without a quorum. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -34,17 +35,18 @@ public final class LogBackup {
   private LogBackup() {}
 
   /**
-   * Downloads the leader's log into {@code archive}, with the credentials in {@code config}. With
-   * {@code allowStale} and no quorum, it takes the highest log of the reachable replicas.
+   * Downloads the leader's log into {@code archive}, with any replica's credentials. With {@code
+   * allowStale} and no quorum, it takes the highest log of the reachable replicas.
    */
-  public static Summary createBackup(RaftConfig config, Path archive, boolean allowStale)
+  public static Summary createBackup(
+      List<String> addresses, Path credentialsDirectory, Path archive, boolean allowStale)
       throws IOException {
-    Credentials credentials = Credentials.read(config.credentialsDirectory());
-    UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.addresses().size());
+    Credentials credentials = Credentials.read(credentialsDirectory);
+    UUID groupId = ReplicaStorage.deriveGroupId(credentials, addresses.size());
     Path parent = Objects.requireNonNull(archive.toAbsolutePath().getParent());
     DurableFiles.createDirectories(parent);
     Path workDirectory = Files.createTempDirectory(parent, ".backup");
-    try (var client = new ReplicaClient(config.addresses(), credentials);
+    try (var client = new ReplicaClient(addresses, credentials);
         var storage = ReplicaStorage.open(workDirectory, groupId)) {
       Collection<ReplicaReport> reports = client.pollReports().join().values();
       Optional<ReplicaClient.LogSource> confirmed = client.commitBarrier(reports, 0);
@@ -53,7 +55,7 @@ public final class LogBackup {
             "No ledger quorum confirmed the backup: "
                 + reports.size()
                 + " of "
-                + config.addresses().size()
+                + addresses.size()
                 + " replicas answered. Start the others, or pass --allow-stale to accept a backup that may lack committed data");
       }
       ReplicaClient.LogSource source =

@@ -1,8 +1,10 @@
 package org.treeplan.node.raft;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import org.treeplan.node.config.LedgerConfig;
 
 /**
  * The settings of one replica's log.
@@ -19,6 +21,22 @@ public record RaftConfig(
   public RaftConfig {
     addresses = List.copyOf(addresses);
     Objects.checkIndex(replicaIndex, addresses.size());
+  }
+
+  public static RaftConfig read(Path configDirectory, Path dataDirectory) throws IOException {
+    LedgerConfig config = LedgerConfig.read(configDirectory);
+    return new RaftConfig(
+        config.replicaIndex(),
+        listAddresses(config),
+        config.getReplica().raftAddress().toBindAddress().getHostString(),
+        dataDirectory,
+        configDirectory);
+  }
+
+  public static List<String> listAddresses(LedgerConfig config) {
+    return config.cluster().replicas().stream()
+        .map(replica -> replica.raftAddress().toString())
+        .toList();
   }
 
   int getPort() {

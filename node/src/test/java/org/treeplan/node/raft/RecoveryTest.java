@@ -40,7 +40,7 @@ class RecoveryTest {
   @Test
   void rolledBackReplicaCannotEraseAConfirmedWrite() throws Exception {
     Path backup = directory.resolve("old.zip");
-    LogBackup.createBackup(cluster.getConfig(1), backup, false);
+    createBackup(backup, false);
     cluster.stopReplica(2);
     cluster.commitCommands(0);
     cluster.stopReplicas();
@@ -107,9 +107,8 @@ class RecoveryTest {
     assertRecoveryBlocks(2, "no usable log {0=MISSING, 1=CORRUPT}");
 
     Path backup = directory.resolve("survivor.zip");
-    assertThatThrownBy(() -> LogBackup.createBackup(cluster.getConfig(0), backup, false))
-        .hasMessageContaining("--allow-stale");
-    assertThat(LogBackup.createBackup(cluster.getConfig(0), backup, true).isCurrent()).isFalse();
+    assertThatThrownBy(() -> createBackup(backup, false)).hasMessageContaining("--allow-stale");
+    assertThat(createBackup(backup, true).isCurrent()).isFalse();
     cluster.stopReplicas();
     assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(2), backup))
         .hasMessageContaining("contains a log");
@@ -160,6 +159,12 @@ class RecoveryTest {
             log.getHealth().role() != ReplicaHealth.Role.RECOVERING
                 || log.getHealth().detail().contains(expectedDetail));
     assertThatThrownBy(log.awaitReadBarrier()::get).hasMessageContaining(expectedDetail);
+  }
+
+  private LogBackup.Summary createBackup(Path archive, boolean allowStale) throws IOException {
+    RaftConfig config = cluster.getConfig(0);
+    return LogBackup.createBackup(
+        config.addresses(), config.credentialsDirectory(), archive, allowStale);
   }
 
   private void deleteData(int index) throws IOException {

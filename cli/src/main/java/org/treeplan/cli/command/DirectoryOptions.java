@@ -1,0 +1,31 @@
+package org.treeplan.cli.command;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The configuration and data directories of a host or a ledger replica. */
+final class DirectoryOptions {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "DIR",
+      description = "Configuration directory written by 'init' or 'enroll'.")
+  private Path configDirectory = Path.of("");
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Data directory. Default: 'data' beside the configuration directory.")
+  private @Nullable Path dataDirectory;
+
+  Path getConfigDirectory() {
+    return configDirectory;
+  }
+
+  Path getDataDirectory() {
+    return Objects.requireNonNullElse(
+        dataDirectory, configDirectory.toAbsolutePath().normalize().resolveSibling("data"));
+  }
+}

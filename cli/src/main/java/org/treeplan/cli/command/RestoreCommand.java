@@ -1,0 +1,39 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.treeplan.node.raft.LogBackup;
+import org.treeplan.node.raft.RaftConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code restore} command. */
+@Command(
+    name = "restore",
+    description = "Installs a backup in a stopped replica's empty data directory.")
+public final class RestoreCommand implements Callable<Integer> {
+  @Mixin private DirectoryOptions directories = new DirectoryOptions();
+
+  @Option(
+      names = "--input",
+      required = true,
+      paramLabel = "FILE",
+      description = "File written by 'backup'.")
+  private Path archive = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    RaftConfig config =
+        RaftConfig.read(directories.getConfigDirectory(), directories.getDataDirectory());
+    long lastIndex = LogBackup.restoreBackup(config, archive);
+    System.out.printf(
+        Locale.ROOT,
+        "Restored log index %d into %s. Restore the same file at every replica before starting any.%n",
+        lastIndex,
+        config.dataDirectory());
+    return 0;
+  }
+}
