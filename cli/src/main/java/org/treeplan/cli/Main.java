@@ -1,5 +1,6 @@
 package org.treeplan.cli;
 
+import java.util.Arrays;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -84,9 +85,11 @@ public final class Main {
   }
 
   /** Returns the command tree with its error handlers. */
-  public static CommandLine createCommandLine() {
+  public static CommandLine createCommandLine(Object... additionalCommands) {
     Main main = new Main();
-    return new CommandLine(main)
+    CommandLine commandLine = new CommandLine(main);
+    Arrays.stream(additionalCommands).forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Endpoint.class, Endpoint::parse)
         .setExpandAtFiles(false)

@@ -46,7 +46,7 @@ public final class LocalClusterOptions {
         "--hosts", hosts, MIN_HOST_COUNT, Math.min(agentCount, MAX_HOST_COUNT));
     OptionChecks.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     return new ClusterSpec(
-        plans, day, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions);
+        plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions);
   }
 
   /** One host more than the minimum lets a run continue while a host is down. */

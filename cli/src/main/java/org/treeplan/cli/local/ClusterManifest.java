@@ -34,7 +34,10 @@ public record ClusterManifest(
       @Nullable String token,
       @Nullable List<String> agentIds) {}
 
-  public List<ProcessEntry> listProcesses(Role role) {
+  public ProcessEntry findHost(String agentId) {
+ return processes.stream().filter(process -> process.agentIds() != null && process.agentIds().contains(agentId)).findFirst().orElseThrow(); }
+
+ public List<ProcessEntry> listProcesses(Role role) {
     return processes.stream().filter(process -> process.role() == role).toList();
   }
 }

@@ -9,13 +9,13 @@ import org.treeplan.node.enrollment.HostSpec;
 /**
  * The parameters of a cluster on this machine.
  *
- * @param day the day for which the hosts store the plans
+ * @param day the first of {@code dayCount} days for which the hosts store the plans
  * @param minMoversFloor the lowest {@code min_movers} that the agents accept
  * @param jvmOptions appended to the computed JVM options of every process
  */
 public record ClusterSpec(
     PlanDirectory plans,
-    DeliveryDay day,
+    DeliveryDay day, int dayCount,
     int hostCount,
     int replicaCount,
     int minMoversFloor,
@@ -27,7 +27,12 @@ public record ClusterSpec(
     return new DeliveryDay(LocalDate.now(timeZone).plusDays(1), timeZone, 900);
   }
 
-  public String describeSize() {
+  public ClusterSpec withDayCount(int count) {
+ return new ClusterSpec(plans, day, count, hostCount, replicaCount, minMoversFloor, enablesFaultInjection, jvmOptions); }
+
+ public List<LocalDate> listDates() { return day.date().datesUntil(day.date().plusDays(dayCount)).toList(); }
+
+ public String describeSize() {
     return "%s ledger replicas and %s hosts with %s agents"
         .formatted(replicaCount, hostCount, plans.agents().size());
   }

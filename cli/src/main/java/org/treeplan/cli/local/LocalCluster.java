@@ -33,6 +33,11 @@ public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final long POLL_INTERVAL_MILLIS = 20;
 
+  /** A blocking call to one host. */
+  public interface HostCall<R> {
+    R apply(ProcessEntry host, ApiClient client) throws IOException, InterruptedException;
+  }
+
   private final ClusterSpec spec;
   private final ProcessGroup processes;
   private final ClusterManifest manifest;
@@ -84,9 +89,9 @@ public final class LocalCluster {
     Path manifestFile = directory.resolve(ClusterManifest.FILE_NAME);
     Files.deleteIfExists(manifestFile);
     var cluster = new LocalCluster(spec, deployment, cleanup.addResource(new ProcessGroup()));
-    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    
     for (ProcessEntry process : cluster.manifest.processes()) {
-      cluster.waitUntilHealthy(process, deadlineNanos);
+      cluster.waitUntilHealthy(process);
     }
     cluster.requireAllAlive();
     ConfigFiles.writeFile(manifestFile, cluster.manifest);
@@ -113,9 +118,20 @@ public final class LocalCluster {
         process.name(), name -> new ApiClient(tls, List.of(getEndpoint(process)), token));
   }
 
-  /** Starts a process that has exited again, and returns its new pid. */
-  public long restartProcess(ProcessEntry process) throws IOException {
-    return processes.startProcess(process.command(), Path.of(process.logFile()));
+  /** Calls all hosts concurrently, and returns the results in host order. */
+  public <R> List<R> callHosts(HostCall<R> call) {
+    return ConcurrentCalls.mapItems(manifest.listProcesses(Role.HOST), spec.hostCount(), host -> call.apply(host, getClient(host)));
+  }
+
+  /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */
+  public void killProcess(ProcessEntry process) {
+    processes.killProcess(Path.of(process.logFile()));
+  }
+
+  /** Starts a process again after its exit, and waits until it serves requests. */
+  public void restartProcess(ProcessEntry process) throws IOException, InterruptedException {
+    processes.startProcess(process.command(), Path.of(process.logFile()));
+    waitUntilHealthy(process);
   }
 
   /** Throws an exception with the end of the log if a process has exited. */
@@ -142,8 +158,8 @@ public final class LocalCluster {
         host == null ? null : host.agents().stream().map(AgentConfig::id).toList());
   }
 
-  private void waitUntilHealthy(ProcessEntry process, long deadlineNanos)
-      throws IOException, InterruptedException {
+  private void waitUntilHealthy(ProcessEntry process) throws IOException, InterruptedException {
+long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       requireAllAlive();
       try {

@@ -1,5 +1,6 @@
 package org.treeplan.cli.local;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -36,7 +37,7 @@ public final class LocalRun {
       throws IOException, InterruptedException {
     DeliveryDay day = cluster.getSpec().day();
     OffsetDateTime now = OffsetDateTime.now(day.timeZone());
-    body.date = day.date();
+    body.date = Objects.requireNonNullElse(body.date, day.date());
     body.slotCount = cluster.getSpec().plans().slotCount();
     body.startAt = now.plus(joinTimeout);
     body.cutoff = now.plus(timeToCutoff);
@@ -57,10 +58,8 @@ public final class LocalRun {
    * once and the answers sum exactly to the committed total.
    */
   public List<HostSelections.AgentEntry> fetchVerifiedSelections(RoundView round) {
-    List<HostSelections.AgentEntry> selections =
-        cluster.getManifest().listProcesses(Role.HOST).parallelStream()
-            .flatMap(host -> fetchHostSelections(host, round.round()).stream())
-            .toList();
+    String path = "/v1/runs/" + id + "/selections?round=" + round.round();
+List<HostSelections.AgentEntry> selections = cluster.callHosts((host, client) -> client.sendJson("GET", path, null, HostSelections.class)).stream().flatMap(response -> response.selections().stream()).toList();
     List<String> expectedIds =
         cluster.getSpec().plans().agents().stream().map(HostSpec.Agent::id).toList();
     if (!selections.stream().map(HostSelections.AgentEntry::agentId).toList().equals(expectedIds)) {
@@ -81,18 +80,4 @@ public final class LocalRun {
     return selections;
   }
 
-  private List<HostSelections.AgentEntry> fetchHostSelections(ProcessEntry host, int round) {
-    try {
-      return cluster
-          .getClient(host)
-          .sendJson(
-              "GET", "/v1/runs/" + id + "/selections?round=" + round, null, HostSelections.class)
-          .selections();
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    } catch (InterruptedException error) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted while querying " + host.name(), error);
-    }
-  }
 }

@@ -29,11 +29,11 @@ final class ProcessCommands {
     PlanDirectory plans = spec.plans();
     long heapBytes =
         HOST_HEAP_BYTES_PER_AGENT * plans.agents().size()
-            + PLAN_HEAP_FACTOR * plans.valueCount() * Integer.BYTES;
+            + (PLAN_HEAP_FACTOR + spec.dayCount()) * plans.valueCount() * Integer.BYTES;
     List<String> command = createCommand("host", directory, heapBytes / spec.hostCount());
     Collections.addAll(command, "--plans", plans.path().toString());
     Collections.addAll(command, "--scale", Double.toString(plans.wattsPerUnit()));
-    Collections.addAll(command, "--date", spec.day().date().toString());
+    spec.listDates().forEach(date -> Collections.addAll(command, "--date", date.toString()));
     return command;
   }
 

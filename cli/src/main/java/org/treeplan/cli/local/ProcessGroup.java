@@ -1,5 +1,6 @@
 package org.treeplan.cli.local;
 
+import java.util.Objects;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -14,7 +15,7 @@ import java.util.Map;
 public final class ProcessGroup implements Closeable {
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
-  private final Map<Process, Path> logFiles = new LinkedHashMap<>();
+  private final Map<Path, Process> processesByLogFile = new LinkedHashMap<>();
   private boolean isClosed;
 
   /** Starts {@code command}, appends its output to {@code logFile} and returns its pid. */
@@ -28,23 +29,25 @@ public final class ProcessGroup implements Closeable {
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     builder.environment().put(ParentWatchdog.ENVIRONMENT_VARIABLE, "1");
     Process process = builder.start();
-    logFiles.put(process, logFile);
+    processesByLogFile.put(logFile, process);
     return process.pid();
   }
 
-  /** Throws an exception with the end of the log if a process has exited. */
+  synchronized void killProcess(Path logFile) { Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().onExit().join(); }
+
+/** Throws an exception with the end of the log if a process has exited. */
   public synchronized void requireAllAlive() throws IOException {
-    for (var entry : logFiles.entrySet()) {
-      if (!entry.getKey().isAlive()) {
+    for (var entry : processesByLogFile.entrySet()) {
+      if (!entry.getValue().isAlive()) {
         List<String> lines =
-            new String(Files.readAllBytes(entry.getValue()), StandardCharsets.UTF_8)
+            new String(Files.readAllBytes(entry.getKey()), StandardCharsets.UTF_8)
                 .lines()
                 .toList();
         List<String> tail =
             lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
         throw new IOException(
             "a cluster process exited with status %s; %s ends with:%n%s"
-                .formatted(entry.getKey().exitValue(), entry.getValue(), String.join("\n", tail)));
+                .formatted(entry.getValue().exitValue(), entry.getKey(), String.join("\n", tail)));
       }
     }
   }
@@ -53,8 +56,8 @@ public final class ProcessGroup implements Closeable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    logFiles.keySet().forEach(Process::destroyForcibly);
-    logFiles.keySet().forEach(process -> process.onExit().join());
-    logFiles.clear();
+    processesByLogFile.values().forEach(Process::destroyForcibly);
+    processesByLogFile.values().forEach(process -> process.onExit().join());
+    processesByLogFile.clear();
   }
 }

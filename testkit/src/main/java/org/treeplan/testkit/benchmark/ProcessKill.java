@@ -1,0 +1,67 @@
+package org.treeplan.testkit.benchmark;
+
+import java.time.Duration;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.treeplan.cli.local.LocalCluster;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.treeplan.node.ledgerapi.ReplicaView;
+import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.cli.solve.SolveResult;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterManifest.Role;
+
+/** Kills the root's host or the ledger leader early in the optimization, until the run is final. */
+final class ProcessKill implements FaultSchedule {
+  /** A commit this soon after the kill may have been in flight, so it does not prove a recovery. */
+  private static final Duration IN_FLIGHT_WINDOW = Duration.ofMillis(100);
+
+  private final LocalCluster cluster;
+  private final Role role;
+  private @Nullable ProcessEntry victim;
+  private Instant killTime = Instant.MAX;
+
+  ProcessKill(LocalCluster cluster, Role role) {
+    this.cluster = cluster;
+    this.role = role;
+  }
+
+  @Override
+  public void injectDueFaults(RunView status) throws IOException, InterruptedException {
+    String rootId = status.tree().rootAgentId();
+    if (victim == null && rootId != null) {
+      victim = role == Role.HOST ? cluster.getManifest().findHost(rootId) : findLeader();
+      killTime = Instant.now();
+      cluster.killProcess(victim);
+    }
+  }
+
+  @Override
+  public void clearFaults() throws IOException, InterruptedException {
+    if (victim == null) {
+      throw new IllegalStateException("the run was final before a process was killed");
+    }
+    cluster.restartProcess(victim);
+  }
+
+  /** Returns the time from the kill to the next commit. */
+  double computeResumptionMillis(SolveResult result) {
+    Instant startTime = Objects.requireNonNull(result.run().startedAt()).toInstant();
+    return result.rounds().stream()
+        .map(round -> Duration.between(killTime, startTime.plusMillis(round.elapsedMs())))
+        .filter(delay -> delay.compareTo(IN_FLIGHT_WINDOW) > 0)
+        .mapToDouble(Duration::toMillis)
+        .findFirst().orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private ProcessEntry findLeader() throws IOException, InterruptedException {
+    List<ReplicaView> replicas = cluster.getLedgerClient().sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class).replicas();
+    int index = replicas.stream().map(ReplicaView::state).toList().indexOf("leader");
+    if (index < 0) {
+      throw new IllegalStateException("the ledger has no leader: " + replicas);
+    }
+    return cluster.getManifest().listProcesses(Role.LEDGER).get(index);
+  }
+}

@@ -1,0 +1,102 @@
+package org.treeplan.testkit.benchmark;
+
+import java.time.Duration;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.treeplan.cli.local.LocalCluster;
+import java.time.LocalDate;
+import org.treeplan.cli.local.LocalRun;
+import java.util.Map;
+import java.util.Objects;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import java.util.Optional;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.cli.solve.SolveResult;
+import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+
+/** One run under a fault schedule, with its answers checked against the workload. */
+final class RunMeasurement {
+  static final String GAP_FIGURE = "gap_percent";
+  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final double TARGET_GAP = 0.01;
+
+  private final Workload workload;
+  private final Instant openTime;
+  private final SolveResult result;
+  private final Duration cpuTime;
+  private final double boundWatts;
+
+  /** Executes the run. It must be the first for {@code date}: a repeat run starts differently. */
+  RunMeasurement(LocalCluster cluster, Workload workload, LocalDate date, FaultSchedule faults, BenchmarkOptions options) throws IOException, InterruptedException {
+    this.workload = workload;
+    faults.injectInitialFaults();
+    OpenRunBody settings = options.createRunSettings();
+    settings.date = date;
+    settings.finalize = OpenRunBody.Finalization.CONVERGED;
+    Duration timeout = Duration.ofSeconds(options.cutoffSeconds);
+    Duration joinTimeout = faults.getOfflineAgentIds().isEmpty() ? timeout : Duration.ofSeconds(options.joinSeconds);
+    LocalRun run;
+    RunView status;
+    CpuSampler cpu = new CpuSampler();
+    try (cpu) {
+      openTime = Instant.now();
+      run = LocalRun.open(cluster, settings, joinTimeout, joinTimeout.plus(timeout));
+      for (status = run.fetchStatus(); !status.isFinal(); status = run.fetchStatus()) {
+        cluster.requireAllAlive();
+        if (status.startedAt() != null) {
+          faults.injectDueFaults(status);
+        }
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
+    faults.clearFaults();
+    List<RoundView> rounds = run.fetchRounds();
+    List<AgentEntry> selections = run.fetchVerifiedSelections(rounds.get(rounds.size() - 1));
+    workload.verifySelections(selections);
+    result = new SolveResult(status, rounds, selections);
+    cpuTime = cpu.getCpuTime(getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
+    boundWatts = workload.computeBound(selections.stream().filter(selection -> faults.getOfflineAgentIds().contains(selection.agentId())).toList());
+    findTargetRound().map(run::fetchVerifiedSelections).ifPresent(workload::verifySelections);
+  }
+
+  SolveResult getResult() {
+    return result;
+  }
+
+  /** Returns the figures that apply with and without faults. */
+  Map<String, Double> computeConvergenceFigures() {
+    Optional<RoundView> target = findTargetRound();
+    Map<String, Double> figures = new LinkedHashMap<>();
+    figures.put("join_ms", (double) Duration.between(openTime, getStartTime()).toMillis());
+    figures.put("iterations_to_1_percent", target.map(round -> (double) round.iteration()).orElse(Double.POSITIVE_INFINITY));
+    figures.put("ms_to_1_percent", target.map(round -> (double) round.elapsedMs()).orElse(Double.POSITIVE_INFINITY));
+    figures.put(GAP_FIGURE, computeGapPercent());
+    return figures;
+  }
+
+  Map<String, Double> computeFaultFreeFigures() {
+    RoundView round = result.getFinalRound();
+    Map<String, Double> figures = computeConvergenceFigures();
+    figures.put("excess_percent", 100 * (round.peakWatts() / boundWatts - 1));
+    Long certifiedWatts = round.lowerBoundWatts();
+    figures.put("certificate_slack_percent", certifiedWatts == null ? Double.POSITIVE_INFINITY : 100 * (1 - certifiedWatts / boundWatts));
+    figures.put("iterations", (double) round.iteration());
+    figures.put("cpu_us_per_agent_iteration", cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
+    return figures;
+  }
+
+  double computeGapPercent() {
+    return 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts);
+  }
+
+  private Optional<RoundView> findTargetRound() {
+    return result.rounds().stream().filter(round -> workload.computeGap(round.peakWatts(), boundWatts) <= TARGET_GAP).findFirst();
+  }
+
+  private Instant getStartTime() {
+    return Objects.requireNonNull(result.run().startedAt()).toInstant();
+  }
+}

@@ -1,0 +1,103 @@
+package org.treeplan.testkit.benchmark;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.time.Instant;
+import java.util.List;
+import org.treeplan.cli.local.LocalCluster;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import org.treeplan.node.ledgerapi.RunView;
+import java.util.Set;
+import java.util.TreeMap;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterManifest.Role;
+
+/**
+ * A changing 1% of the agents is delayed by 0.2 to 5 s, and 1% is offline from the start. At random
+ * times early in the optimization, another 1% goes offline, a child of the root is killed, and the
+ * root is paused.
+ */
+final class StandardFaults implements FaultSchedule {
+  private static final int INJECTION_WINDOW_MILLIS = 400;
+  private static final int ROOT_PAUSE_MILLIS = 5000;
+
+  private enum Event { OUTAGE, KILL_ROOT_CHILD, PAUSE_ROOT }
+
+  private final LocalCluster cluster;
+  private final Random random;
+  private final RandomDelay stragglers;
+  private final Set<String> offlineIds;
+  private final List<String> outageIds;
+  private final Map<Event, Integer> pendingEventMillis = new TreeMap<>();
+  private final Map<String, Instant> pauseEndById = new HashMap<>();
+
+  StandardFaults(LocalCluster cluster, List<String> agentIds, long seed) {
+    this.cluster = cluster;
+    random = new Random(seed);
+    stragglers = new RandomDelay(0.01, 200, 5000, seed);
+    List<String> shuffledIds = new ArrayList<>(agentIds);
+    Collections.shuffle(shuffledIds, random);
+    int onePercent = agentIds.size() / 100;
+    offlineIds = new HashSet<>(shuffledIds.subList(0, onePercent));
+    outageIds = shuffledIds.subList(onePercent, 2 * onePercent);
+    for (Event event : Event.values()) {
+      pendingEventMillis.put(event, random.nextInt(INJECTION_WINDOW_MILLIS));
+    }
+  }
+
+  @Override
+  public void injectInitialFaults() {
+    sendRequests(this::createRequest);
+  }
+
+  @Override
+  public void injectDueFaults(RunView status) {
+    String rootId = status.tree().rootAgentId();
+    List<String> childIds = status.tree().rootChildAgentIds();
+    long elapsedMillis = Duration.between(Objects.requireNonNull(status.startedAt()).toInstant(), Instant.now()).toMillis();
+    List<Event> dueEvents = pendingEventMillis.entrySet().stream().filter(entry -> entry.getValue() <= elapsedMillis).map(Map.Entry::getKey).toList();
+    if (dueEvents.isEmpty() || rootId == null || childIds.isEmpty()) {
+      return;
+    }
+    for (Event event : dueEvents) {
+      pendingEventMillis.remove(event);
+      switch (event) {
+        case OUTAGE -> offlineIds.addAll(outageIds);
+        case KILL_ROOT_CHILD -> offlineIds.add(childIds.get(random.nextInt(childIds.size())));
+        case PAUSE_ROOT -> pauseEndById.put(rootId, Instant.now().plusMillis(ROOT_PAUSE_MILLIS));
+      }
+    }
+    sendRequests(this::createRequest);
+  }
+
+  @Override
+  public void clearFaults() {
+    if (!pendingEventMillis.isEmpty()) {
+      throw new IllegalStateException("the run was final before the faults " + pendingEventMillis.keySet() + " were injected");
+    }
+    sendRequests(host -> Map.of());
+  }
+
+  @Override
+  public Set<String> getOfflineAgentIds() {
+    return offlineIds;
+  }
+
+  private AgentFaultInjector.Request createRequest(ProcessEntry host) {
+    List<String> ids = Objects.requireNonNull(host.agentIds());
+    Map<String, Integer> pausedMillis = new HashMap<>();
+    pauseEndById.forEach((id, end) -> pausedMillis.put(id, (int) Math.max(0, Duration.between(Instant.now(), end).toMillis())));
+    pausedMillis.keySet().retainAll(ids);
+    return new AgentFaultInjector.Request(ids.stream().filter(offlineIds::contains).toList(), pausedMillis, null, stragglers);
+  }
+
+  private void sendRequests(Function<ProcessEntry, Object> createBody) {
+    cluster.callHosts((host, client) -> client.sendRequest("PUT", "/v1/faults/agents", createBody.apply(host)));
+  }
+}

@@ -1,0 +1,85 @@
+package org.treeplan.testkit.benchmark;
+
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.HashMap;
+import org.treeplan.node.enrollment.HostSpec;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.nio.file.Path;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+
+/** A directory of plan files in kW, held in memory as the ground truth for checking results. */
+public final class Workload {
+  private final PlanDirectory plans;
+  private final Map<String, int[][]> wattsByAgent;
+  private final long defaultPeakWatts;
+  private double boundWatts = Double.NaN;
+
+  public Workload(Path directory) {
+    plans = PlanDirectory.validateFiles(directory, PlanFileWriter.WATTS_PER_UNIT);
+    wattsByAgent = listAgentIds().parallelStream().collect(Collectors.toMap(id -> id, this::readWatts));
+    defaultPeakWatts = Arrays.stream(sumPlans(id -> 0)).max().orElseThrow();
+  }
+
+  public PlanDirectory getPlans() {
+    return plans;
+  }
+
+  /** Throws unless each agent that is counted at a plan reports that plan of its file. */
+  public void verifySelections(List<AgentEntry> selections) {
+    for (AgentEntry selection : selections) {
+      Integer index = selection.planIndex();
+      if (index != null && !Arrays.equals(getWatts(selection.agentId())[index], selection.watts())) {
+        throw new IllegalStateException("the selection of agent " + selection.agentId() + " differs from plan " + index + " of its file");
+      }
+    }
+  }
+
+  List<String> listAgentIds() {
+    return plans.agents().stream().map(HostSpec.Agent::id).toList();
+  }
+
+  long[] sumPlans(Function<String, Integer> planIndexByAgent) {
+    long[] total = new long[plans.slotCount()];
+    wattsByAgent.forEach((id, watts) -> {
+      int[] plan = watts[planIndexByAgent.apply(id)];
+      Arrays.setAll(total, slot -> total[slot] + plan[slot]);
+    });
+    return total;
+  }
+
+  /** Returns the bound when the agents in {@code fixedSelections} have no other plan. */
+  double computeBound(List<AgentEntry> fixedSelections) {
+    if (fixedSelections.isEmpty() && !Double.isNaN(boundWatts)) {
+      return boundWatts;
+    }
+    Map<String, int[][]> watts = new HashMap<>(wattsByAgent);
+    fixedSelections.forEach(fixed -> watts.put(fixed.agentId(), new int[][] {fixed.watts()}));
+    double bound = PeakBound.computeBound(List.copyOf(watts.values()));
+    if (fixedSelections.isEmpty()) {
+      boundWatts = bound;
+    }
+    return bound;
+  }
+
+  double computeGap(long peakWatts, double bound) {
+    return (peakWatts - bound) / (defaultPeakWatts - bound);
+  }
+
+  private int[][] getWatts(String agentId) {
+    return Objects.requireNonNull(wattsByAgent.get(agentId));
+  }
+
+  private int[][] readWatts(String agentId) {
+    PlanSet planSet = PlanFiles.readPlans(PlanFiles.getFile(plans.path(), agentId), plans.wattsPerUnit());
+    return IntStream.range(0, planSet.getPlanCount()).mapToObj(planSet::getWatts).toArray(int[][]::new);
+  }
+}

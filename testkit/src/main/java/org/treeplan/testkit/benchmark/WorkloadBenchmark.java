@@ -1,0 +1,107 @@
+package org.treeplan.testkit.benchmark;
+
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.treeplan.cli.local.LocalCluster;
+import java.time.LocalDate;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.TreeMap;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
+
+/**
+ * Measures the scenarios on one workload. Each cluster starts with a fault-free run, reported as
+ * {@code first}; all other runs find its JIT compilers warm.
+ */
+final class WorkloadBenchmark {
+  /** Each run needs its own date, and the hosts store one copy of the plans per date. */
+  private static final int MAX_RUNS_PER_CLUSTER = 6;
+
+  private interface RunTask {
+    void measureRun(LocalCluster cluster, LocalDate date) throws IOException, InterruptedException;
+  }
+
+  private final Workload workload;
+  private final BenchmarkOptions options;
+  private final Figures figures;
+  private final Random faultSeeds;
+
+  WorkloadBenchmark(Workload workload, BenchmarkOptions options, Figures figures, Random faultSeeds) {
+    this.workload = workload;
+    this.options = options;
+    this.figures = figures;
+    this.faultSeeds = faultSeeds;
+  }
+
+  void measureScenario(Scenario scenario) throws IOException, InterruptedException {
+    switch (scenario) {
+      case SOLVE -> {
+        for (int index = 0; index < options.runCount; index++) {
+          figures.addRun("solve", ColdSolve.measureFigures(workload, createSpec()));
+        }
+      }
+      case FAILOVER -> {
+        repeatTask((cluster, date) -> measureFailover("root_kill", Role.HOST, cluster, date));
+        repeatTask((cluster, date) -> measureFailover("leader_kill", Role.LEDGER, cluster, date));
+      }
+      case FAULTS -> repeatTask(this::measureStandardFaults);
+      case RUNS -> repeatTask(this::measureWarmRun);
+    }
+  }
+
+  private void repeatTask(RunTask task) throws IOException, InterruptedException {
+    for (int remaining = options.runCount; remaining > 0; remaining -= MAX_RUNS_PER_CLUSTER) {
+      ClusterSpec spec = createSpec().withDayCount(1 + Math.min(remaining, MAX_RUNS_PER_CLUSTER));
+      try (ExitCleanup cleanup = new ExitCleanup()) {
+        LocalCluster cluster = startCluster(spec, cleanup);
+        List<LocalDate> dates = spec.listDates();
+        figures.addRun("first", measureRun(cluster, dates.get(0), FaultSchedule.NONE).computeFaultFreeFigures());
+        for (LocalDate date : dates.subList(1, dates.size())) {
+          task.measureRun(cluster, date);
+        }
+      }
+    }
+  }
+
+  private ClusterSpec createSpec() {
+    return options.cluster.createSpec(workload.getPlans(), ClusterSpec.createNominalDay(), options.createRunSettings().createTreeSettings(0), true);
+  }
+
+  private LocalCluster startCluster(ClusterSpec spec, ExitCleanup cleanup) throws IOException, InterruptedException {
+    Path directory = options.dataDirectory == null ? cleanup.createTemporaryDirectory() : Files.createTempDirectory(Files.createDirectories(options.dataDirectory), "cluster-");
+    return LocalCluster.start(directory, spec, cleanup);
+  }
+
+  private void measureWarmRun(LocalCluster cluster, LocalDate date) throws IOException, InterruptedException {
+    RunMeasurement run = measureRun(cluster, date, FaultSchedule.NONE);
+    Map<String, Double> values = run.computeFaultFreeFigures();
+    values.put("fetch_all_selections_ms", SelectionRush.measureMillis(cluster, run.getResult()));
+    figures.addRun("warm", values);
+  }
+
+  private void measureStandardFaults(LocalCluster cluster, LocalDate date) throws IOException, InterruptedException {
+    FaultSchedule faults = new StandardFaults(cluster, workload.listAgentIds(), faultSeeds.nextLong());
+    figures.addRun("faults", measureRun(cluster, date, faults).computeConvergenceFigures());
+  }
+
+  private void measureFailover(String name, Role role, LocalCluster cluster, LocalDate date) throws IOException, InterruptedException {
+    ProcessKill kill = new ProcessKill(cluster, role);
+    RunMeasurement run = measureRun(cluster, date, kill);
+    figures.addRun(name, new TreeMap<>(Map.of("ms_to_next_commit", kill.computeResumptionMillis(run.getResult()), RunMeasurement.GAP_FIGURE, run.computeGapPercent())));
+  }
+
+  private RunMeasurement measureRun(LocalCluster cluster, LocalDate date, FaultSchedule faults) throws IOException, InterruptedException {
+    if (options.roundTripMillis > 0) {
+      for (ProcessEntry process : cluster.getManifest().processes()) {
+        cluster.getClient(process).sendRequest("PUT", "/v1/faults/links", new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
+      }
+    }
+    return new RunMeasurement(cluster, workload, date, faults, options);
+  }
+}
