@@ -1,7 +1,8 @@
 package org.treeplan.testkit;
 
-import org.treeplan.testkit.benchmark.BenchmarkCommand;
 import org.treeplan.cli.Main;
+import org.treeplan.testkit.benchmark.BenchmarkCommand;
+
 /** The CLI with the development commands, which are not shipped. */
 public final class TestkitMain {
   private TestkitMain() {}

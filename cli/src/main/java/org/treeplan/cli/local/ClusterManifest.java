@@ -35,9 +35,13 @@ public record ClusterManifest(
       @Nullable List<String> agentIds) {}
 
   public ProcessEntry findHost(String agentId) {
- return processes.stream().filter(process -> process.agentIds() != null && process.agentIds().contains(agentId)).findFirst().orElseThrow(); }
+    return processes.stream()
+        .filter(process -> process.agentIds() != null && process.agentIds().contains(agentId))
+        .findFirst()
+        .orElseThrow();
+  }
 
- public List<ProcessEntry> listProcesses(Role role) {
+  public List<ProcessEntry> listProcesses(Role role) {
     return processes.stream().filter(process -> process.role() == role).toList();
   }
 }

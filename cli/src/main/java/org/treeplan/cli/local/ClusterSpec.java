@@ -15,7 +15,8 @@ import org.treeplan.node.enrollment.HostSpec;
  */
 public record ClusterSpec(
     PlanDirectory plans,
-    DeliveryDay day, int dayCount,
+    DeliveryDay day,
+    int dayCount,
     int hostCount,
     int replicaCount,
     int minMoversFloor,
@@ -28,11 +29,22 @@ public record ClusterSpec(
   }
 
   public ClusterSpec withDayCount(int count) {
- return new ClusterSpec(plans, day, count, hostCount, replicaCount, minMoversFloor, enablesFaultInjection, jvmOptions); }
+    return new ClusterSpec(
+        plans,
+        day,
+        count,
+        hostCount,
+        replicaCount,
+        minMoversFloor,
+        enablesFaultInjection,
+        jvmOptions);
+  }
 
- public List<LocalDate> listDates() { return day.date().datesUntil(day.date().plusDays(dayCount)).toList(); }
+  public List<LocalDate> listDates() {
+    return day.date().datesUntil(day.date().plusDays(dayCount)).toList();
+  }
 
- public String describeSize() {
+  public String describeSize() {
     return "%s ledger replicas and %s hosts with %s agents"
         .formatted(replicaCount, hostCount, plans.agents().size());
   }

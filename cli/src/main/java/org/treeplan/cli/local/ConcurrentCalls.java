@@ -1,14 +1,11 @@
 package org.treeplan.cli.local;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 
 /** Runs blocking calls concurrently, independently of the core count. */
 public final class ConcurrentCalls {
@@ -23,7 +20,10 @@ public final class ConcurrentCalls {
   public static <T, R> List<R> mapItems(List<T> items, int threadCount, Call<T, R> call) {
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     try {
-      List<CompletableFuture<R>> results = items.stream().map(item -> CompletableFuture.supplyAsync(() -> applyCall(call, item), executor)).toList();
+      List<CompletableFuture<R>> results =
+          items.stream()
+              .map(item -> CompletableFuture.supplyAsync(() -> applyCall(call, item), executor))
+              .toList();
       return results.stream().map(CompletableFuture::join).toList();
     } finally {
       executor.shutdownNow();

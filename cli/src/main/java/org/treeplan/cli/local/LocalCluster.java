@@ -89,7 +89,7 @@ public final class LocalCluster {
     Path manifestFile = directory.resolve(ClusterManifest.FILE_NAME);
     Files.deleteIfExists(manifestFile);
     var cluster = new LocalCluster(spec, deployment, cleanup.addResource(new ProcessGroup()));
-    
+
     for (ProcessEntry process : cluster.manifest.processes()) {
       cluster.waitUntilHealthy(process);
     }
@@ -120,7 +120,10 @@ public final class LocalCluster {
 
   /** Calls all hosts concurrently, and returns the results in host order. */
   public <R> List<R> callHosts(HostCall<R> call) {
-    return ConcurrentCalls.mapItems(manifest.listProcesses(Role.HOST), spec.hostCount(), host -> call.apply(host, getClient(host)));
+    return ConcurrentCalls.mapItems(
+        manifest.listProcesses(Role.HOST),
+        spec.hostCount(),
+        host -> call.apply(host, getClient(host)));
   }
 
   /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */
@@ -159,7 +162,7 @@ public final class LocalCluster {
   }
 
   private void waitUntilHealthy(ProcessEntry process) throws IOException, InterruptedException {
-long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       requireAllAlive();
       try {

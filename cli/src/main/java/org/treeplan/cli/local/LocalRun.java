@@ -1,15 +1,12 @@
 package org.treeplan.cli.local;
 
-import java.util.Objects;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.treeplan.cli.client.RunClient;
-import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections;
@@ -59,7 +56,12 @@ public final class LocalRun {
    */
   public List<HostSelections.AgentEntry> fetchVerifiedSelections(RoundView round) {
     String path = "/v1/runs/" + id + "/selections?round=" + round.round();
-List<HostSelections.AgentEntry> selections = cluster.callHosts((host, client) -> client.sendJson("GET", path, null, HostSelections.class)).stream().flatMap(response -> response.selections().stream()).toList();
+    List<HostSelections.AgentEntry> selections =
+        cluster
+            .callHosts((host, client) -> client.sendJson("GET", path, null, HostSelections.class))
+            .stream()
+            .flatMap(response -> response.selections().stream())
+            .toList();
     List<String> expectedIds =
         cluster.getSpec().plans().agents().stream().map(HostSpec.Agent::id).toList();
     if (!selections.stream().map(HostSelections.AgentEntry::agentId).toList().equals(expectedIds)) {
@@ -79,5 +81,4 @@ List<HostSelections.AgentEntry> selections = cluster.callHosts((host, client) ->
     }
     return selections;
   }
-
 }

@@ -1,6 +1,7 @@
 package org.treeplan.cli.local;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
@@ -20,19 +21,24 @@ public record PlanDirectory(
         List.copyOf(PlanFiles.listFiles(path).entrySet()).parallelStream()
             .map(entry -> summarizeFile(entry.getKey(), entry.getValue(), wattsPerUnit))
             .toList();
-    FileSummary first = summaries.get(0);
+    // The median slot count is the majority's, so the error names the deviating file.
+    FileSummary median =
+        summaries.stream()
+            .sorted(Comparator.comparingInt(FileSummary::slotCount))
+            .toList()
+            .get(summaries.size() / 2);
     for (FileSummary summary : summaries) {
-      if (summary.slotCount != first.slotCount) {
+      if (summary.slotCount != median.slotCount) {
         throw new IllegalArgumentException(
             "%s, line 1: found %s values, expected %s as in %s"
                 .formatted(
-                    summary.file, summary.slotCount, first.slotCount, first.file.getFileName()));
+                    summary.file, summary.slotCount, median.slotCount, median.file.getFileName()));
       }
     }
     return new PlanDirectory(
         path.toAbsolutePath(),
         wattsPerUnit,
-        first.slotCount,
+        median.slotCount,
         summaries.stream().mapToLong(FileSummary::valueCount).sum(),
         summaries.stream().map(FileSummary::agent).toList());
   }

@@ -1,42 +1,80 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.node.http.Json;
-import java.util.List;
-import org.treeplan.cli.command.LocalClusterOptions;
-import org.jspecify.annotations.Nullable;
-import org.treeplan.node.ledgerapi.OpenRunBody;
-import java.nio.file.Path;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.command.LocalClusterOptions;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.ledgerapi.OpenRunBody;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that apply to every workload of a benchmark. */
 final class BenchmarkOptions {
-  enum Scenario { SOLVE, FAILOVER, FAULTS, RUNS }
+  enum Scenario {
+    SOLVE,
+    FAILOVER,
+    FAULTS,
+    RUNS
+  }
 
-  @Option(names = "--scenarios", split = ",", paramLabel = "NAME",
-      description = {"Default: all of these.", "solve: the solve command, cold", "failover: the root's host, or the ledger leader, is killed", "faults: runs under the standard faults", "runs: fault-free runs and the fetch of all final selections"})
+  @Option(
+      names = "--scenarios",
+      split = ",",
+      paramLabel = "NAME",
+      description = {
+        "Default: all of these.",
+        "solve: the solve command, cold",
+        "failover: the root's host, or the ledger leader, is killed",
+        "faults: runs under the standard faults",
+        "runs: fault-free runs and the fetch of all final selections"
+      })
   List<Scenario> scenarios = List.of(Scenario.values());
 
-  @Option(names = "--runs", paramLabel = "N", description = "Samples per scenario and workload (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "Samples per scenario and workload (default: ${DEFAULT-VALUE}).")
   int runCount = 3;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Seed of the generated homes and the fault schedules (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description =
+          "Seed of the generated homes and the fault schedules (default: ${DEFAULT-VALUE}).")
   long seed = 1;
 
-  @Option(names = "--round-trip-ms", paramLabel = "MS", description = "Simulated round trip between processes, except for Raft traffic and the solve scenario.")
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "MS",
+      description =
+          "Simulated round trip between processes, except for Raft traffic and the solve scenario.")
   int roundTripMillis;
 
-  @Option(names = "--run-options", paramLabel = "JSON", description = "Fields of POST /v1/runs, such as '{\"relays\": false}'. Not for the solve scenario.")
+  @Option(
+      names = "--run-options",
+      paramLabel = "JSON",
+      description =
+          "Fields of POST /v1/runs, such as '{\"relays\": false}'. Not for the solve scenario.")
   String runOptionsJson = "{}";
 
-  @Option(names = "--join-seconds", paramLabel = "S", description = "Time until round 0 when agents are offline (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--join-seconds",
+      paramLabel = "S",
+      description = "Time until round 0 when agents are offline (default: ${DEFAULT-VALUE}).")
   int joinSeconds = 10;
 
-  @Option(names = "--cutoff-seconds", paramLabel = "S", description = "Time from the latest start to the cutoff (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--cutoff-seconds",
+      paramLabel = "S",
+      description = "Time from the latest start to the cutoff (default: ${DEFAULT-VALUE}).")
   int cutoffSeconds = 120;
 
-  @Option(names = "--data-dir", paramLabel = "DIR", description = "Keep each cluster's data and logs in a subdirectory of DIR.")
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Keep each cluster's data and logs in a subdirectory of DIR.")
   @Nullable Path dataDirectory;
 
   @Mixin LocalClusterOptions cluster = new LocalClusterOptions();

@@ -1,33 +1,45 @@
 package org.treeplan.testkit.benchmark;
 
-import java.util.Arrays;
-import org.treeplan.cli.local.ClusterSpec;
-import java.util.Collections;
-import org.treeplan.cli.local.ExitCleanup;
-import java.nio.file.Files;
+import java.io.Closeable;
 import java.io.IOException;
-import org.treeplan.cli.local.JavaCommand;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
 import java.util.TreeMap;
-import java.io.Closeable;
-import java.lang.ProcessBuilder.Redirect;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.JavaCommand;
 
 /** Times {@code treeplan solve} as a new process, from plan files to result files. */
 final class ColdSolve {
   private ColdSolve() {}
 
-  static Map<String, Double> measureFigures(Workload workload, ClusterSpec spec) throws IOException, InterruptedException {
+  static Map<String, Double> measureFigures(Workload workload, ClusterSpec spec)
+      throws IOException, InterruptedException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       Path output = cleanup.createTemporaryDirectory();
       List<String> command = JavaCommand.createCliCommand(List.of());
-      Collections.addAll(command, "solve", "--plans=" + spec.plans().path(), "--unit=kW", "--output=" + output, "--hosts=" + spec.hostCount(), "--replicas=" + spec.replicaCount());
+      Collections.addAll(
+          command,
+          "solve",
+          "--plans=" + spec.plans().path(),
+          "--unit=kW",
+          "--output=" + output,
+          "--hosts=" + spec.hostCount(),
+          "--replicas=" + spec.replicaCount());
       spec.jvmOptions().forEach(option -> command.add("--jvm-option=" + option));
       long startNanos = System.nanoTime();
-      Process process = new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT).start();
+      Process process =
+          new ProcessBuilder(command)
+              .redirectOutput(Redirect.DISCARD)
+              .redirectError(Redirect.INHERIT)
+              .start();
       cleanup.<Closeable>addResource(process::destroy);
       if (process.waitFor() != 0) {
         throw new IOException("solve exited with status " + process.exitValue());
@@ -35,7 +47,8 @@ final class ColdSolve {
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       Map<String, Long> selections = readColumns(output.resolve("selections.csv"));
       List<Long> total = List.copyOf(readColumns(output.resolve("total.csv")).values());
-      long[] expectedTotal = workload.sumPlans(id -> Objects.requireNonNull(selections.get(id)).intValue());
+      long[] expectedTotal =
+          workload.sumPlans(id -> Objects.requireNonNull(selections.get(id)).intValue());
       if (!total.equals(Arrays.stream(expectedTotal).boxed().toList())) {
         throw new IllegalStateException("total.csv is not the sum of the plans in selections.csv");
       }
@@ -46,7 +59,10 @@ final class ColdSolve {
 
   private static Map<String, Long> readColumns(Path file) throws IOException {
     Map<String, Long> rows = new LinkedHashMap<>();
-    Files.readAllLines(file).stream().skip(1).map(line -> line.split(",", 2)).forEach(cells -> rows.put(cells[0], Long.valueOf(cells[1])));
+    Files.readAllLines(file).stream()
+        .skip(1)
+        .map(line -> line.split(",", 2))
+        .forEach(cells -> rows.put(cells[0], Long.valueOf(cells[1])));
     return rows;
   }
 }

@@ -5,10 +5,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** Samples the summed CPU time of this process's children, indexed by wall-clock time. */
 final class CpuSampler implements AutoCloseable {
@@ -20,12 +20,15 @@ final class CpuSampler implements AutoCloseable {
 
   CpuSampler() {
     addSample();
-    var unused = executor.scheduleAtFixedRate(this::addSample, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var unused =
+        executor.scheduleAtFixedRate(this::addSample, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the CPU time of the shortest sampled interval that contains the given one. */
   Duration getCpuTime(Instant start, Instant end) {
-    return Objects.requireNonNull(samples.ceilingEntry(end)).getValue().minus(Objects.requireNonNull(samples.floorEntry(start)).getValue());
+    return Objects.requireNonNull(samples.ceilingEntry(end))
+        .getValue()
+        .minus(Objects.requireNonNull(samples.floorEntry(start)).getValue());
   }
 
   @Override
@@ -35,6 +38,10 @@ final class CpuSampler implements AutoCloseable {
   }
 
   private void addSample() {
-    samples.put(Instant.now(), processes.stream().flatMap(process -> process.info().totalCpuDuration().stream()).reduce(Duration.ZERO, Duration::plus));
+    samples.put(
+        Instant.now(),
+        processes.stream()
+            .flatMap(process -> process.info().totalCpuDuration().stream())
+            .reduce(Duration.ZERO, Duration::plus));
   }
 }

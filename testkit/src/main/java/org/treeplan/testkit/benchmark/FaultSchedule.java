@@ -1,8 +1,9 @@
 package org.treeplan.testkit.benchmark;
 
 import java.io.IOException;
-import org.treeplan.node.ledgerapi.RunView;
 import java.util.Set;
+import org.treeplan.node.ledgerapi.RunView;
+
 /** The faults of one run. */
 interface FaultSchedule {
   FaultSchedule NONE = new FaultSchedule() {};

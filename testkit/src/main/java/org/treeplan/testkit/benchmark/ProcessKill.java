@@ -1,17 +1,17 @@
 package org.treeplan.testkit.benchmark;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.treeplan.cli.local.LocalCluster;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.treeplan.node.ledgerapi.ReplicaView;
-import org.treeplan.node.ledgerapi.RunView;
-import org.treeplan.cli.solve.SolveResult;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.solve.SolveResult;
+import org.treeplan.node.ledgerapi.ReplicaView;
+import org.treeplan.node.ledgerapi.RunView;
 
 /** Kills the root's host or the ledger leader early in the optimization, until the run is final. */
 final class ProcessKill implements FaultSchedule {
@@ -53,11 +53,16 @@ final class ProcessKill implements FaultSchedule {
         .map(round -> Duration.between(killTime, startTime.plusMillis(round.elapsedMs())))
         .filter(delay -> delay.compareTo(IN_FLIGHT_WINDOW) > 0)
         .mapToDouble(Duration::toMillis)
-        .findFirst().orElse(Double.POSITIVE_INFINITY);
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private ProcessEntry findLeader() throws IOException, InterruptedException {
-    List<ReplicaView> replicas = cluster.getLedgerClient().sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class).replicas();
+    List<ReplicaView> replicas =
+        cluster
+            .getLedgerClient()
+            .sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class)
+            .replicas();
     int index = replicas.stream().map(ReplicaView::state).toList().indexOf("leader");
     if (index < 0) {
       throw new IllegalStateException("the ledger has no leader: " + replicas);

@@ -1,21 +1,21 @@
 package org.treeplan.testkit.benchmark;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.treeplan.cli.local.LocalCluster;
-import java.time.LocalDate;
-import org.treeplan.cli.local.LocalRun;
 import java.util.Map;
 import java.util.Objects;
-import org.treeplan.node.ledgerapi.OpenRunBody;
 import java.util.Optional;
-import org.treeplan.node.ledgerapi.RoundView;
-import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
 
 /** One run under a fault schedule, with its answers checked against the workload. */
 final class RunMeasurement {
@@ -30,14 +30,21 @@ final class RunMeasurement {
   private final double boundWatts;
 
   /** Executes the run. It must be the first for {@code date}: a repeat run starts differently. */
-  RunMeasurement(LocalCluster cluster, Workload workload, LocalDate date, FaultSchedule faults, BenchmarkOptions options) throws IOException, InterruptedException {
+  RunMeasurement(
+      LocalCluster cluster,
+      Workload workload,
+      LocalDate date,
+      FaultSchedule faults,
+      BenchmarkOptions options)
+      throws IOException, InterruptedException {
     this.workload = workload;
     faults.injectInitialFaults();
     OpenRunBody settings = options.createRunSettings();
     settings.date = date;
     settings.finalize = OpenRunBody.Finalization.CONVERGED;
     Duration timeout = Duration.ofSeconds(options.cutoffSeconds);
-    Duration joinTimeout = faults.getOfflineAgentIds().isEmpty() ? timeout : Duration.ofSeconds(options.joinSeconds);
+    Duration joinTimeout =
+        faults.getOfflineAgentIds().isEmpty() ? timeout : Duration.ofSeconds(options.joinSeconds);
     LocalRun run;
     RunView status;
     CpuSampler cpu = new CpuSampler();
@@ -57,8 +64,14 @@ final class RunMeasurement {
     List<AgentEntry> selections = run.fetchVerifiedSelections(rounds.get(rounds.size() - 1));
     workload.verifySelections(selections);
     result = new SolveResult(status, rounds, selections);
-    cpuTime = cpu.getCpuTime(getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
-    boundWatts = workload.computeBound(selections.stream().filter(selection -> faults.getOfflineAgentIds().contains(selection.agentId())).toList());
+    cpuTime =
+        cpu.getCpuTime(
+            getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
+    boundWatts =
+        workload.computeBound(
+            selections.stream()
+                .filter(selection -> faults.getOfflineAgentIds().contains(selection.agentId()))
+                .toList());
     findTargetRound().map(run::fetchVerifiedSelections).ifPresent(workload::verifySelections);
   }
 
@@ -71,8 +84,12 @@ final class RunMeasurement {
     Optional<RoundView> target = findTargetRound();
     Map<String, Double> figures = new LinkedHashMap<>();
     figures.put("join_ms", (double) Duration.between(openTime, getStartTime()).toMillis());
-    figures.put("iterations_to_1_percent", target.map(round -> (double) round.iteration()).orElse(Double.POSITIVE_INFINITY));
-    figures.put("ms_to_1_percent", target.map(round -> (double) round.elapsedMs()).orElse(Double.POSITIVE_INFINITY));
+    figures.put(
+        "iterations_to_1_percent",
+        target.map(round -> (double) round.iteration()).orElse(Double.POSITIVE_INFINITY));
+    figures.put(
+        "ms_to_1_percent",
+        target.map(round -> (double) round.elapsedMs()).orElse(Double.POSITIVE_INFINITY));
     figures.put(GAP_FIGURE, computeGapPercent());
     return figures;
   }
@@ -82,9 +99,15 @@ final class RunMeasurement {
     Map<String, Double> figures = computeConvergenceFigures();
     figures.put("excess_percent", 100 * (round.peakWatts() / boundWatts - 1));
     Long certifiedWatts = round.lowerBoundWatts();
-    figures.put("certificate_slack_percent", certifiedWatts == null ? Double.POSITIVE_INFINITY : 100 * (1 - certifiedWatts / boundWatts));
+    figures.put(
+        "certificate_slack_percent",
+        certifiedWatts == null
+            ? Double.POSITIVE_INFINITY
+            : 100 * (1 - certifiedWatts / boundWatts));
     figures.put("iterations", (double) round.iteration());
-    figures.put("cpu_us_per_agent_iteration", cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
+    figures.put(
+        "cpu_us_per_agent_iteration",
+        cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
     return figures;
   }
 
@@ -93,7 +116,9 @@ final class RunMeasurement {
   }
 
   private Optional<RoundView> findTargetRound() {
-    return result.rounds().stream().filter(round -> workload.computeGap(round.peakWatts(), boundWatts) <= TARGET_GAP).findFirst();
+    return result.rounds().stream()
+        .filter(round -> workload.computeGap(round.peakWatts(), boundWatts) <= TARGET_GAP)
+        .findFirst();
   }
 
   private Instant getStartTime() {

@@ -1,12 +1,12 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.cli.client.ApiClient;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import org.treeplan.cli.local.ConcurrentCalls;
-import org.treeplan.cli.local.LocalCluster;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.local.ConcurrentCalls;
+import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 
@@ -19,17 +19,28 @@ final class SelectionRush {
   private SelectionRush() {}
 
   static double measureMillis(LocalCluster cluster, SolveResult result) {
-    Map<String, int[]> expectedWatts = result.selections().stream().collect(Collectors.toMap(AgentEntry::agentId, AgentEntry::watts));
+    Map<String, int[]> expectedWatts =
+        result.selections().stream()
+            .collect(Collectors.toMap(AgentEntry::agentId, AgentEntry::watts));
     long startNanos = System.nanoTime();
-    cluster.callHosts((host, client) ->
-        ConcurrentCalls.mapItems(Objects.requireNonNull(host.agentIds()), CONNECTIONS_PER_HOST, id -> {
-          String path = "/v1/agents/" + ApiClient.encodeSegment(id) + "/selection/" + result.run().date();
-          SelectedPlan plan = client.sendJson("GET", path, null, SelectedPlan.class);
-          if (plan.round() != result.getFinalRound().round() || !Arrays.equals(plan.values(), expectedWatts.get(id))) {
-            throw new IllegalStateException(path + " differs from the final round");
-          }
-          return plan;
-        }));
+    cluster.callHosts(
+        (host, client) ->
+            ConcurrentCalls.mapItems(
+                Objects.requireNonNull(host.agentIds()),
+                CONNECTIONS_PER_HOST,
+                id -> {
+                  String path =
+                      "/v1/agents/"
+                          + ApiClient.encodeSegment(id)
+                          + "/selection/"
+                          + result.run().date();
+                  SelectedPlan plan = client.sendJson("GET", path, null, SelectedPlan.class);
+                  if (plan.round() != result.getFinalRound().round()
+                      || !Arrays.equals(plan.values(), expectedWatts.get(id))) {
+                    throw new IllegalStateException(path + " differs from the final round");
+                  }
+                  return plan;
+                }));
     return (System.nanoTime() - startNanos) / 1e6;
   }
 }

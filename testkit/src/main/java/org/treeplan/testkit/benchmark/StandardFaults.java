@@ -1,22 +1,23 @@
 package org.treeplan.testkit.benchmark;
 
+import org.treeplan.node.fault.AgentFaultInjector;
+import org.treeplan.node.fault.RandomDelay;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.time.Duration;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.time.Instant;
 import java.util.List;
-import org.treeplan.cli.local.LocalCluster;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import org.treeplan.node.ledgerapi.RunView;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.node.ledgerapi.RunView;
 
 /**
  * A changing 1% of the agents is delayed by 0.2 to 5 s, and 1% is offline from the start. At random
@@ -27,7 +28,11 @@ final class StandardFaults implements FaultSchedule {
   private static final int INJECTION_WINDOW_MILLIS = 400;
   private static final int ROOT_PAUSE_MILLIS = 5000;
 
-  private enum Event { OUTAGE, KILL_ROOT_CHILD, PAUSE_ROOT }
+  private enum Event {
+    OUTAGE,
+    KILL_ROOT_CHILD,
+    PAUSE_ROOT
+  }
 
   private final LocalCluster cluster;
   private final Random random;
@@ -60,8 +65,14 @@ final class StandardFaults implements FaultSchedule {
   public void injectDueFaults(RunView status) {
     String rootId = status.tree().rootAgentId();
     List<String> childIds = status.tree().rootChildAgentIds();
-    long elapsedMillis = Duration.between(Objects.requireNonNull(status.startedAt()).toInstant(), Instant.now()).toMillis();
-    List<Event> dueEvents = pendingEventMillis.entrySet().stream().filter(entry -> entry.getValue() <= elapsedMillis).map(Map.Entry::getKey).toList();
+    long elapsedMillis =
+        Duration.between(Objects.requireNonNull(status.startedAt()).toInstant(), Instant.now())
+            .toMillis();
+    List<Event> dueEvents =
+        pendingEventMillis.entrySet().stream()
+            .filter(entry -> entry.getValue() <= elapsedMillis)
+            .map(Map.Entry::getKey)
+            .toList();
     if (dueEvents.isEmpty() || rootId == null || childIds.isEmpty()) {
       return;
     }
@@ -79,7 +90,8 @@ final class StandardFaults implements FaultSchedule {
   @Override
   public void clearFaults() {
     if (!pendingEventMillis.isEmpty()) {
-      throw new IllegalStateException("the run was final before the faults " + pendingEventMillis.keySet() + " were injected");
+      throw new IllegalStateException(
+          "the run was final before the faults " + pendingEventMillis.keySet() + " were injected");
     }
     sendRequests(host -> Map.of());
   }
@@ -92,12 +104,17 @@ final class StandardFaults implements FaultSchedule {
   private AgentFaultInjector.Request createRequest(ProcessEntry host) {
     List<String> ids = Objects.requireNonNull(host.agentIds());
     Map<String, Integer> pausedMillis = new HashMap<>();
-    pauseEndById.forEach((id, end) -> pausedMillis.put(id, (int) Math.max(0, Duration.between(Instant.now(), end).toMillis())));
+    pauseEndById.forEach(
+        (id, end) ->
+            pausedMillis.put(
+                id, (int) Math.max(0, Duration.between(Instant.now(), end).toMillis())));
     pausedMillis.keySet().retainAll(ids);
-    return new AgentFaultInjector.Request(ids.stream().filter(offlineIds::contains).toList(), pausedMillis, null, stragglers);
+    return new AgentFaultInjector.Request(
+        ids.stream().filter(offlineIds::contains).toList(), pausedMillis, null, stragglers);
   }
 
   private void sendRequests(Function<ProcessEntry, Object> createBody) {
-    cluster.callHosts((host, client) -> client.sendRequest("PUT", "/v1/faults/agents", createBody.apply(host)));
+    cluster.callHosts(
+        (host, client) -> client.sendRequest("PUT", "/v1/faults/agents", createBody.apply(host)));
   }
 }

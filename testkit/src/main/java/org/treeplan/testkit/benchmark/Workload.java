@@ -1,20 +1,20 @@
 package org.treeplan.testkit.benchmark;
 
+import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.util.HashMap;
-import org.treeplan.node.enrollment.HostSpec;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
-import org.treeplan.cli.local.PlanDirectory;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.treeplan.cli.generate.PlanFileWriter;
-import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+import org.treeplan.node.plans.PlanFiles;
 
 /** A directory of plan files in kW, held in memory as the ground truth for checking results. */
 public final class Workload {
@@ -25,7 +25,8 @@ public final class Workload {
 
   public Workload(Path directory) {
     plans = PlanDirectory.validateFiles(directory, PlanFileWriter.WATTS_PER_UNIT);
-    wattsByAgent = listAgentIds().parallelStream().collect(Collectors.toMap(id -> id, this::readWatts));
+    wattsByAgent =
+        listAgentIds().parallelStream().collect(Collectors.toMap(id -> id, this::readWatts));
     defaultPeakWatts = Arrays.stream(sumPlans(id -> 0)).max().orElseThrow();
   }
 
@@ -37,8 +38,14 @@ public final class Workload {
   public void verifySelections(List<AgentEntry> selections) {
     for (AgentEntry selection : selections) {
       Integer index = selection.planIndex();
-      if (index != null && !Arrays.equals(getWatts(selection.agentId())[index], selection.watts())) {
-        throw new IllegalStateException("the selection of agent " + selection.agentId() + " differs from plan " + index + " of its file");
+      if (index != null
+          && !Arrays.equals(getWatts(selection.agentId())[index], selection.watts())) {
+        throw new IllegalStateException(
+            "the selection of agent "
+                + selection.agentId()
+                + " differs from plan "
+                + index
+                + " of its file");
       }
     }
   }
@@ -49,10 +56,11 @@ public final class Workload {
 
   long[] sumPlans(Function<String, Integer> planIndexByAgent) {
     long[] total = new long[plans.slotCount()];
-    wattsByAgent.forEach((id, watts) -> {
-      int[] plan = watts[planIndexByAgent.apply(id)];
-      Arrays.setAll(total, slot -> total[slot] + plan[slot]);
-    });
+    wattsByAgent.forEach(
+        (id, watts) -> {
+          int[] plan = watts[planIndexByAgent.apply(id)];
+          Arrays.setAll(total, slot -> total[slot] + plan[slot]);
+        });
     return total;
   }
 
@@ -79,7 +87,10 @@ public final class Workload {
   }
 
   private int[][] readWatts(String agentId) {
-    PlanSet planSet = PlanFiles.readPlans(PlanFiles.getFile(plans.path(), agentId), plans.wattsPerUnit());
-    return IntStream.range(0, planSet.getPlanCount()).mapToObj(planSet::getWatts).toArray(int[][]::new);
+    PlanSet planSet =
+        PlanFiles.readPlans(PlanFiles.getFile(plans.path(), agentId), plans.wattsPerUnit());
+    return IntStream.range(0, planSet.getPlanCount())
+        .mapToObj(planSet::getWatts)
+        .toArray(int[][]::new);
   }
 }

@@ -1,18 +1,19 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.cli.local.ClusterSpec;
-import org.treeplan.cli.local.ExitCleanup;
-import java.nio.file.Files;
+import org.treeplan.node.fault.LinkFaultInjector;
 import java.io.IOException;
-import java.util.List;
-import org.treeplan.cli.local.LocalCluster;
-import java.time.LocalDate;
-import java.util.Map;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
 
 /**
@@ -32,7 +33,8 @@ final class WorkloadBenchmark {
   private final Figures figures;
   private final Random faultSeeds;
 
-  WorkloadBenchmark(Workload workload, BenchmarkOptions options, Figures figures, Random faultSeeds) {
+  WorkloadBenchmark(
+      Workload workload, BenchmarkOptions options, Figures figures, Random faultSeeds) {
     this.workload = workload;
     this.options = options;
     this.figures = figures;
@@ -61,7 +63,9 @@ final class WorkloadBenchmark {
       try (ExitCleanup cleanup = new ExitCleanup()) {
         LocalCluster cluster = startCluster(spec, cleanup);
         List<LocalDate> dates = spec.listDates();
-        figures.addRun("first", measureRun(cluster, dates.get(0), FaultSchedule.NONE).computeFaultFreeFigures());
+        figures.addRun(
+            "first",
+            measureRun(cluster, dates.get(0), FaultSchedule.NONE).computeFaultFreeFigures());
         for (LocalDate date : dates.subList(1, dates.size())) {
           task.measureRun(cluster, date);
         }
@@ -70,36 +74,61 @@ final class WorkloadBenchmark {
   }
 
   private ClusterSpec createSpec() {
-    return options.cluster.createSpec(workload.getPlans(), ClusterSpec.createNominalDay(), options.createRunSettings().createTreeSettings(0), true);
+    return options.cluster.createSpec(
+        workload.getPlans(),
+        ClusterSpec.createNominalDay(),
+        options.createRunSettings().createTreeSettings(0),
+        true);
   }
 
-  private LocalCluster startCluster(ClusterSpec spec, ExitCleanup cleanup) throws IOException, InterruptedException {
-    Path directory = options.dataDirectory == null ? cleanup.createTemporaryDirectory() : Files.createTempDirectory(Files.createDirectories(options.dataDirectory), "cluster-");
+  private LocalCluster startCluster(ClusterSpec spec, ExitCleanup cleanup)
+      throws IOException, InterruptedException {
+    Path directory =
+        options.dataDirectory == null
+            ? cleanup.createTemporaryDirectory()
+            : Files.createTempDirectory(Files.createDirectories(options.dataDirectory), "cluster-");
     return LocalCluster.start(directory, spec, cleanup);
   }
 
-  private void measureWarmRun(LocalCluster cluster, LocalDate date) throws IOException, InterruptedException {
+  private void measureWarmRun(LocalCluster cluster, LocalDate date)
+      throws IOException, InterruptedException {
     RunMeasurement run = measureRun(cluster, date, FaultSchedule.NONE);
     Map<String, Double> values = run.computeFaultFreeFigures();
     values.put("fetch_all_selections_ms", SelectionRush.measureMillis(cluster, run.getResult()));
     figures.addRun("warm", values);
   }
 
-  private void measureStandardFaults(LocalCluster cluster, LocalDate date) throws IOException, InterruptedException {
-    FaultSchedule faults = new StandardFaults(cluster, workload.listAgentIds(), faultSeeds.nextLong());
+  private void measureStandardFaults(LocalCluster cluster, LocalDate date)
+      throws IOException, InterruptedException {
+    FaultSchedule faults =
+        new StandardFaults(cluster, workload.listAgentIds(), faultSeeds.nextLong());
     figures.addRun("faults", measureRun(cluster, date, faults).computeConvergenceFigures());
   }
 
-  private void measureFailover(String name, Role role, LocalCluster cluster, LocalDate date) throws IOException, InterruptedException {
+  private void measureFailover(String name, Role role, LocalCluster cluster, LocalDate date)
+      throws IOException, InterruptedException {
     ProcessKill kill = new ProcessKill(cluster, role);
     RunMeasurement run = measureRun(cluster, date, kill);
-    figures.addRun(name, new TreeMap<>(Map.of("ms_to_next_commit", kill.computeResumptionMillis(run.getResult()), RunMeasurement.GAP_FIGURE, run.computeGapPercent())));
+    figures.addRun(
+        name,
+        new TreeMap<>(
+            Map.of(
+                "ms_to_next_commit",
+                kill.computeResumptionMillis(run.getResult()),
+                RunMeasurement.GAP_FIGURE,
+                run.computeGapPercent())));
   }
 
-  private RunMeasurement measureRun(LocalCluster cluster, LocalDate date, FaultSchedule faults) throws IOException, InterruptedException {
+  private RunMeasurement measureRun(LocalCluster cluster, LocalDate date, FaultSchedule faults)
+      throws IOException, InterruptedException {
     if (options.roundTripMillis > 0) {
       for (ProcessEntry process : cluster.getManifest().processes()) {
-        cluster.getClient(process).sendRequest("PUT", "/v1/faults/links", new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
+        cluster
+            .getClient(process)
+            .sendRequest(
+                "PUT",
+                "/v1/faults/links",
+                new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
       }
     }
     return new RunMeasurement(cluster, workload, date, faults, options);

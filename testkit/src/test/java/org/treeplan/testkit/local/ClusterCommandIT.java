@@ -1,0 +1,103 @@
+package org.treeplan.testkit.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.JavaCommand;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
+
+@Timeout(600)
+class ClusterCommandIT {
+  private static final LocalDate DATE = LocalDate.of(2027, 1, 12);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private Process launcher;
+
+  @AfterEach
+  void stopLauncher() throws InterruptedException {
+    launcher.destroy();
+    launcher.waitFor();
+  }
+
+  @Test
+  void processesEndWithTheLauncherAndARestartKeepsTheResult() throws Exception {
+    PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 300));
+    ClusterManifest manifest = startLauncher();
+    RunClient ledger =
+        new RunClient(ApiClient.createForLedger(Path.of(manifest.caCertificate()).getParent()));
+    assertThat(ledger.listRuns(DATE)).isEmpty();
+    OpenRunBody body = new OpenRunBody();
+    body.date = DATE;
+    body.cutoff = OffsetDateTime.now(ZoneId.of("UTC")).plusMinutes(4);
+    body.finalize = OpenRunBody.Finalization.CONVERGED;
+    body.maxIterations = 5;
+    String runId = ledger.openRun(body);
+    while (!ledger.getRun(runId).isFinal()) {
+      Thread.sleep(100);
+    }
+    RoundView finalRound = ledger.getLatestRound(runId);
+
+    List<ProcessHandle> children = launcher.children().toList();
+    assertThat(children).hasSameSizeAs(manifest.processes());
+    launcher.destroyForcibly().waitFor();
+    // An orphan stays a zombie until init reaps it, and a zombie has no command.
+    while (children.stream().anyMatch(child -> child.info().command().isPresent())) {
+      Thread.sleep(50);
+    }
+
+    startLauncher();
+    assertThat(ledger.getLatestRound(runId)).usingRecursiveComparison().isEqualTo(finalRound);
+    List<ProcessHandle> restartedChildren = launcher.children().toList();
+    stopLauncher();
+    assertThat(restartedChildren).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+  }
+
+  private ClusterManifest startLauncher() throws Exception {
+    Path manifestFile = directory.resolve("data").resolve(ClusterManifest.FILE_NAME);
+    Files.deleteIfExists(manifestFile);
+    Path logFile = directory.resolve("launcher.log");
+    List<String> command = JavaCommand.createCliCommand(List.of());
+    Collections.addAll(
+        command,
+        "cluster",
+        "--plans=plans",
+        "--unit=kW",
+        "--date=" + DATE,
+        "--hosts=3",
+        "--replicas=1",
+        "--data-dir=data");
+    launcher =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    while (!Files.exists(manifestFile)) {
+      assertThat(launcher.waitFor(100, TimeUnit.MILLISECONDS))
+          .as(Files.readString(logFile))
+          .isFalse();
+    }
+    return ConfigFiles.readFile(manifestFile, ClusterManifest.class);
+  }
+}

@@ -1,0 +1,104 @@
+package org.treeplan.testkit.local;
+
+import org.treeplan.node.fault.LinkFaultInjector;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.LocalRun;
+import org.treeplan.core.cost.Cost;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.Workload;
+
+@Timeout(600)
+class HostKillIT {
+  @Test
+  void everyRoundIsTheSumOfTheAgentsAnswersWhenAHostIsKilledMidRun(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 3000));
+    Workload workload = new Workload(directory.resolve("plans"));
+    var spec =
+        new ClusterSpec(
+            workload.getPlans(),
+            ClusterSpec.createNominalDay(),
+            1,
+            5,
+            3,
+            TreeSettings.DEFAULT_MIN_MOVERS,
+            true,
+            List.of());
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
+      // With a link delay, an iteration outlasts a status poll, so the kill precedes convergence.
+      cluster.callHosts(
+          (host, client) ->
+              client.sendRequest(
+                  "PUT", "/v1/faults/links", new LinkFaultInjector.Request(null, 10, null)));
+      OpenRunBody settings = new OpenRunBody();
+      settings.finalize = OpenRunBody.Finalization.CONVERGED;
+      settings.maxIterations = 40;
+      settings.seed = 1L;
+      LocalRun run = LocalRun.open(cluster, settings, Duration.ofMinutes(3), Duration.ofMinutes(8));
+
+      RunView beforeKill =
+          waitUntil(
+              run, status -> getRoundNumber(status) >= 1 && status.tree().rootAgentId() != null);
+      ProcessEntry victim = cluster.getManifest().findHost(beforeKill.tree().rootAgentId());
+      cluster.killProcess(victim);
+      int roundAtKill = getRoundNumber(run.fetchStatus());
+      RunView duringOutage = waitUntil(run, status -> getRoundNumber(status) > roundAtKill + 1);
+      cluster.restartProcess(victim);
+      waitUntil(run, RunView::isFinal);
+
+      assertThat(duringOutage.state()).isEqualTo("optimizing");
+      assertThat(duringOutage.tree().epoch()).isGreaterThan(beforeKill.tree().epoch());
+      List<RoundView> rounds = run.fetchRounds();
+      assertThat(rounds)
+          .extracting(RoundView::round)
+          .isEqualTo(IntStream.range(0, rounds.size()).boxed().toList());
+      assertThat(rounds)
+          .extracting(round -> new Cost(round.cost().stream().map(BigInteger::new).toList()))
+          .isSortedAccordingTo(Comparator.reverseOrder());
+      assertThat(rounds.get(rounds.size() - 1).peakWatts())
+          .isLessThan(rounds.get(roundAtKill).peakWatts());
+      for (RoundView round : rounds) {
+        var selections = run.fetchVerifiedSelections(round);
+        assertThat(selections).hasSize(3000).allMatch(selection -> selection.planIndex() != null);
+        workload.verifySelections(selections);
+      }
+    }
+  }
+
+  private static int getRoundNumber(RunView status) {
+    return Objects.requireNonNullElse(status.latestRound(), -1);
+  }
+
+  private static RunView waitUntil(LocalRun run, Predicate<RunView> condition) throws Exception {
+    while (true) {
+      RunView status = run.fetchStatus();
+      if (condition.test(status)) {
+        return status;
+      }
+      assertThat(status.isFinal()).as("final too early: %s", status).isFalse();
+      Thread.sleep(20);
+    }
+  }
+}
