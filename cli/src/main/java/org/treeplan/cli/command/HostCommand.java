@@ -3,7 +3,9 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +29,13 @@ public final class HostCommand implements Callable<Integer> {
   @Option(
       names = "--date",
       paramLabel = "YYYY-MM-DD",
-      description = "Delivery date of --plans. Agents with stored plans for it keep those.")
-  private @Nullable LocalDate date;
+      description =
+          "Delivery date of --plans; repeatable. Agents with stored plans for it keep those.")
+  private List<LocalDate> dates = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
-    if ((planFiles == null) != (date == null)) {
+    if ((planFiles == null) != dates.isEmpty()) {
       throw new IllegalArgumentException("--plans and --date must be given together");
     }
     return ProcessOptions.serveUntilStopped(
@@ -40,9 +43,14 @@ public final class HostCommand implements Callable<Integer> {
   }
 
   private void importPlans(List<AgentConfig> agents, PlanStore store) throws IOException {
-    if (planFiles == null || date == null) {
-      return;
+    for (LocalDate date : dates) {
+      importDate(Objects.requireNonNull(planFiles), date, agents, store);
     }
+  }
+
+  private static void importDate(
+      PlanFileOptions planFiles, LocalDate date, List<AgentConfig> agents, PlanStore store)
+      throws IOException {
     Path directory = planFiles.getDirectory();
     double wattsPerUnit = planFiles.getWattsPerUnit();
     String isoDate = date.toString();

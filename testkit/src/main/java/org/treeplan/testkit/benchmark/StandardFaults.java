@@ -1,7 +1,5 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.node.fault.AgentFaultInjector;
-import org.treeplan.node.fault.RandomDelay;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +15,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.node.fault.AgentFaultInjector;
+import org.treeplan.node.fault.RandomDelay;
 import org.treeplan.node.ledgerapi.RunView;
 
 /**

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.node.fault.LinkFaultInjector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
 
 /**

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.local;
 
-import org.treeplan.node.fault.LinkFaultInjector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -22,6 +21,7 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.core.cost.Cost;
+import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
