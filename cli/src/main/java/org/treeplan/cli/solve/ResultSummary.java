@@ -17,8 +17,8 @@ public final class ResultSummary {
   public static String describeResult(SolveResult result) {
     RoundView round = result.getFinalRound();
     return """
-        Default plans:  peak %s
-        Selected plans: %s
+        Before: peak %s
+        After:  %s
         %s of %s agents left their default plan; the %s cost was minimized in %s iterations.
         The committed total is exactly the sum of the agents' selections.
         """

@@ -36,7 +36,7 @@ class ReleaseArchiveIT {
             "--agents=2000",
             "--output=result");
 
-    assertThat(output).contains("Selected plans: peak").doesNotContain("WARNING");
+    assertThat(output).contains("After:  peak").doesNotContain("WARNING");
     Path result = directory.resolve("result");
     List<RoundView> rounds =
         Json.MAPPER
