@@ -151,8 +151,8 @@ final class Root {
           createController(Optional.empty()).createSignal(state.copyTotal(), state.copyTotal()),
           () -> finishStep(step));
     } else if (committer == null) {
-joins.start();
-if (joins.hasEveryoneJoined()) {
+      joins.start();
+      if (joins.hasEveryoneJoined()) {
         requestPhase(
             RunPhase.OPTIMIZING,
             new Command.StartRun(epoch.getRun(), epoch.getNumber()),
