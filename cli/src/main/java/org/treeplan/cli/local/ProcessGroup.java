@@ -1,6 +1,5 @@
 package org.treeplan.cli.local;
 
-import java.util.Objects;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Child processes that end when this group is closed or this process dies. Thread-safe. */
 public final class ProcessGroup implements Closeable {
@@ -33,16 +33,16 @@ public final class ProcessGroup implements Closeable {
     return process.pid();
   }
 
-  synchronized void killProcess(Path logFile) { Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().onExit().join(); }
+  synchronized void killProcess(Path logFile) {
+    Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().onExit().join();
+  }
 
-/** Throws an exception with the end of the log if a process has exited. */
+  /** Throws an exception with the end of the log if a process has exited. */
   public synchronized void requireAllAlive() throws IOException {
     for (var entry : processesByLogFile.entrySet()) {
       if (!entry.getValue().isAlive()) {
         List<String> lines =
-            new String(Files.readAllBytes(entry.getKey()), StandardCharsets.UTF_8)
-                .lines()
-                .toList();
+            new String(Files.readAllBytes(entry.getKey()), StandardCharsets.UTF_8).lines().toList();
         List<String> tail =
             lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
         throw new IOException(
