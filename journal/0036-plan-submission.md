@@ -32,3 +32,7 @@ no wrong power value, and four defects, all fixed:
 
 Serial dates, month names, bracketed negatives and units inside cells stay refused, with the cell quoted.
 EMHASS and Home Assistant themselves were not run; the EMHASS format follows its published schema.
+
+The 2 MiB body limit was assumed to bound memory. It did not: 520,000 short numbers fit in it, and
+their parse tree ended a real host with a 64 MB heap. Bodies are now also limited to 80,000 separators,
+counted before parsing. The same host refuses that body in 0.1 s, and accepts 256 plans of 288 values.

@@ -34,6 +34,9 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 final class PlanRoutes {
   static final int MAX_BODY_BYTES = 2 << 20;
 
+  /** Bounds the parse tree, which needs up to 200 bytes of heap per value or cell. */
+  static final int MAX_VALUE_COUNT = 80_000;
+
   /** An agent may send this many submissions at once, and one per second after that. */
   static final int SUBMISSION_BURST = 300;
 
@@ -121,6 +124,25 @@ final class PlanRoutes {
     }
   }
 
+  /** Counts JSON and CSV separators, to estimate the number of values without parsing. */
+  private static void checkValueCount(byte[] body) {
+    int valueCount = 0;
+    int previous = 0;
+    for (byte character : body) {
+      boolean isIndentation =
+          (previous == ',' || previous == '{' || previous == '[') && character <= ' ';
+      if (!isIndentation) {
+        valueCount += ",;|\t\r\n[{".indexOf(character) >= 0 ? 1 : 0;
+        previous = character;
+      }
+    }
+    if (valueCount > MAX_VALUE_COUNT) {
+      throw new HttpResponseException(
+          HttpStatus.CONTENT_TOO_LARGE.getCode(),
+          "the request body exceeds the limit of " + MAX_VALUE_COUNT + " values");
+    }
+  }
+
   private DeliveryDay parseDay(String date) {
     try {
       return new DeliveryDay(
@@ -134,6 +156,7 @@ final class PlanRoutes {
   /** Synchronized to bound memory: a parse tree is many times larger than its {@code body}. */
   private synchronized Submission parseSubmission(
       Context context, byte[] body, DeliveryDay day, int maxWatts) {
+    checkValueCount(body);
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
       return new JsonPlans(day, maxWatts).parseSubmission(body);
     }

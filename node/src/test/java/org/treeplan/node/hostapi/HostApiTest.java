@@ -217,6 +217,17 @@ class HostApiTest {
   }
 
   @Test
+  void refusesABodyWhoseParseTreeWouldExhaustASmallHeap() {
+    for (String value : List.of("1,", "1\n", "1\t", "[")) {
+      TestServer.assertProblem(
+          server.sendRequest(
+              "PUT", PLANS_PATH, "a-token", value.repeat(PlanRoutes.MAX_VALUE_COUNT + 1)),
+          413,
+          "80000 values");
+    }
+  }
+
+  @Test
   void healthReportsClockSkew() throws Exception {
     assertThat(getJson("/health", "none", 200).path("status").asText()).isEqualTo("ok");
     host.ledgerClockOffset = Duration.ofDays(335).plusHours(1);
