@@ -72,8 +72,8 @@ public sealed interface AgentMessage {
   record HolderCold() implements AgentMessage {}
 
   /**
-   * Holder to collector. {@code parts} is empty for the header and otherwise echoes {@link
-   * OpenParts}.
+   * Holder to collector. {@code parts} is empty for the header and otherwise echoes the request. A
+   * single zero word acknowledges the {@link ForwardParts} of a join.
    */
   record MaskSum(BitSet parts, long[] words) implements AgentMessage {}
 
@@ -89,11 +89,13 @@ public sealed interface AgentMessage {
   /**
    * Child to parent collector.
    *
+   * @param pool what is still masked; at the root, a pool whose masks were requested in vain
    * @param batches one per cohort that reported; tokens only where a proposal or the pool needs
    *     them
    * @param header the opened header words, summed over the subtree
    * @param statisticsCount the members whose statistics are in {@code header}
-   * @param failedCohorts cohorts whose collector or a holder did not answer
+   * @param lateReplyCount replies of roles that just missed a timeout of the previous iteration
+   * @param failedCohorts cohorts whose team should be replaced
    */
   record Report(
       int cohort,
@@ -102,6 +104,7 @@ public sealed interface AgentMessage {
       List<Batch> batches,
       long[] header,
       int statisticsCount,
+      int lateReplyCount,
       BitSet failedCohorts)
       implements AgentMessage {}
 
@@ -115,7 +118,8 @@ public sealed interface AgentMessage {
    * The members that replied, and their tokens.
    *
    * @param cold whether keys or tokens were still being set up
-   * @param latencyNanos typical time from the poll to a reply, or 0 if unknown
+   * @param latencyNanos typical time from the poll to a reply, or 0 if all relays or a holder timed
+   *     out
    */
   record Batch(
       int cohort,
@@ -126,6 +130,10 @@ public sealed interface AgentMessage {
       long latencyNanos) {
     public Batch withoutTokens() {
       return new Batch(cohort, members, new byte[0], new long[0], cold, latencyNanos);
+    }
+
+    public Batch withoutLatency() {
+      return new Batch(cohort, members, ciphertexts, digests, cold, 0);
     }
 
     public TokenUpdate toUpdate(long iteration) {

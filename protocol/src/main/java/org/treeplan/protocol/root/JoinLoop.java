@@ -24,7 +24,7 @@ import org.treeplan.protocol.token.TokenUpdate;
 final class JoinLoop {
   private static final long MIN_INTERVAL_NANOS = 50_000_000;
   private static final long MAX_INTERVAL_NANOS = 30_000_000_000L;
-  private static final long FIRST_TIMEOUT_NANOS = 500_000_000;
+  private static final long FIRST_TIMEOUT_NANOS = 2_000_000_000;
   private static final long MAX_CLOSING_NANOS = 60_000_000_000L;
   private static final int RESERVE_FACTOR = 2;
 
@@ -116,7 +116,7 @@ final class JoinLoop {
             : Math.max(MIN_INTERVAL_NANOS, intervalNanos / 2);
     timeoutLimitNanos = Math.min(MAX_INTERVAL_NANOS, 2 * timeoutLimitNanos);
     if (result.report().proposals().isEmpty()) {
-      if (result.report().failedCohorts().get(0)) {
+      if (result.report().pool().isPresent()) {
         // The masks may still arrive after their timeout, which amounts to an unrecorded opening.
         kind = IterationKind.RANDOMIZED_JOIN;
       }

@@ -20,7 +20,13 @@ final class LatencyEstimator {
   private static final double MEMBER_TIMEOUT_FACTOR = 1.5;
   private static final double HOP_TIMEOUT_FACTOR = 0.75;
 
+  private static final double TOLERATED_LATE_REPLIES_PER_COHORT = 0.1;
+  private static final double MAX_SLACK = 3;
+
   private long latencyNanos;
+
+  /** Stretches the timeouts while latencies are so uneven that many roles just miss them. */
+  private double slack = 1;
 
   LatencyEstimator(long latencyNanos) {
     this.latencyNanos = latencyNanos;
@@ -31,7 +37,10 @@ final class LatencyEstimator {
   }
 
   /** Moves halfway to the median cohort's latency; doubles if no relay replied in time. */
-  void update(List<AgentMessage.Batch> batches) {
+  void update(AgentMessage.Report report) {
+    List<AgentMessage.Batch> batches = report.batches();
+    boolean tooTight = report.lateReplyCount() > TOLERATED_LATE_REPLIES_PER_COHORT * batches.size();
+    slack = Math.max(1, Math.min(slack * (tooTight ? 1.3 : 0.93), MAX_SLACK));
     long[] samples =
         batches.stream()
             .mapToLong(AgentMessage.Batch::latencyNanos)
@@ -46,8 +55,8 @@ final class LatencyEstimator {
   /** Returns timeouts that leave out stragglers. */
   Timing createTiming(double closeFraction) {
     return new Timing(
-        (long) (MEMBER_TIMEOUT_FACTOR * latencyNanos),
-        (long) (HOP_TIMEOUT_FACTOR * latencyNanos),
+        (long) (MEMBER_TIMEOUT_FACTOR * slack * latencyNanos),
+        (long) (HOP_TIMEOUT_FACTOR * slack * latencyNanos),
         closeFraction);
   }
 
@@ -56,7 +65,7 @@ final class LatencyEstimator {
    * if possible.
    */
   Timing createLongTiming(long limitNanos) {
-    Timing normal = createTiming(1);
+    Timing normal = createSetupTiming(0);
     long memberTimeoutNanos = Math.min(limitNanos, LONG_MEMBER_TIMEOUT_NANOS);
     return new Timing(
         Math.max(normal.memberTimeoutNanos(), memberTimeoutNanos),
@@ -68,7 +77,7 @@ final class LatencyEstimator {
    * Returns timeouts of {@code stepNanos} or more per step, for roles that are still connecting.
    */
   Timing createSetupTiming(long stepNanos) {
-    long timeoutNanos = Math.max(stepNanos, 2 * latencyNanos);
+    long timeoutNanos = Math.max(stepNanos, 4 * latencyNanos);
     return new Timing(timeoutNanos, timeoutNanos, 1);
   }
 }

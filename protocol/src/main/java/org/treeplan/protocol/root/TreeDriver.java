@@ -129,8 +129,8 @@ final class TreeDriver {
               }
               BitSet failed = report.failedCohorts();
               report.batches().stream()
+                  .filter(batch -> batch.latencyNanos() > 0)
                   .map(AgentMessage.Batch::cohort)
-                  .filter(cohort -> !failed.get(cohort))
                   .forEach(
                       cohort -> iterationTeams.get(cohort).recordReply(orders.get(cohort).team()));
               failed.stream()
@@ -141,14 +141,13 @@ final class TreeDriver {
                         } else {
                           iterationTeams
                               .get(cohort)
-                              .recordMiss(
-                                  orders.get(cohort).team(), startNanos, context.getNanoTime());
+                              .recordFailure(orders.get(cohort).team(), context.getNanoTime());
                         }
                       });
               IterationResult result =
                   new IterationResult(scope.iteration(), iterationTopology, report, offeredDeltas);
               if (order.polled().isEmpty()) {
-                latency.update(report.batches());
+                latency.update(report);
                 failedCohortCount =
                     teams.size()
                         - (int)
@@ -158,7 +157,7 @@ final class TreeDriver {
                 replyCount = result.countReplies();
               }
               LOG.debug(
-                  "{} {}/{} took {} us: {} replies, {} movers, {} cohorts reported, {} failed, cold share {}, latency {} us",
+                  "{} {}/{} took {} us: {} replies, {} movers, {} cohorts reported, {} late, {} failed, cold share {}, latency {} us",
                   order.kind(),
                   epoch.getNumber(),
                   (int) scope.iteration(),
@@ -166,6 +165,7 @@ final class TreeDriver {
                   result.countReplies(),
                   ReplyLayout.getMoverCount(report.header()),
                   report.batches().size(),
+                  report.lateReplyCount(),
                   failed.cardinality(),
                   (float) result.getColdShare(),
                   latency.getLatencyNanos() / 1000);

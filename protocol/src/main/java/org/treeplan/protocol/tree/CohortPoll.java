@@ -22,6 +22,7 @@ final class CohortPoll {
   private final Timing timing;
   private final Topology topology;
   private final List<Failover> relays;
+  private final FailureDetector failures;
   private final Runnable onClosed;
   private final ReplySum sum;
   private final BitSet missingGroups = new BitSet();
@@ -32,11 +33,17 @@ final class CohortPoll {
   private boolean open;
 
   CohortPoll(
-      AgentContext context, Scope scope, Timing timing, List<Failover> relays, Runnable onClosed) {
+      AgentContext context,
+      Scope scope,
+      Timing timing,
+      List<Failover> relays,
+      FailureDetector failures,
+      Runnable onClosed) {
     this.context = context;
     this.scope = scope;
     this.timing = timing;
     this.relays = relays;
+    this.failures = failures;
     this.onClosed = onClosed;
     topology = context.getTopology(scope.layout());
     sum =
@@ -62,6 +69,7 @@ final class CohortPoll {
       if (!members.isEmpty()) {
         missingGroups.set(group);
         candidates[group] = relays.get(group).getActive();
+        failures.recordRequest(getRelay(group), scope.iteration(), startNanos);
         context.send(
             scope,
             getRelay(group),
@@ -100,11 +108,9 @@ final class CohortPoll {
     if (open) {
       open = false;
       missingGroups.stream()
+          .filter(group -> failures.recordTimeout(getRelay(group), context.getNanoTime()))
           .forEach(
-              group ->
-                  relays
-                      .get(group)
-                      .recordMiss(candidates[group], startNanos, context.getNanoTime()));
+              group -> relays.get(group).recordFailure(candidates[group], context.getNanoTime()));
       onClosed.run();
     }
   }

@@ -24,6 +24,7 @@ public final class Collector {
   private final AgentContext context;
   private final TokenCache tokenCache;
   private final List<Failover> relays;
+  private final FailureDetector failures = new FailureDetector();
   private final Map<Integer, CollectorIteration> iterationsByLane = new HashMap<>();
 
   Collector(AgentContext context, int groupCount) {
@@ -43,12 +44,13 @@ public final class Collector {
       previous.cancel();
     }
     CollectorIteration iteration =
-        new CollectorIteration(context, scope, down, tokenCache, relays, parent);
+        new CollectorIteration(context, scope, down, tokenCache, relays, failures, parent);
     iterationsByLane.put(scope.kind().getLane(), iteration);
     iteration.start();
   }
 
   void receive(Scope scope, int from, AgentMessage message) {
+    failures.recordReply(from, scope.iteration());
     CollectorIteration iteration = iterationsByLane.get(scope.kind().getLane());
     if (message instanceof AgentMessage.Down down) {
       receiveDown(scope, from, down);

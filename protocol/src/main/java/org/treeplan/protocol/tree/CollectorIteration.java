@@ -26,7 +26,7 @@ import org.treeplan.protocol.topology.Topology;
  * One iteration at one collector. Its children run concurrently with these stages:
  *
  * <pre>
- * WAITING -> POLLING -> COUNTING -> [OPENING] -> AWAITING_CHILDREN -> [OPENING_POOL] -> DONE
+ * WAITING -> POLLING -> COUNTING -> [OPENING] -> AWAITING_CHILDREN -> [POOLING] -> DONE
  * </pre>
  *
  * <p>A timeout skips ahead, and what was skipped counts as a zero delta.
@@ -38,7 +38,7 @@ final class CollectorIteration {
     COUNTING,
     OPENING,
     AWAITING_CHILDREN,
-    OPENING_POOL,
+    POOLING,
     DONE
   }
 
@@ -46,6 +46,7 @@ final class CollectorIteration {
   private final Scope scope;
   private final Down down;
   private final TokenCache tokenCache;
+  private final FailureDetector failures;
   private final Collector.Parent parent;
   private final TreeSettings settings;
   private final Topology topology;
@@ -57,7 +58,7 @@ final class CollectorIteration {
   private final int childCount;
   private Stage stage = Stage.WAITING;
   private @Nullable Unmasking unmasking;
-  private boolean holdersFailed;
+  private boolean holdersTimedOut;
 
   CollectorIteration(
       AgentContext context,
@@ -65,17 +66,19 @@ final class CollectorIteration {
       Down down,
       TokenCache tokenCache,
       List<Failover> relays,
+      FailureDetector failures,
       Collector.Parent parent) {
     this.context = context;
     this.scope = scope;
     this.down = down;
     this.tokenCache = tokenCache;
+    this.failures = failures;
     this.parent = parent;
     settings = context.getRequest().tree();
     topology = context.getTopology(scope.layout());
     team = context.getTeam(scope);
     approver = new Approver(context.getRequest().search());
-    poll = new CohortPoll(context, scope, down.timing(), relays, this::countMovers);
+    poll = new CohortPoll(context, scope, down.timing(), relays, failures, this::countMovers);
     report = new ReportBuilder(scope.cohort(), this::approve);
     missingChildren = topology.getTree().getChildren(scope.cohort());
     childCount = missingChildren.cardinality();
@@ -93,10 +96,10 @@ final class CollectorIteration {
               int first = child - scope.cohort();
               List<CohortOrder> orders =
                   down.orders().subList(first, first + tree.getSubtreeSize(child));
-              Scope childScope = getChildScope(child);
+              failures.recordRequest(getCollector(child), scope.iteration(), context.getNanoTime());
               context.send(
-                  childScope,
-                  context.getTeam(childScope).collector(),
+                  getChildScope(child),
+                  getCollector(child),
                   new Down(
                       down.signal(),
                       down.timing(),
@@ -129,7 +132,7 @@ final class CollectorIteration {
     } else if (message instanceof AgentMessage.Report child
         && stage != Stage.DONE
         && missingChildren.get(child.cohort())
-        && from == context.getTeam(getChildScope(child.cohort())).collector()) {
+        && from == getCollector(child.cohort())) {
       missingChildren.clear(child.cohort());
       report.addChild(child);
       if (down.timing().canClose(missingChildren.cardinality(), childCount)) {
@@ -225,7 +228,7 @@ final class CollectorIteration {
             poll.getSum().markCold();
             awaitChildren();
           } else if (stage == Stage.COUNTING || stage == Stage.OPENING) {
-            markHoldersFailed();
+            recordHolderTimeout();
             awaitChildren();
           }
         });
@@ -254,7 +257,9 @@ final class CollectorIteration {
   }
 
   private void continueAfterChildren() {
-    missingChildren.stream().forEach(report::markFailed);
+    missingChildren.stream()
+        .filter(child -> failures.recordTimeout(getCollector(child), context.getNanoTime()))
+        .forEach(report::markFailed);
     missingChildren.clear();
     if (awaitsSubtree()) {
       pollMembers();
@@ -267,21 +272,35 @@ final class CollectorIteration {
   /** Opens the masked sums together if they have enough movers, and otherwise passes them up. */
   private void resolvePools() {
     BitSet parts = report.getPoolParts();
-    if (parts.isEmpty() || holdersFailed) {
+    if (parts.isEmpty() || holdersTimedOut) {
       finish(Optional.empty());
       return;
     }
     Pool pool = report.mergePools();
     if (settings.canOpen(pool.moverCount()) && (!scope.kind().isJoin() || isJoinComplete(pool))) {
-      stage = Stage.OPENING_POOL;
+      stage = Stage.POOLING;
       openPool(parts, pool, () -> finish(Optional.empty()));
-      context.schedule(down.timing().hopTimeoutNanos(), () -> finish(Optional.empty()));
+      context.schedule(
+          down.timing().hopTimeoutNanos(),
+          () -> finish(scope.cohort() == 0 ? Optional.of(pool) : Optional.empty()));
     } else if (scope.cohort() == 0) {
       finish(Optional.empty());
     } else {
-      sendToHolders(new AgentMessage.ForwardParts(parts, down.parentTeam()));
-      finish(Optional.of(pool));
+      forwardPool(parts, pool);
     }
+  }
+
+  private void forwardPool(BitSet parts, Pool pool) {
+    sendToHolders(new AgentMessage.ForwardParts(parts, down.parentTeam()));
+    if (!scope.kind().isJoin()) {
+      finish(Optional.of(pool));
+      return;
+    }
+    // All joins end in one pool, which a single missing mask would spoil, so the holders
+    // acknowledge first.
+    stage = Stage.POOLING;
+    unmasking = new Unmasking(team, parts, new long[1], unused -> finish(Optional.of(pool)));
+    context.schedule(down.timing().hopTimeoutNanos(), () -> finish(Optional.empty()));
   }
 
   /** Joins are opened only at the root, which records them at once. */
@@ -294,15 +313,14 @@ final class CollectorIteration {
     if (stage == Stage.DONE) {
       return;
     }
-    if (stage == Stage.OPENING_POOL) {
-      markHoldersFailed();
-    }
+
     cancel();
-    AgentMessage.Batch batch = poll.finish();
+    AgentMessage.Batch batch = holdersTimedOut ? poll.finish().withoutLatency() : poll.finish();
     if (scope.kind() == IterationKind.MOVE) {
       tokenCache.propose(down.orders().get(0).tokenVersion(), batch.toUpdate(scope.iteration()));
     }
-    parent.receiveReport(report.build(batch, forwarded), report.getOfferedDeltas());
+    parent.receiveReport(
+        report.build(batch, forwarded, failures.takeLateReplyCount()), report.getOfferedDeltas());
   }
 
   private List<int[]> approve(List<long[]> deltas) {
@@ -313,14 +331,22 @@ final class CollectorIteration {
         : approver.approve(down.signal().orElseThrow(), deltas, rosterShare);
   }
 
-  private void markHoldersFailed() {
-    holdersFailed = true;
-    report.markFailed(scope.cohort());
+  private void recordHolderTimeout() {
+    holdersTimedOut = true;
+    for (int side = 0; side < Team.SIDE_COUNT; side++) {
+      if (failures.recordTimeout(team.getHolder(side), context.getNanoTime())) {
+        report.markFailed(scope.cohort());
+      }
+    }
   }
 
   private void sendToHolders(AgentMessage message) {
-    context.send(scope, team.firstHolder(), message);
-    context.send(scope, team.secondHolder(), message);
+    for (int side = 0; side < Team.SIDE_COUNT; side++) {
+      if (message instanceof AgentMessage.ReplyList) {
+        failures.recordRequest(team.getHolder(side), scope.iteration(), context.getNanoTime());
+      }
+      context.send(scope, team.getHolder(side), message);
+    }
   }
 
   private boolean awaitsSubtree() {
@@ -329,5 +355,9 @@ final class CollectorIteration {
 
   private Scope getChildScope(int child) {
     return scope.withCohort(child, down.orders().get(child - scope.cohort()).team());
+  }
+
+  private int getCollector(int child) {
+    return context.getTeam(getChildScope(child)).collector();
   }
 }

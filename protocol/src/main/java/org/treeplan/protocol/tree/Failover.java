@@ -4,18 +4,15 @@ import java.util.OptionalLong;
 
 /** Chooses which of a role's numbered candidates is active and which is on standby. */
 public final class Failover {
-  /** Shorter silences, such as garbage collection pauses, cause no switch. */
-  private static final long SUSPICION_NANOS = 100_000_000;
-
   /** A candidate that was replaced more recently than this is assumed to be still down. */
-  private static final long RECOVERY_NANOS = 3_000_000_000L;
+  private static final long RECOVERY_NANOS = 2_000_000_000L;
 
   private final int candidateCount;
   private int active;
   private int standby;
   private int lastDrawn;
-  private OptionalLong silentSinceNanos = OptionalLong.empty();
-  private OptionalLong switchedAtNanos = OptionalLong.empty();
+  private OptionalLong standbyFailedNanos = OptionalLong.empty();
+  private boolean activeHasReplied;
 
   public Failover(int candidateCount, int active, int standby) {
     this.candidateCount = candidateCount;
@@ -33,36 +30,30 @@ public final class Failover {
   }
 
   public void recordReply(int candidate) {
-    if (candidate == active) {
-      silentSinceNanos = OptionalLong.empty();
-    }
+    activeHasReplied |= candidate == active;
   }
 
   /**
-   * Records that {@code candidate}, asked at {@code askedNanos}, has not replied by {@code
-   * nowNanos}.
+   * Replaces {@code candidate}: by the standby unless that has just failed too, since it is warm.
    */
-  public void recordMiss(int candidate, long askedNanos, long nowNanos) {
+  public void recordFailure(int candidate, long nowNanos) {
     if (candidate != active) {
       return;
     }
-    silentSinceNanos = OptionalLong.of(silentSinceNanos.orElse(askedNanos));
-    if (nowNanos - silentSinceNanos.getAsLong() < SUSPICION_NANOS) {
-      return;
-    }
-    if (switchedAtNanos.isPresent()
-        && silentSinceNanos.getAsLong() - switchedAtNanos.getAsLong() < RECOVERY_NANOS) {
+    if (standbyFailedNanos.isPresent()
+        && (!activeHasReplied || nowNanos - standbyFailedNanos.getAsLong() < RECOVERY_NANOS)) {
       active = drawCandidate();
     } else {
       active = standby;
       standby = candidate;
+      standbyFailedNanos = OptionalLong.of(nowNanos);
     }
-    switchedAtNanos = OptionalLong.of(nowNanos);
-    silentSinceNanos = OptionalLong.empty();
+    activeHasReplied = false;
   }
 
   public void replaceStandby() {
     standby = drawCandidate();
+    standbyFailedNanos = OptionalLong.empty();
   }
 
   private int drawCandidate() {

@@ -137,6 +137,10 @@ final class Holder {
           parent,
           context.getTeam(parent).getHolder(team.findSide(context.getIndex())),
           new AgentMessage.PooledMask(scope.cohort(), sum));
+      if (scope.kind().isJoin()) {
+        context.send(
+            scope, team.collector(), new AgentMessage.MaskSum(requestedParts, new long[1]));
+      }
     }
   }
 }

@@ -28,6 +28,7 @@ final class ReportBuilder {
   private final long[] header = new long[ReplyLayout.HEADER_WIDTH];
   private final BitSet failedCohorts = new BitSet();
   private int statisticsCount;
+  private int childLateReplyCount;
 
   /** Creates a builder whose {@code approval} maps deltas to the groups of them that go up. */
   ReportBuilder(int cohort, Function<List<long[]>, List<int[]>> approval) {
@@ -40,6 +41,7 @@ final class ReportBuilder {
     batches.addAll(report.batches());
     proposals.addAll(report.proposals());
     report.pool().ifPresent(pool -> poolsByPart.put(report.cohort(), pool));
+    childLateReplyCount += report.lateReplyCount();
     failedCohorts.or(report.failedCohorts());
   }
 
@@ -101,7 +103,7 @@ final class ReportBuilder {
         .sum();
   }
 
-  Report build(Batch ownBatch, Optional<Pool> pool) {
+  Report build(Batch ownBatch, Optional<Pool> pool, int lateReplyCount) {
     List<Proposal> approved = approveProposals();
     BitSet carried =
         computeUnion(
@@ -111,7 +113,15 @@ final class ReportBuilder {
         streamBatches(ownBatch)
             .map(batch -> carried.get(batch.cohort()) ? batch : batch.withoutTokens())
             .toList();
-    return new Report(cohort, approved, pool, reported, header, statisticsCount, failedCohorts);
+    return new Report(
+        cohort,
+        approved,
+        pool,
+        reported,
+        header,
+        statisticsCount,
+        lateReplyCount + childLateReplyCount,
+        failedCohorts);
   }
 
   private static BitSet computeUnion(Stream<BitSet> sets) {

@@ -5,32 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest {
-  private static final long MILLIS = 1_000_000;
+  private static final long SECOND_NANOS = 1_000_000_000;
 
   private final Failover failover = new Failover(8, 0, 1);
 
   @Test
-  void keepsCandidateAfterShortSilences() {
-    failover.recordMiss(0, 0, 40 * MILLIS);
-    failover.recordReply(0);
-    failover.recordMiss(0, 1000 * MILLIS, 1040 * MILLIS);
-    assertThat(failover.getActive()).isZero();
-  }
-
-  @Test
-  void drawsNewCandidateWhenStandbyFailsToo() {
-    failover.recordMiss(0, 0, 500 * MILLIS);
+  void drawsNewCandidateWhenStandbyNeverReplies() {
+    failover.recordFailure(0, 0);
+    failover.recordFailure(0, SECOND_NANOS);
     assertThat(failover.getActive()).isEqualTo(1);
-    failover.recordMiss(0, 0, 600 * MILLIS);
-    assertThat(failover.getActive()).isEqualTo(1);
-    failover.recordMiss(1, 600 * MILLIS, 1100 * MILLIS);
+    failover.recordFailure(1, 60 * SECOND_NANOS);
     assertThat(failover.getActive()).isEqualTo(2);
   }
 
   @Test
   void returnsToWarmCandidateAfterRecoveryTime() {
-    failover.recordMiss(0, 0, 500 * MILLIS);
-    failover.recordMiss(1, 60_000 * MILLIS, 60_500 * MILLIS);
+    failover.recordFailure(0, 0);
+    failover.recordReply(1);
+    failover.recordFailure(1, 60 * SECOND_NANOS);
     assertThat(failover.getActive()).isZero();
   }
 }

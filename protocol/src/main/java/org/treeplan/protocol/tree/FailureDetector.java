@@ -1,0 +1,65 @@
+package org.treeplan.protocol.tree;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells a collector which of its relays, holders and children have failed, and which are only late.
+ * Replacing a late role would add key agreement to a system that is already overloaded.
+ */
+final class FailureDetector {
+  /** Shorter silences, such as garbage collection pauses, are no failure. */
+  private static final long MIN_SILENCE_NANOS = 150_000_000;
+
+  private static final int MIN_UNANSWERED_COUNT = 2;
+  private static final int MAX_UNANSWERED_COUNT = 64;
+
+  private record PendingRequest(long iteration, long sentNanos) {}
+
+  private final Map<Integer, Deque<PendingRequest>> unansweredByAgent = new HashMap<>();
+  private final Set<Integer> timedOutAgents = new HashSet<>();
+  private int lateReplyCount;
+
+  void recordRequest(int agent, long iteration, long nowNanos) {
+    if (getUnanswered(agent).size() < MAX_UNANSWERED_COUNT) {
+      getUnanswered(agent).add(new PendingRequest(iteration, nowNanos));
+    }
+  }
+
+  void recordReply(int agent, long iteration) {
+    if (getUnanswered(agent).removeIf(request -> request.iteration() <= iteration)
+        && timedOutAgents.remove(agent)) {
+      lateReplyCount++;
+    }
+  }
+
+  /** Records that a step timed out, and returns whether {@code agent} should be replaced. */
+  boolean recordTimeout(int agent, long nowNanos) {
+    Deque<PendingRequest> unanswered = getUnanswered(agent);
+    boolean failed =
+        unanswered.size() >= MIN_UNANSWERED_COUNT
+            && nowNanos - unanswered.getFirst().sentNanos() >= MIN_SILENCE_NANOS;
+    if (failed) {
+      timedOutAgents.remove(agent);
+    } else if (!unanswered.isEmpty()) {
+      timedOutAgents.add(agent);
+    }
+    return failed;
+  }
+
+  /** Returns how many replies have just missed their timeout since the last call. */
+  int takeLateReplyCount() {
+    int count = lateReplyCount;
+    lateReplyCount = 0;
+    return count;
+  }
+
+  private Deque<PendingRequest> getUnanswered(int agent) {
+    return unansweredByAgent.computeIfAbsent(
+        agent, unused -> new ArrayDeque<>(MIN_UNANSWERED_COUNT));
+  }
+}

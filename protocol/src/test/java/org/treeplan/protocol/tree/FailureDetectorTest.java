@@ -1,0 +1,39 @@
+package org.treeplan.protocol.tree;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FailureDetectorTest {
+  private static final long MILLI_NANOS = 1_000_000;
+  private static final int AGENT = 7;
+
+  private final FailureDetector detector = new FailureDetector();
+
+  @Test
+  void keepsAgentThatIsAlwaysSlightlyLate() {
+    for (long iteration = 1; iteration <= 5; iteration++) {
+      assertThat(missIteration(iteration, 400)).isFalse();
+      detector.recordReply(AGENT, iteration);
+    }
+    assertThat(detector.takeLateReplyCount()).isEqualTo(5);
+  }
+
+  @Test
+  void failsAgentAfterTwoLongIterations() {
+    assertThat(LongStream.rangeClosed(1, 2).mapToObj(iteration -> missIteration(iteration, 400)))
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void toleratesPauseThatSpansShortIterations() {
+    assertThat(LongStream.rangeClosed(1, 4).mapToObj(iteration -> missIteration(iteration, 40)))
+        .containsExactly(false, false, false, true);
+  }
+
+  private boolean missIteration(long iteration, long durationMillis) {
+    detector.recordRequest(AGENT, iteration, iteration * durationMillis * MILLI_NANOS);
+    return detector.recordTimeout(AGENT, (iteration + 1) * durationMillis * MILLI_NANOS);
+  }
+}
