@@ -31,7 +31,7 @@ import org.treeplan.node.tls.Tls;
 /** Ledger replicas and hosts as child processes on loopback, with TLS and their own directories. */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
-  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final long POLL_INTERVAL_MILLIS = 50;
 
   /** A blocking call to one host. */
   public interface HostCall<R> {
@@ -90,9 +90,8 @@ public final class LocalCluster {
     Files.deleteIfExists(manifestFile);
     var cluster = new LocalCluster(spec, deployment, cleanup.addResource(new ProcessGroup()));
 
-    for (ProcessEntry process : cluster.manifest.processes()) {
-      cluster.waitUntilHealthy(process);
-    }
+    List<ProcessEntry> entries = cluster.manifest.processes();
+    ConcurrentCalls.mapItems(entries, entries.size(), cluster::waitUntilHealthy);
     cluster.requireAllAlive();
     ConfigFiles.writeFile(manifestFile, cluster.manifest);
     return cluster;
@@ -161,7 +160,8 @@ public final class LocalCluster {
         host == null ? null : host.agents().stream().map(AgentConfig::id).toList());
   }
 
-  private void waitUntilHealthy(ProcessEntry process) throws IOException, InterruptedException {
+  /** Returns the body of the first successful health check. */
+  private byte[] waitUntilHealthy(ProcessEntry process) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       requireAllAlive();
@@ -170,8 +170,7 @@ public final class LocalCluster {
         try (Socket socket = new Socket()) {
           socket.connect(getEndpoint(process).toSocketAddress());
         }
-        getClient(process).getJson("/health");
-        return;
+        return getClient(process).sendRequest("GET", "/health", null);
       } catch (IOException error) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(

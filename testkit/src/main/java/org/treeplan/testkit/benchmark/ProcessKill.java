@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
@@ -44,6 +45,11 @@ final class ProcessKill implements FaultSchedule {
       throw new IllegalStateException("the run was final before a process was killed");
     }
     cluster.restartProcess(victim);
+  }
+
+  @Override
+  public Set<String> getOfflineAgentIds() {
+    return victim == null || victim.agentIds() == null ? Set.of() : Set.copyOf(victim.agentIds());
   }
 
   /** Returns the time from the kill to the next commit. */
