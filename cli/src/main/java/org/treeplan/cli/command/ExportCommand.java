@@ -1,13 +1,14 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ClientOptions;
@@ -88,12 +89,28 @@ public final class ExportCommand implements Callable<Integer> {
                 ? List.of(runs.getRun(Objects.requireNonNull(runId)))
                 : runs.listRuns(date));
     String text = formatTotal(TotalExport.create(run, runs.getLatestRound(run.id())));
+    writeOutput(text);
+    return ExitCode.OK;
+  }
+
+  private void writeOutput(String text) throws IOException {
     if (outputFile == null) {
       spec.commandLine().getOut().append(text).flush();
-    } else {
-      DurableFiles.writeAtomically(outputFile, text.getBytes(StandardCharsets.UTF_8));
+      if (System.out.checkError()) {
+        throw new IOException("the export is incomplete: writing to standard output failed");
+      }
+      return;
     }
-    return ExitCode.OK;
+    // DurableFiles.writeAtomically creates owner-only files, but a gateway has to read this one.
+    Path temporaryFile = outputFile.resolveSibling("." + UUID.randomUUID() + ".tmp");
+    DurableFiles.createDirectories(outputFile.toAbsolutePath().resolveSibling(""));
+    try {
+      Files.writeString(
+          temporaryFile, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+      DurableFiles.moveAtomically(temporaryFile, outputFile);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   private RunView selectFinalRun(List<RunView> newestFirst) {

@@ -7,6 +7,7 @@ const AXIS = {
   font: `12px ${getComputedStyle(document.body).fontFamily}`,
   grid: { stroke: COLORS.grid, width: 1 },
   ticks: { show: false },
+  size: 30,
 };
 const BOUND_STYLE = { label: "Lower bound", stroke: COLORS.bound, dash: [5, 5], width: 1 };
 const charts = new Map();

@@ -61,9 +61,9 @@ function renderHealth(run) {
     ["Waiting to be counted", formatNumber(run.waiting_count)],
     ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
   ]);
-  renderRows("tree", [
+  renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [
     ["Healthy cohorts", `${tree.cohort_count - tree.failed_cohort_count} of ${tree.cohort_count}`],
-    ["Root agent", `${tree.root_agent_id ?? MISSING} (epoch ${tree.epoch})`],
+    ["Root agent", `${tree.root_agent_id} (epoch ${tree.epoch})`],
     ["Iterations", `${formatNumber(tree.iteration_count)}${tree.converged ? ", converged" : ""}`],
     ["Reply latency", formatDuration(tree.latency_micros / 1000)],
   ]);
@@ -71,7 +71,7 @@ function renderHealth(run) {
 
 function renderSchedule({ schedule, next_run: next, time_zone: timeZone }) {
   renderRows("schedule", schedule ? [
-    ["Next delivery day", next.date],
+    ["Next delivery day", formatTime(next.date, "UTC", { dateStyle: "medium" })],
     ["Opens", formatTime(next.open_at, timeZone)],
     ["Starts", formatTime(next.start_at, timeZone)],
     ["Cutoff", formatTime(next.cutoff, timeZone)],
@@ -127,7 +127,7 @@ async function pollLedger() {
     return;
   }
   showError(error ? `Not up to date: ${error.message}.` : "");
-  getElement("run").classList.toggle("stale", Boolean(error));
+  getElement("content").classList.toggle("stale", Boolean(error));
   const isIdle = overview && (overview.run?.state ?? "final") === "final";
   pollTimer = setTimeout(pollLedger, isIdle ? IDLE_POLL_MILLIS : ACTIVE_POLL_MILLIS);
   if (overview) renderOverview(overview);

@@ -21,7 +21,7 @@ function describeTiming(run, latest, nowMillis) {
 function listTiles(run, latest, nowMillis) {
   const pending = "available from round 0";
   const coverage = `bound covers ${formatNumber(latest?.lower_bound_agent_count)} homes`;
-  const moved = latest ? `, ${formatNumber(latest.moved_count)} moved` : "";
+  const moved = latest ? ` · ${formatNumber(latest.moved_count)} moved` : "";
   return [
     ["Peak", formatPower(run.peak_watts),
       latest ? `${formatPower(run.baseline_peak_watts)} before` : pending],

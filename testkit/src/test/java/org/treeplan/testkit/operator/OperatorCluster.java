@@ -1,0 +1,74 @@
+package org.treeplan.testkit.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.cli.Main;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.protocol.run.TreeSettings;
+
+/** A local cluster of generated homes, and the CLI with its operator's credentials. */
+final class OperatorCluster {
+  static final String DATE = "2027-01-12";
+
+  record CommandResult(int exitStatus, String output, String errorOutput) {}
+
+  final ClusterManifest manifest;
+  final ApiClient ledger;
+
+  OperatorCluster(Path directory, int agentCount, int replicaCount, ExitCleanup cleanup)
+      throws Exception {
+    Path plans = directory.resolve("plans");
+    PlanFileWriter.writeHomes(plans, 1, IntStream.range(0, agentCount));
+    var day = new DeliveryDay(LocalDate.parse(DATE), ZoneId.of("Europe/Amsterdam"), 900);
+    var spec =
+        new ClusterSpec(
+            PlanDirectory.validateFiles(plans, 1000),
+            day,
+            1,
+            4,
+            replicaCount,
+            TreeSettings.DEFAULT_MIN_MOVERS,
+            false,
+            List.of());
+    LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
+    manifest = cluster.getManifest();
+    ledger = cluster.getLedgerClient();
+  }
+
+  /** Runs the CLI with the space-separated {@code arguments}. */
+  CommandResult runCommand(String arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errorOutput = new StringWriter();
+    String credentials = "--credentials=" + Path.of(manifest.caCertificate()).getParent();
+    int exitStatus =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errorOutput))
+            .execute(
+                Stream.concat(Stream.of(arguments.split(" ")), Stream.of(credentials))
+                    .toArray(String[]::new));
+    return new CommandResult(exitStatus, output.toString(), errorOutput.toString());
+  }
+
+  /** Asserts exit status 0 and returns the standard output. */
+  String readOutput(String arguments) {
+    CommandResult result = runCommand(arguments);
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    return result.output();
+  }
+}

@@ -1,0 +1,88 @@
+package org.treeplan.testkit.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ExitCleanup;
+
+@Timeout(600)
+class OperatorCommandsIT {
+  private static final String DATE = OperatorCluster.DATE;
+  private static final ExitCleanup CLEANUP = new ExitCleanup();
+  private static OperatorCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new OperatorCluster(directory, 600, 1, CLEANUP);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    CLEANUP.close();
+  }
+
+  @Test
+  void exportsNewestFinalRun() throws Exception {
+    assertThat(cluster.runCommand("export --date " + DATE).exitStatus()).isEqualTo(1);
+    for (String id : List.of(DATE + "-1", DATE + "-2")) {
+      assertThat(
+              cluster.readOutput(
+                  "run --cutoff PT4M --finalize converged --max-iterations 5 --wait --date "
+                      + DATE))
+          .contains(id + "  final");
+      assertThat(cluster.readOutput("export --format json --date " + DATE)).contains(id);
+    }
+    assertThat(cluster.readOutput("run --cutoff PT1H --date " + DATE).strip())
+        .isEqualTo(DATE + "-3");
+
+    var export = cluster.runCommand("export --date " + DATE);
+    assertThat(export.errorOutput()).contains(DATE + "-3 is still");
+    assertThat(
+            export
+                .output()
+                .lines()
+                .skip(1)
+                .mapToLong(row -> Long.parseLong(row.substring(row.lastIndexOf(',') + 1)))
+                .toArray())
+        .isEqualTo(new RunClient(cluster.ledger).getLatestRound(DATE + "-2").totalWatts());
+    assertThat(
+            cluster.readOutput(
+                "export --format uftp --sender-domain a.example --recipient-domain b.example --congestion-point ean.871234567890123456 --date "
+                    + DATE))
+        .contains("Revision=\"2\"");
+    assertThat(cluster.runCommand("export --run " + DATE + "-3").exitStatus()).isEqualTo(1);
+    assertThat(cluster.readOutput("status")).contains("leader", DATE + "-3");
+  }
+
+  @Test
+  void setsAndClearsSchedule() {
+    // The window is 2 ns long, so this schedule opens no run at any time of day.
+    cluster.readOutput(
+        "schedule set --open-at 03:00 --start-at 03:00:00.000000001 --cutoff 03:00:00.000000002");
+    assertThat(cluster.readOutput("schedule show")).contains("opens 03:00", "Europe/Amsterdam");
+    assertThat(cluster.readOutput("schedule clear")).contains("none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "run --cutoff noon, --cutoff is 'noon'",
+    "run --cutoff PT1M --fanout 0, fanout is 0",
+    "schedule set --cutoff 11:00, ascending",
+    "status --run missing, no run has id missing",
+    "export, exactly one of"
+  })
+  void exitsWithStatusTwoOnBadInput(String arguments, String expectedMessage) {
+    var result = cluster.runCommand(arguments);
+    assertThat(result.errorOutput()).contains(expectedMessage);
+    assertThat(result.exitStatus()).isEqualTo(2);
+  }
+}
