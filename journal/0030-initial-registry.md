@@ -31,3 +31,4 @@ one run each:
 | 1,000,000 | 14.6 s | 68.2 s | 414 MB |
 
 An additional agent costs 57 microseconds of CPU. Key derivation and writing run in parallel.
+A replica with 1,000,000 enrolled agents and no run had 193 MB of live heap.

@@ -27,6 +27,9 @@ survive a crash at any step. The log may apply a command twice, with other comma
   rows to a list and submits it again would have invalidated every token already mailed, and a
   delayed first attempt could have invalidated the tokens of its own retry. Now all stay valid until
   one is redeemed or the operator revokes them.
+- The integration test first expected the next query of a replaced device to fail, and it succeeded:
+  the transport checks an open connection's key at each keepalive (5 s), not at each message. The
+  test now waits for the disconnection, and the manual states the delay.
 
 ## The list of homes
 

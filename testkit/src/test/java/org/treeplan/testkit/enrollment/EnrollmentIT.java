@@ -1,7 +1,6 @@
 package org.treeplan.testkit.enrollment;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.client.ApiClient;
-import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClientConfig;
@@ -89,19 +87,20 @@ class EnrollmentIT {
             ClientConfig.read(root.resolve("operator")).token(),
             neighbor.apiToken(),
             neighbor.agents().get(0).apiToken())) {
-      assertStatus(401, deployment.createHostClient("old", token), path);
+      assertThat(deployment.getStatus("old", token, path)).isEqualTo(401);
     }
-    assertStatus(
-        403,
-        deployment.createHostClient("host-0", neighbor.agents().get(0).apiToken()),
-        "/v1/agents/1/selection/" + date);
+    assertThat(
+            deployment.getStatus(
+                "host-0", neighbor.agents().get(0).apiToken(), "/v1/agents/1/selection/" + date))
+        .isEqualTo(403);
 
     // Only a host that the ledger still accepts can confirm that a run does not exist.
     String unknownRunPath = "/v1/runs/2020-01-01-1/selections";
-    assertStatus(404, oldDevice, unknownRunPath);
+    String oldToken = deployment.readHost("old").apiToken();
+    assertThat(deployment.getStatus("old", oldToken, unknownRunPath)).isEqualTo(404);
     joinHome("new", deployment.runAsOperator("enroll replace home"), " --restore ~/old/config");
     deployment.startProcess("host", "new");
-    assertThatThrownBy(() -> oldDevice.getJson(unknownRunPath)).isInstanceOf(IOException.class);
+    deployment.waitUntil(() -> deployment.getStatus("old", oldToken, unknownRunPath) == 503);
     deployment.killProcess("old");
 
     ApiClient newDevice = deployment.createHostClient("new");
@@ -235,11 +234,5 @@ class EnrollmentIT {
     body.minMovers = 2;
     String runId = runs.openRun(body);
     deployment.waitUntil(() -> runs.getRun(runId).isFinal());
-  }
-
-  private static void assertStatus(int expectedStatus, ApiClient client, String path) {
-    assertThatThrownBy(() -> client.getJson(path))
-        .isInstanceOfSatisfying(
-            ApiException.class, error -> assertThat(error.getStatus()).isEqualTo(expectedStatus));
   }
 }

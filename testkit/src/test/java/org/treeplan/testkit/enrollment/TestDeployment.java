@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.treeplan.cli.Main;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.JavaCommand;
@@ -89,16 +94,28 @@ final class TestDeployment implements AutoCloseable {
     return HostConfig.read(root.resolve(name + "/config"));
   }
 
-  ApiClient createHostClient(String name, String token) throws IOException {
-    var authority = Pem.readCertificate(root.resolve("operator/ca.pem"));
-    return new ApiClient(
-        Tls.createClientContext(authority, Certificates.ANY_PEER),
-        List.of(readHost(name).apiAddress()),
-        token);
+  ApiClient createHostClient(String name) throws IOException {
+    HostConfig host = readHost(name);
+    return new ApiClient(createTlsContext(), List.of(host.apiAddress()), host.apiToken());
   }
 
-  ApiClient createHostClient(String name) throws IOException {
-    return createHostClient(name, readHost(name).apiToken());
+  /** Returns the HTTP status of one GET request to the host {@code name}, without retries. */
+  int getStatus(String name, String token, String path) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(readHost(name).apiAddress().toHttpsUrl() + path))
+            .header("Authorization", "Bearer " + token)
+            .timeout(WAIT_TIMEOUT)
+            .build();
+    return HttpClient.newBuilder()
+        .sslContext(createTlsContext())
+        .build()
+        .send(request, HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+
+  private SSLContext createTlsContext() throws IOException {
+    return Tls.createClientContext(
+        Pem.readCertificate(root.resolve("operator/ca.pem")), Certificates.ANY_PEER);
   }
 
   /** Polls {@code condition}; an {@link IOException} counts as false. */
