@@ -1,6 +1,7 @@
 package org.treeplan.node.fault;
 
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,12 +26,33 @@ public final class FaultRoutes {
     registerRoute("/v1/faults/links", LinkFaultInjector.Request.class, injector::replaceFaults);
   }
 
+  /** PUT starts a measurement; DELETE ends it and returns its result. */
+  public void registerTrafficRoutes(AgentTrafficMeter meter) {
+    String path = "/v1/traffic-measurement";
+    routes.put(
+        path,
+        context -> {
+          authenticateRequest(context);
+          meter.startMeasurement();
+          context.status(HttpStatus.NO_CONTENT);
+        });
+    routes.delete(
+        path,
+        context -> {
+          authenticateRequest(context);
+          context.json(meter.stopMeasurement());
+        });
+  }
+
+  private void authenticateRequest(Context context) {
+    Requests.authenticateBearer(context, token -> Optional.of(token).filter(isAuthorizedToken));
+  }
+
   private <T> void registerRoute(String path, Class<T> requestType, Consumer<T> action) {
     routes.put(
         path,
         context -> {
-          Requests.authenticateBearer(
-              context, token -> Optional.of(token).filter(isAuthorizedToken));
+          authenticateRequest(context);
           action.accept(Requests.readJson(context, requestType));
           context.status(HttpStatus.NO_CONTENT);
         });

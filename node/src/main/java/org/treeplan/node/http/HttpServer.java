@@ -98,6 +98,8 @@ public final class HttpServer implements Closeable {
           connector.setHost(address.getHostString());
           connector.setPort(address.getPort());
           connector.setAcceptQueueSize(MAX_CONNECTIONS);
+          // Nagle's algorithm would hold a response's last segment for a delayed ACK, 40 ms.
+          connector.setAcceptedTcpNoDelay(true);
           return connector;
         });
   }

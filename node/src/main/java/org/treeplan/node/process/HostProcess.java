@@ -15,6 +15,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.fault.AgentFaultInjector;
+import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HostApi;
@@ -49,6 +50,7 @@ public final class HostProcess {
   private final Credentials credentials;
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
   private final AgentFaultInjector agentFaults;
+  private final AgentTrafficMeter trafficMeter = new AgentTrafficMeter();
 
   private HostProcess(ProcessSettings settings) throws IOException {
     this.settings = settings;
@@ -99,6 +101,7 @@ public final class HostProcess {
             config.agents().stream().map(AgentConfig::toIdentity).toList());
     createdNode.complete(node);
 
+    transport.setSendObserver(trafficMeter::recordMessage);
     transport.start(node::receive);
     Optional<InetSocketAddress> listenAddress =
         settings
@@ -134,6 +137,7 @@ public final class HostProcess {
             FaultRoutes faultRoutes = new FaultRoutes(routes, this::isHostToken);
             faultRoutes.registerAgentRoute(agentFaults);
             faultRoutes.registerLinkRoute(linkFaults);
+            faultRoutes.registerTrafficRoutes(trafficMeter);
           }
         });
     LOG.info(

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   private final Connector connector;
   private final LocalLink localLink;
   private @Nullable Receiver<M> receiver;
+  private ObjIntConsumer<M> sendObserver = (message, bytes) -> {};
 
   public Transport(
       Codec<M> codec,
@@ -71,6 +73,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
         TransportMetrics.PREFIX + "queued.bytes", context.outputBudget(), ByteBudget::getUsedBytes);
   }
 
+  /** Reports each sent message with its encoded length. Call it before {@link #start}. */
+  public void setSendObserver(ObjIntConsumer<M> observer) {
+    sendObserver = observer;
+  }
+
   /** Sets the receiver and starts keepalives. Call it once, before sending or listening. */
   public void start(Receiver<M> receiver) {
     this.receiver = receiver;
@@ -86,6 +93,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   public void send(int peer, M message) {
     writer.clear();
     codec.write(writer, message);
+    sendObserver.accept(message, writer.getLength());
     if (writer.getLength() > Frames.MAX_MESSAGE_BYTES) {
       context.metrics().droppedMessages++;
       LOG.error(

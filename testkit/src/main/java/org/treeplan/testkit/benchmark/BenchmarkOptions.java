@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 final class BenchmarkOptions {
   enum Scenario {
     SOLVE,
+    TRAFFIC,
     FAILOVER,
     FAULTS,
     RUNS
@@ -26,6 +27,7 @@ final class BenchmarkOptions {
       description = {
         "Default: all of these.",
         "solve: the solve command, cold",
+        "traffic: bytes sent per agent",
         "failover: the root's host, or the ledger leader, is killed",
         "faults: runs under the standard faults",
         "runs: fault-free runs and the fetch of all final selections"

@@ -13,6 +13,7 @@ import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
 
@@ -52,6 +53,7 @@ final class WorkloadBenchmark {
         repeatTask((cluster, date) -> measureFailover("root_kill", Role.HOST, cluster, date));
         repeatTask((cluster, date) -> measureFailover("leader_kill", Role.LEDGER, cluster, date));
       }
+      case TRAFFIC -> repeatTask(this::measureTraffic);
       case FAULTS -> repeatTask(this::measureStandardFaults);
       case RUNS -> repeatTask(this::measureWarmRun);
     }
@@ -96,6 +98,22 @@ final class WorkloadBenchmark {
     Map<String, Double> values = run.computeFaultFreeFigures();
     values.put("fetch_all_selections_ms", SelectionRush.measureMillis(cluster, run.getResult()));
     figures.addRun("warm", values);
+  }
+
+  private void measureTraffic(LocalCluster cluster, LocalDate date)
+      throws IOException, InterruptedException {
+    String path = "/v1/traffic-measurement";
+    cluster.callHosts((host, client) -> client.sendRequest("PUT", path, null));
+    measureRun(cluster, date, FaultSchedule.NONE);
+    Map<String, Double> values = new TreeMap<>();
+    for (var maxima :
+        cluster.callHosts(
+            (host, client) ->
+                client.sendJson("DELETE", path, null, AgentTrafficMeter.Maxima.class))) {
+      values.merge("member_kb_per_run", maxima.memberBytes() / 1e3, Math::max);
+      values.merge("role_kb_per_iteration", maxima.iterationBytes() / 1e3, Math::max);
+    }
+    figures.addRun("traffic", values);
   }
 
   private void measureStandardFaults(LocalCluster cluster, LocalDate date)
