@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** The {@code ledger} command. */
-@Command(name = "ledger", description = "Runs a ledger replica in the foreground.")
+@Command(name = "ledger", description = "Run a ledger replica in the foreground.")
 public final class LedgerCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();
 

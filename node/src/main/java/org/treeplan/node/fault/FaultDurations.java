@@ -1,6 +1,7 @@
 package org.treeplan.node.fault;
 
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** Validates the durations in fault requests. */
@@ -10,8 +11,8 @@ final class FaultDurations {
 
   private FaultDurations() {}
 
-  static long convertToNanos(String name, int millis) {
-    if (millis < 0 || millis > MAX_MILLIS) {
+  static long convertToNanos(String name, @Nullable Integer millis) {
+    if (millis == null || millis < 0 || millis > MAX_MILLIS) {
       throw new RefusedException(
           RefusedException.Reason.INVALID,
           name + " is " + millis + ", expected 0 to " + MAX_MILLIS);

@@ -166,6 +166,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
+    if (isOutbound() && isHelloSent && !isHelloReceived && !channel.eventLoop().isShuttingDown()) {
+      context
+          .log()
+          .logWarning(
+              "Peer {} did not admit this node; if this persists, this node's key is revoked or not enrolled",
+              peer);
+    }
     close();
     reader.releaseBuffer();
   }
@@ -215,11 +222,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void onMessageSkipped(int length) {
     context.metrics().droppedMessages++;
-    LOG.warn(
-        "Dropped a message of {} bytes from peer {}: the input buffer has {} bytes free; raise -Xmx",
-        length,
-        peer,
-        context.inputBudget().getFreeBytes());
+    context
+        .log()
+        .logWarning(
+            "Dropped a message of {} bytes from peer {}: the input buffer has {} bytes free; raise -Xmx",
+            length,
+            peer,
+            context.inputBudget().getFreeBytes());
   }
 
   private void checkAuthorization() {
@@ -250,7 +259,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private void refusePeer(String reason) {
     if (!isClosed) {
       context.metrics().refusedConnections++;
-      LOG.warn("Refused the connection with {}: {}", channel.remoteAddress(), reason);
+      context
+          .log()
+          .logWarning("Refused the connection with {}: {}", channel.remoteAddress(), reason);
       close();
     }
   }

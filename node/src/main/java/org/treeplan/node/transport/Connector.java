@@ -158,7 +158,7 @@ final class Connector {
     Connection connection = new Connection(context, channel, links, dialedPeer);
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
-    channel.config().setWriteBufferWaterMark(WATER_MARK);
+    channel.config().setAllocator(SendQueue.ALLOCATOR).setWriteBufferWaterMark(WATER_MARK);
     channel.pipeline().addLast(tls, connection);
     return connection;
   }

@@ -2,6 +2,7 @@ package org.treeplan.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,9 @@ import org.treeplan.protocol.wire.WireWriter;
 
 /** The bounded output to one peer, as batches of whole frames. */
 final class SendQueue {
+  /** Faster here than the adaptive default; see journal/0025-transport.md. */
+  static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
   /** Four TLS records. A full batch is written at once, so the peer works while this node does. */
   private static final int BATCH_BYTES = 64 << 10;
 
@@ -20,7 +24,7 @@ final class SendQueue {
     int messageCount;
 
     Batch(int initialCapacity) {
-      frames = ByteBufAllocator.DEFAULT.ioBuffer(initialCapacity);
+      frames = ALLOCATOR.ioBuffer(initialCapacity);
     }
   }
 

@@ -59,6 +59,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             settings,
             faults,
             new TransportMetrics(),
+            new ThrottledLog(LOG),
             new ByteBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
             this::deliverMessage);

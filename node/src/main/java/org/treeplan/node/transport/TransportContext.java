@@ -10,6 +10,7 @@ record TransportContext(
     TransportSettings settings,
     LinkFaults faults,
     TransportMetrics metrics,
+    ThrottledLog log,
     ByteBudget inputBudget,
     ByteBudget outputBudget,
     Transport.Receiver<ByteBuffer> receiver) {}
