@@ -30,6 +30,7 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ExitUtils;
@@ -80,15 +81,7 @@ final class LocalReplica implements Closeable {
     snapshots = new SnapshotStore(storage);
     stateMachine = new StateMachineAdapter(state, snapshots, storage.getLog(), failure::complete);
     groupId = RaftGroupId.valueOf(group);
-    peers =
-        IntStream.range(0, config.addresses().size())
-            .mapToObj(
-                index ->
-                    RaftPeer.newBuilder()
-                        .setId(getPeerId(index))
-                        .setAddress(config.addresses().get(index))
-                        .build())
-            .toList();
+    peers = createPeers(config);
     var parameters = new Parameters();
     GrpcConfigKeys.TLS.setConf(parameters, ReplicaClient.createTlsConfig(credentials));
     GrpcConfigKeys.Server.setServicesCustomizer(
@@ -96,6 +89,7 @@ final class LocalReplica implements Closeable {
         (builder, types) ->
             builder
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
+                .intercept(new DurableReplyInterceptor(this::getSyncedIndex))
                 .addService(ReplicaService.createDefinition(this, storage.getLog())));
     RaftProperties properties = RatisSettings.createProperties(config);
     // Ratis starts every group that it finds in its storage directory; this one contains none.
@@ -111,6 +105,17 @@ final class LocalReplica implements Closeable {
 
   static RaftPeerId getPeerId(int replicaIndex) {
     return RaftPeerId.valueOf("replica-" + replicaIndex);
+  }
+
+  static List<RaftPeer> createPeers(RaftConfig config) {
+    return IntStream.range(0, config.addresses().size())
+        .mapToObj(
+            index ->
+                RaftPeer.newBuilder()
+                    .setId(getPeerId(index))
+                    .setAddress(config.addresses().get(index))
+                    .build())
+        .toList();
   }
 
   void startListening() throws IOException {
@@ -131,7 +136,7 @@ final class LocalReplica implements Closeable {
   }
 
   /** Joins the Raft group, without the right to vote for another replica in {@code log.term()}. */
-  void startRaft(LogSummary log) throws IOException {
+  RaftServer.Division startRaft(LogSummary log) throws IOException {
     storage.getLog().writeTerm(log.term(), server.getId());
     storage.getLog().syncDirectories();
     storedLog = log;
@@ -147,6 +152,7 @@ final class LocalReplica implements Closeable {
                 RaftGroup.valueOf(groupId, peers),
                 false)));
     division = server.getDivision(groupId);
+    return division;
   }
 
   /** Appends {@code submission}; the future fails unless this replica leads until it commits. */
@@ -226,6 +232,11 @@ final class LocalReplica implements Closeable {
   /** Returns the future of the first fatal error; completing it marks the replica as failed. */
   CompletableFuture<Throwable> getFailure() {
     return failure;
+  }
+
+  private long getSyncedIndex() {
+    RaftServer.Division running = division;
+    return running == null ? RaftLog.INVALID_LOG_INDEX : running.getRaftLog().getFlushIndex();
   }
 
   StateMachineAdapter getStateMachine() {

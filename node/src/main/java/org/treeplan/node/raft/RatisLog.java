@@ -216,8 +216,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Recovers, starts Raft, and compacts the log until the replica fails or is closed. */
   private void superviseReplica() {
+    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 1);
     try {
-      replica.startRaft(new Recovery(config, replica, storage, client).recoverLog());
+      var watchdog =
+          new ConnectionWatchdog(
+              replica.startRaft(new Recovery(config, replica, storage, client).recoverLog()));
+      var unusedTimer =
+          watchdogExecutor.scheduleWithFixedDelay(
+              watchdog::resetStaleConnections,
+              ConnectionWatchdog.TIMEOUT_MILLIS,
+              ConnectionWatchdog.TIMEOUT_MILLIS,
+              TimeUnit.MILLISECONDS);
       var policy = new SnapshotPolicy();
       StateMachineAdapter stateMachine = replica.getStateMachine();
       while (!replica.getFailure().isDone()) {
@@ -237,6 +246,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     } catch (Throwable e) {
       replica.getFailure().complete(e);
     }
+    watchdogExecutor.shutdownNow();
     var error =
         new IOException(
             "Ledger replica " + config.replicaIndex() + " " + getHealth().detail(),

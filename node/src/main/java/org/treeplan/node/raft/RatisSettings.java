@@ -45,6 +45,9 @@ final class RatisSettings {
     // Retries use new call ids, so cached replies would only occupy memory.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));
 
+    // With composition, a follower acknowledges a request without storing it if an earlier request
+    // with the same first index, even from another term, is still being written.
+    Log.setAppendEntriesComposeEnabled(properties, false);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);

@@ -23,7 +23,6 @@ import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
-import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.function.CheckedConsumer;
@@ -140,20 +139,7 @@ final class ReplicaClient implements Closeable {
             method,
             CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS)),
         request,
-        new StreamObserver<R>() {
-          @Override
-          public void onNext(R value) {
-            response.complete(value);
-          }
-
-          @Override
-          public void onError(Throwable failure) {
-            response.completeExceptionally(failure);
-          }
-
-          @Override
-          public void onCompleted() {}
-        });
+        new FutureObserver<>(response));
     return response;
   }
 

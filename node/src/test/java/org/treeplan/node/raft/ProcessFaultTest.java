@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,18 +36,18 @@ class ProcessFaultTest {
     cluster.close();
   }
 
-  @Test
+  @ClusterTest
   void resumedLeaderServesNoStaleRead() throws Exception {
     pauseLeader(Duration.ZERO);
   }
 
-  @Test
+  @ClusterTest
   @Tag("slow")
   void replicaSurvivesAPauseOfOverOneMinute() throws Exception {
     pauseLeader(Duration.ofSeconds(65));
   }
 
-  @Test
+  @ClusterTest
   void confirmedCommandsSurviveKillingTheLeaderAndThenEveryReplica() throws Exception {
     int leader = awaitLeader();
     replicas[leader].close();
@@ -59,7 +58,7 @@ class ProcessFaultTest {
   }
 
   /** A file size limit fails a segment write as a full disk does, and needs no privileges. */
-  @Test
+  @ClusterTest
   void writeErrorStopsTheReplicaUntilItIsRestarted() throws Exception {
     replicas[2].close();
     replicas[2] = new ReplicaProcess(cluster.getConfig(2), "10000");

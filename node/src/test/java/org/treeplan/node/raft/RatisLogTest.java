@@ -8,7 +8,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.node.tls.CertificateAuthority;
@@ -19,7 +20,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 class RatisLogTest {
   @TempDir Path directory;
 
-  @Test
+  @ClusterTest
   void everyReplicaAppendsAndReads() throws Exception {
     try (var cluster = new TestCluster(directory, 3)) {
       cluster.startReplicas();
@@ -51,7 +52,7 @@ class RatisLogTest {
     }
   }
 
-  @Test
+  @ClusterTest
   void silentlyPartitionedLeaderRefusesReadsWhileTheMajorityCommits() throws Exception {
     try (var cluster = new TestCluster(directory, 5)) {
       cluster.startReplicas();
@@ -66,7 +67,7 @@ class RatisLogTest {
     }
   }
 
-  @Test
+  @ClusterTest
   void laggingFollowerInstallsASnapshotAfterThePurge() throws Exception {
     try (var cluster = new TestCluster(directory, 3)) {
       cluster.startReplicas();
@@ -89,7 +90,7 @@ class RatisLogTest {
     }
   }
 
-  @Test
+  @ClusterTest
   void onlyReplicaCertificatesReachRaft() throws Exception {
     try (var cluster = new TestCluster(directory, 1)) {
       cluster.startReplicas();
@@ -108,7 +109,7 @@ class RatisLogTest {
     }
   }
 
-  @Test
+  @ClusterTest
   void stateMachineFailureStopsTheReplica() throws Exception {
     try (var cluster = new TestCluster(directory, 1)) {
       cluster.startReplicas();
@@ -121,7 +122,7 @@ class RatisLogTest {
     }
   }
 
-  @Test
+  @ClusterTest
   void startRefusesALockedDirectoryAnOccupiedPortAndAnotherLedgersData() throws Exception {
     try (var cluster = new TestCluster(directory, 1)) {
       try (var socket =
@@ -135,6 +136,26 @@ class RatisLogTest {
     }
     try (var other = new TestCluster(directory, 1)) {
       assertThatThrownBy(other::startReplicas).hasMessageContaining("another cluster CA");
+    }
+  }
+
+  @ClusterTest
+  void segmentAndItsDirectoryAreSyncedBeforeACommandIsConfirmed() throws Exception {
+    try (var cluster = new TestCluster(directory, 1);
+        var recording = new Recording()) {
+      cluster.startReplicas();
+      cluster.commitCommands(0, 7, 1 << 20);
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      cluster.commitCommands(0, 1, 1 << 20);
+      recording.stop();
+      Path events = directory.resolve("events.jfr");
+      recording.dump(events);
+      assertThat(cluster.listFiles(0, "log_")).hasSize(2);
+      Path segment = cluster.listFiles(0, "inprogress").get(0);
+      assertThat(RecordingFile.readAllEvents(events))
+          .extracting(event -> event.getString("path"))
+          .contains(segment.toString(), segment.getParent().toString());
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.node.storage.DurableFiles;
@@ -37,7 +36,7 @@ class RecoveryTest {
   }
 
   /** Plain Ratis loses the write: 0 and 1 commit, 0 stops, and the old 1 and 2 elect a leader. */
-  @Test
+  @ClusterTest
   void rolledBackReplicaCannotEraseAConfirmedWrite() throws Exception {
     Path backup = directory.resolve("old.zip");
     createBackup(backup, false);
@@ -53,7 +52,7 @@ class RecoveryTest {
     cluster.assertConfirmedCommands();
   }
 
-  @Test
+  @ClusterTest
   void emptyReplicaCatchesUpBeforeItVotesEvenWithABootstrapMarker() throws Exception {
     cluster.createSnapshot(0);
     cluster.isolateReplicas(2);
@@ -69,7 +68,7 @@ class RecoveryTest {
     cluster.assertConfirmedCommands();
   }
 
-  @Test
+  @ClusterTest
   void tornTailsAtEveryReplicaAreRemoved() throws Exception {
     cluster.stopReplicas();
     for (int index = 0; index < 3; index++) {
@@ -81,7 +80,7 @@ class RecoveryTest {
     cluster.assertConfirmedCommands();
   }
 
-  @Test
+  @ClusterTest
   void corruptFilesAreReplaced() throws Exception {
     Path snapshot = cluster.createSnapshot(1);
     for (Callable<Path> file :
@@ -98,7 +97,7 @@ class RecoveryTest {
     }
   }
 
-  @Test
+  @ClusterTest
   void lostMajorityBlocksUntilEveryReplicaIsRestored() throws Exception {
     cluster.stopReplicas();
     deleteData(0);
@@ -125,7 +124,7 @@ class RecoveryTest {
     cluster.assertConfirmedCommands();
   }
 
-  @Test
+  @ClusterTest
   void ledgerIsFormattedOnlyOnce() throws Exception {
     cluster.stopReplicas();
     for (int index = 0; index < 3; index++) {
@@ -135,7 +134,7 @@ class RecoveryTest {
     assertRecoveryBlocks(0, "treeplan restore");
   }
 
-  @Test
+  @ClusterTest
   void replicaIsReplacedAtANewAddressByARollingRestart() throws Exception {
     cluster.stopReplica(2);
     deleteData(2);

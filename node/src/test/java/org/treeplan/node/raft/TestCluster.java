@@ -16,8 +16,10 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
@@ -25,6 +27,10 @@ import org.treeplan.node.tls.Certificates;
 /** Replicas in this JVM, with real files and TLS, and a {@link TcpProxy} on every link. */
 final class TestCluster implements Closeable {
   private static final String LOOPBACK = "127.0.0.1";
+
+  /** Below the ephemeral range, so that no connection takes the port of a stopped replica. */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
 
   final CertificateAuthority authority = CertificateAuthority.create();
   private final List<RaftConfig> configs = new ArrayList<>();
@@ -35,15 +41,11 @@ final class TestCluster implements Closeable {
   private volatile Set<Integer> isolated = Set.of();
 
   TestCluster(Path directory, int replicaCount) throws IOException {
-    List<ServerSocket> reserved = new ArrayList<>();
-    for (int index = 0; index < replicaCount; index++) {
-      reserved.add(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
-    }
+    int[] ports = IntStream.generate(TestCluster::allocatePort).limit(replicaCount).toArray();
     for (int index = 0; index < replicaCount; index++) {
       List<String> addresses = new ArrayList<>();
       for (int target = 0; target < replicaCount; target++) {
-        addresses.add(
-            LOOPBACK + ":" + openLink(index, target, reserved.get(target).getLocalPort()));
+        addresses.add(LOOPBACK + ":" + openLink(index, target, ports[target]));
       }
       Path credentials = directory.resolve("config-" + index);
       authority.issueCredentials(Certificates.getReplicaPeer(index), List.of()).write(credentials);
@@ -52,8 +54,14 @@ final class TestCluster implements Closeable {
           new RaftConfig(
               index, addresses, LOOPBACK, directory.resolve("data-" + index), credentials));
     }
-    for (ServerSocket socket : reserved) {
-      socket.close();
+  }
+
+  private static int allocatePort() {
+    try (var socket =
+        new ServerSocket(NEXT_PORT.getAndIncrement(), 0, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      return allocatePort();
     }
   }
 
@@ -90,20 +98,19 @@ final class TestCluster implements Closeable {
   }
 
   /** Changes the address of {@code index} in every configuration, for the next start. */
-  void assignNewAddress(int index) throws IOException {
-    try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      configs.replaceAll(
-          config -> {
-            List<String> addresses = new ArrayList<>(config.addresses());
-            addresses.set(index, LOOPBACK + ":" + socket.getLocalPort());
-            return new RaftConfig(
-                config.replicaIndex(),
-                addresses,
-                LOOPBACK,
-                config.dataDirectory(),
-                config.credentialsDirectory());
-          });
-    }
+  void assignNewAddress(int index) {
+    int port = allocatePort();
+    configs.replaceAll(
+        config -> {
+          List<String> addresses = new ArrayList<>(config.addresses());
+          addresses.set(index, LOOPBACK + ":" + port);
+          return new RaftConfig(
+              config.replicaIndex(),
+              addresses,
+              LOOPBACK,
+              config.dataDirectory(),
+              config.credentialsDirectory());
+        });
   }
 
   void startReplica(int index) throws IOException {
