@@ -46,6 +46,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void historyCheckerUsesNoProductCode() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.treeplan.testkit.history..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("org\\.treeplan\\.(?!testkit\\.history\\.).*")
+        .check(CLASSES);
+  }
+
+  @Test
   void coreUsesOnlyTheJdk() {
     noClasses()
         .that()

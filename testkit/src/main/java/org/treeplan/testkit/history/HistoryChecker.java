@@ -1,0 +1,67 @@
+package org.treeplan.testkit.history;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.treeplan.testkit.history.Operation.Kind;
+import org.treeplan.testkit.history.Operation.RunState;
+import org.treeplan.testkit.history.Verdict.Property;
+
+/** Checks a history against the guarantees. This package depends on no product code. */
+public final class HistoryChecker {
+  private static final Set<Integer> VALID_STATUSES = Set.of(Operation.NO_RESPONSE, 200, 404, 503);
+
+  private HistoryChecker() {}
+
+  /** {@code lateRunIds} had no ledger quorum at their cutoff, so they may become final after it. */
+  public static Verdict checkFile(Path historyFile, Set<String> lateRunIds) throws IOException {
+    return checkHistory(HistoryFile.readHistory(historyFile), lateRunIds);
+  }
+
+  static Verdict checkHistory(History history, Set<String> lateRunIds) {
+    Verdict verdict = new Verdict();
+    List<Operation> operations =
+        history.operations().stream().sorted(Comparator.comparing(Operation::invokedAt)).toList();
+    Map<String, RunState> runs = new TreeMap<>();
+    for (Operation operation : operations) {
+      checkStatus(operation, verdict);
+      operation.body().runs().forEach(run -> runs.put(run.id(), run));
+    }
+    if (runs.values().stream().allMatch(run -> run.latestRound() == null)) {
+      verdict.addViolation(Property.COVERAGE, "no replica listed a run with a committed round");
+    }
+    for (RunState run : runs.values()) {
+      verdict.addCount(run.finalizedAt() == null ? "unfinished runs" : "final runs", 1);
+      List<Operation> reads =
+          operations.stream()
+              .filter(read -> read.status() == 200 || read.status() == 404)
+              .filter(read -> read.call().kind() != Kind.UNAUTHORIZED)
+              .filter(read -> read.call().kind() == Kind.RUNS || read.call().run().equals(run.id()))
+              .toList();
+      new OrderChecker(run, verdict).checkReads(reads, lateRunIds.contains(run.id()));
+      new RoundChecker(run, history.hosts(), verdict).checkReads(reads);
+    }
+    return verdict;
+  }
+
+  private static void checkStatus(Operation operation, Verdict verdict) {
+    int status = operation.status();
+    verdict.addCount("calls", 1);
+    verdict.addCount(
+        "calls without a response or with status 503",
+        status == Operation.NO_RESPONSE || status == 503 ? 1 : 0);
+    if (operation.call().kind() != Kind.UNAUTHORIZED) {
+      if (!VALID_STATUSES.contains(status)) {
+        verdict.addViolation(Property.VALID_STATUS, operation + " returned status " + status);
+      }
+    } else if (status == 401 || status == 403) {
+      verdict.addCount("unauthorized calls refused", 1);
+    } else if (status != Operation.NO_RESPONSE && status != 503) {
+      verdict.addViolation(Property.ACCESS_CONTROL, operation + " returned status " + status);
+    }
+  }
+}

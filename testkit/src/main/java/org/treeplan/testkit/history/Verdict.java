@@ -1,0 +1,69 @@
+package org.treeplan.testkit.history;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The violations in a history, and counts of the evidence that was checked. */
+public final class Verdict {
+  private static final int PRINTED_VIOLATIONS_PER_PROPERTY = 5;
+
+  /** What a history must satisfy. */
+  public enum Property {
+    /** A run or round that a client has seen is never missing later. */
+    DURABILITY,
+    /** All responses about one round agree. */
+    IMMUTABILITY,
+    /** A round's total and counts are the sums over the agents' own answers. */
+    EXACT_TOTAL,
+    /** Each agent answers once, with a plan from its file or its standard profile. */
+    VALID_SELECTION,
+    MONOTONIC_COST,
+    LINEARIZABILITY,
+    /** A run is final by its cutoff, and gets no round after the cutoff or the final round. */
+    FINALITY,
+    ACCESS_CONTROL,
+    /** An authorized query gets status 200, 404 or 503, or no response. */
+    VALID_STATUS,
+    /** The history has a run, and all selections of the latest round of each final run. */
+    COVERAGE
+  }
+
+  private final Map<Property, Set<String>> violations = new TreeMap<>();
+  private final Map<String, Long> counts = new LinkedHashMap<>();
+
+  public Set<Property> getViolatedProperties() {
+    return violations.keySet();
+  }
+
+  public boolean isPassed() {
+    return violations.isEmpty();
+  }
+
+  void addViolation(Property property, String description) {
+    violations.computeIfAbsent(property, key -> new LinkedHashSet<>()).add(description);
+  }
+
+  void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  @Override
+  public String toString() {
+    List<String> lines = new ArrayList<>();
+    counts.forEach((name, count) -> lines.add(name + ": " + count));
+    violations.forEach(
+        (property, descriptions) -> {
+          lines.add(property + " violations: " + descriptions.size());
+          descriptions.stream()
+              .limit(PRINTED_VIOLATIONS_PER_PROPERTY)
+              .forEach(description -> lines.add("  " + description));
+        });
+    lines.add("verdict: " + (isPassed() ? "PASS" : "FAIL " + violations.keySet()));
+    return String.join("\n", lines);
+  }
+}
