@@ -50,6 +50,13 @@ lacks, and drops those newer than the run summary, so figures and charts show th
 dashboard and `report.html` are each one file with the same chart code (uPlot) and a
 Content-Security-Policy that admits one script by its hash.
 
+## Trial on real processes
+
+With 2,000 agents, one of four hosts dead, and the ledger leader killed just after `schedule set`,
+the new leader opened the run within 2 s of `open_at`. It was final 4 s before the cutoff, with the
+1,500 online homes joined. The trial showed that `export --output` wrote an owner-only file, which a
+gateway under another user cannot read; it now uses the umask.
+
 ## UFTP
 
 The 92-, 96- and 100-slot messages validate against `UFTP-agr-dso.xsd` from

@@ -51,7 +51,6 @@ function drawLoadChart(run, first, latest) {
   // A step covers its whole slot, so the last value is repeated at the end of the day.
   const extendToDayEnd = (watts) => [...watts, watts.at(-1)];
   const after = extendToDayEnd(latest.total_watts);
-  const before = first.round === 0 ? extendToDayEnd(first.total_watts) : after.map(() => null);
   const paths = uPlot.paths.stepped({ align: 1 });
   const getSlotStart = (slot) => Date.parse(run.day_start) + slot * run.slot_seconds * 1000;
   drawChart("load-chart", run.id, {
@@ -62,7 +61,7 @@ function drawLoadChart(run, first, latest) {
       format: (slot) => formatTime(getSlotStart(slot), run.time_zone, { timeStyle: "short" }),
     },
     series: [
-      { label: "Before", points: before, stroke: COLORS.before, paths },
+      { label: "Before", points: extendToDayEnd(first.total_watts), stroke: COLORS.before, paths },
       { label: "After", points: after, stroke: COLORS.after, fill: `${COLORS.after}14`, paths },
       { ...BOUND_STYLE, points: after.map(() => latest.lower_bound_watts) },
     ],

@@ -53,6 +53,7 @@ class DailyScheduleTest {
     assertThat(runs.findValuesAsText("cutoff")).allMatch(cutoff -> cutoff.contains("T15:00:00+"));
     Map<String, Integer> transitionSlotCounts = Map.of("2027-03-28", 92, "2027-10-31", 100);
     for (JsonNode run : runs.get("runs")) {
+      assertThat(run.hasNonNull("baseline_peak_watts")).isEqualTo(run.hasNonNull("finalized_at"));
       assertThat(run.get("slot_count").asInt())
           .isEqualTo(transitionSlotCounts.getOrDefault(run.get("date").asText(), 96));
     }
