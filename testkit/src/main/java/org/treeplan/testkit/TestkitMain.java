@@ -3,6 +3,7 @@ package org.treeplan.testkit;
 import org.treeplan.cli.Main;
 import org.treeplan.testkit.benchmark.BenchmarkCommand;
 import org.treeplan.testkit.history.CheckCommand;
+import org.treeplan.testkit.search.SearchCommand;
 
 /** The CLI with the development commands, which are not shipped. */
 public final class TestkitMain {
@@ -10,6 +11,7 @@ public final class TestkitMain {
 
   public static void main(String[] arguments) {
     System.exit(
-        Main.createCommandLine(new BenchmarkCommand(), new CheckCommand()).execute(arguments));
+        Main.createCommandLine(new BenchmarkCommand(), new SearchCommand(), new CheckCommand())
+            .execute(arguments));
   }
 }

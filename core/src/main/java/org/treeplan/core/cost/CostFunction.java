@@ -8,15 +8,17 @@ public interface CostFunction {
   BigInteger computeExact(long[] watts);
 
   /**
-   * Returns the surrogate at {@code watts} and writes its gradient to {@code prices}. The surrogate
-   * is in squared watts and scaled so that its curvature is at most 1.
+   * Returns the surrogate at {@code watts} and writes its gradient to {@code prices}. The search
+   * does not depend on the surrogate's unit.
    *
    * @param smoothing in watts; ignored by a cost that is already smooth
    */
   double computeSurrogate(double[] watts, double smoothing, double[] prices);
 
-  /** Returns whether the surrogate has the minimizers of the cost without a multiplier. */
-  default boolean isSmooth() {
-    return true;
+  /**
+   * Returns whether this is the peak, which has a multiplier, a certificate and a comfort phase.
+   */
+  default boolean isPeak() {
+    return false;
   }
 }

@@ -3,48 +3,49 @@ package org.treeplan.core.cost;
 import java.math.BigInteger;
 import java.util.Arrays;
 
-/** The highest slot of the total. */
+/** The highest slot of the total. Its surrogate is log-sum-exp, so prices are a softmax. */
 final class PeakCost implements CostFunction {
+  private static final double MIN_EXPONENT = -64;
+  private static final int SQUARING_COUNT = 8;
+
   @Override
   public BigInteger computeExact(long[] watts) {
     return BigInteger.valueOf(Arrays.stream(watts).max().orElseThrow());
   }
 
-  /** Prices are the excess over the threshold that makes them sum to {@code smoothing}. */
   @Override
   public double computeSurrogate(double[] watts, double smoothing, double[] prices) {
-    double threshold = computeThreshold(watts, smoothing);
-    double squareSum = 0;
-    for (int slot = 0; slot < watts.length; slot++) {
-      prices[slot] = Math.max(watts[slot] - threshold, 0);
-      squareSum += prices[slot] * prices[slot];
+    double peak = watts[0];
+    for (double value : watts) {
+      peak = value > peak ? value : peak;
     }
-    return squareSum / 2 + smoothing * threshold;
+    double scale = 1 / smoothing;
+    double sum = 0;
+    for (int slot = 0; slot < watts.length; slot++) {
+      prices[slot] = approximateExp((watts[slot] - peak) * scale);
+      sum += prices[slot];
+    }
+    for (int slot = 0; slot < watts.length; slot++) {
+      prices[slot] /= sum;
+    }
+    return peak + smoothing * StrictMath.log(sum);
   }
 
   @Override
-  public boolean isSmooth() {
-    return false;
+  public boolean isPeak() {
+    return true;
   }
 
-  /** Returns the level above which {@code values} sum to {@code area} (Michelot's algorithm). */
-  private static double computeThreshold(double[] values, double area) {
-    double threshold = Double.NEGATIVE_INFINITY;
-    int previousCount = Integer.MAX_VALUE;
-    while (true) {
-      double sum = 0;
-      int count = 0;
-      for (double value : values) {
-        if (value >= threshold) {
-          sum += value;
-          count++;
-        }
-      }
-      if (count >= previousCount || count == 0) {
-        return threshold;
-      }
-      previousCount = count;
-      threshold = (sum - area) / count;
+  /** Returns e^x for x <= 0 within 1e-10. Reproducible like StrictMath.exp, and faster. */
+  private static double approximateExp(double exponent) {
+    if (exponent < MIN_EXPONENT) {
+      return 0;
     }
+    double x = exponent / (1 << SQUARING_COUNT);
+    double result = 1 + x * (1 + x * (1.0 / 2 + x * (1.0 / 6 + x * (1.0 / 24))));
+    for (int i = 0; i < SQUARING_COUNT; i++) {
+      result *= result;
+    }
+    return result;
   }
 }

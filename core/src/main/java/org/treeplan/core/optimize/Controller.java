@@ -1,110 +1,177 @@
 package org.treeplan.core.optimize;
 
-import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.plan.Aggregate;
 
-/** The root's part of the search: it sets each iteration's signal and decides when to stop. */
+/**
+ * The root's part of the search: it sets each iteration's signal and decides when to stop. Every
+ * {@link #update} refers to the preceding {@link #createSignal}. Not thread-safe.
+ */
 public final class Controller {
-  private static final double MOVER_FRACTION = 0.12;
-  private static final double MULTIPLIER_RATE = 0.5;
-  private static final double SMOOTHING_DECAY = 0.85;
-  private static final double MIN_SMOOTHING_SHARE = 0.03;
-  private static final int MAX_STALL_COUNT = 30;
+  private static final double INITIAL_PEAK_DAMPING = 0.19;
+  private static final double INITIAL_SMOOTH_DAMPING = 1;
+  private static final double MIN_DAMPING = 1e-7;
+  private static final double MAX_DAMPING_RATIO = 3;
+  private static final int MAX_FORECAST_COUNT = 128;
+
+  /** How fast the damping and the smoothing fall when the root approves more than its target. */
+  private static final double DAMPING_GAIN = 1.4;
+
+  private static final double DECAY_GAIN = 1;
+
+  /** The damping is lowered until a cohort has this many times {@code minMovers} movers. */
+  private static final double MOVER_MARGIN = 1.2;
+
+  /** The limit of that target, as a share of the most movers that one iteration has had. */
+  private static final double MAX_MOVER_SHARE = 0.15;
+
+  /** A resumption raises the smoothing in proportion to the peak minus the new bound. */
+  private static final double SMOOTHING_PER_GAP_WATT = 2;
+
+  /** A smoothing far below the regret freezes members at inefficient plans. */
+  private static final double SMOOTHING_PER_REGRET_WATT = 20;
+
+  private static final double AVERAGE_RATE = 0.4;
 
   /** The state from which a new root resumes. */
   public record Checkpoint(
-      int iteration, float[] multiplier, double smoothing, double damping, double meanSize) {}
+      PriceEstimator.State prices,
+      Progress.State progress,
+      double[] averagePrices,
+      double damping,
+      int maxMoverCount) {}
 
-  private final SearchSettings settings;
+  private final CostFunction function;
+  private final int cohortCount;
   private final int minMovers;
-  private final float[] multiplier;
-  private int iteration;
-  private double smoothing;
+  private final Gains gains;
+  private final PriceEstimator estimator;
+  private final Progress progress;
+  private final double[] averagePrices;
   private double damping;
-  private double meanSize;
-  private int stallCount;
-  private double bestCost = Double.MAX_VALUE;
+  private int maxMoverCount;
+  private boolean resumed;
+  private long[] committedTotal;
+  private @Nullable Signal signal;
 
   public Controller(
       SearchSettings settings,
-      int agentCount,
       int cohortCount,
       int minMovers,
       long[] total,
       Optional<Checkpoint> checkpoint) {
-    this.settings = settings;
+    this.cohortCount = cohortCount;
     this.minMovers = minMovers;
-    long[] watts = Aggregate.getWatts(total);
-    double mean = Arrays.stream(watts).average().orElseThrow();
-    double area = Arrays.stream(watts).mapToDouble(value -> Math.max(value - mean, 0)).sum();
-    Checkpoint start =
-        checkpoint.orElse(
-            new Checkpoint(0, new float[watts.length], Math.max(area, 1), agentCount / 8.0, 0));
-    iteration = start.iteration();
-    multiplier = start.multiplier().clone();
-    smoothing = start.smoothing();
-    damping = start.damping();
-    meanSize = start.meanSize();
+    function = settings.objective().getCostFunction();
+    committedTotal = total.clone();
+    gains = Gains.create(cohortCount);
+    estimator = new PriceEstimator(function, gains, total, checkpoint.map(Checkpoint::prices));
+    progress = new Progress(settings, total, checkpoint.map(Checkpoint::progress));
+    averagePrices =
+        checkpoint
+            .map(saved -> saved.averagePrices().clone())
+            .orElse(new double[Aggregate.getSlotCount(total)]);
+    damping =
+        checkpoint
+            .map(Checkpoint::damping)
+            .orElse(function.isPeak() ? INITIAL_PEAK_DAMPING : INITIAL_SMOOTH_DAMPING);
+    maxMoverCount = checkpoint.map(Checkpoint::maxMoverCount).orElse(0);
   }
 
   public Signal createSignal(long[] total, long[] committedTotal) {
-    return new Signal(total.clone(), multiplier.clone(), smoothing, damping, meanSize);
+    this.committedTotal = committedTotal.clone();
+    PriceEstimator.State prices = estimator.getState();
+    signal =
+        new Signal(
+            total.clone(),
+            estimator.computeApprovalOffset(),
+            gains.approvalSmoothingShare() * prices.smoothing(),
+            Vectors.toFloats(prices.forecast()),
+            prices.forecastNoise(),
+            1 + cohortCount / MAX_FORECAST_COUNT,
+            prices.smoothing(),
+            damping,
+            gains.amplitudeGain() / prices.smoothing(),
+            progress.getLocalCostPrice(),
+            function.isPeak() && (resumed || progress.needsCertificate())
+                ? Certifier.createWeights(computeAveragePrices())
+                : new int[0]);
+    return signal;
   }
 
   public void update(IterationOutcome outcome) {
-    long[] watts = Aggregate.getWatts(outcome.total());
-    CostFunction function = settings.objective().getCostFunction();
-    double cost = function.computeExact(watts).doubleValue();
-    stallCount++;
-    if (cost < bestCost - 1e-4 * Math.abs(bestCost)) {
-      bestCost = cost;
-      stallCount = 0;
+    Signal sent = Objects.requireNonNull(signal, "update was called before createSignal");
+    Optional<Certificate> certificate =
+        sent.boundWeights().length > 0 && outcome.replyCount() > 0
+            ? Optional.of(Certifier.computeCertificate(sent, outcome))
+            : Optional.empty();
+    if (resumed) {
+      long gapWatts =
+          certificate
+              .map(proof -> Aggregate.getPeakWatts(sent.total()) - proof.lowerBoundWatts())
+              .orElse(0L);
+      estimator.raiseSmoothing(sent.total(), SMOOTHING_PER_GAP_WATT * gapWatts);
+      resumed = false;
     }
-    long flexibleCount = outcome.statistics()[PlanChooser.FLEXIBLE_STATISTIC];
-    if (flexibleCount > 0) {
-      meanSize = (double) outcome.statistics()[PlanChooser.SIZE_STATISTIC] / flexibleCount;
-    }
-    double moverRatio =
-        outcome.moverCount() / Math.max(MOVER_FRACTION * outcome.replyCount(), 2.0 * minMovers);
-    damping =
-        Math.max(0.3, damping * (iteration > 2 ? Math.max(0.4, Math.min(moverRatio, 2)) : 0.5));
-    iteration++;
-    if (function.isSmooth()) {
-      return;
-    }
-    float[] prices =
-        new Surrogate(settings.objective(), createSignal(outcome.total(), outcome.total()))
-            .computePrices();
-    double minSmoothing =
-        Math.max(1, MIN_SMOOTHING_SHARE * Arrays.stream(watts).map(Math::abs).sum());
-    double decay = smoothing > minSmoothing ? SMOOTHING_DECAY : 1;
-    for (int slot = 0; slot < multiplier.length; slot++) {
-      multiplier[slot] =
-          (float)
-              (decay * (multiplier[slot] + MULTIPLIER_RATE * (prices[slot] - multiplier[slot])));
-    }
-    smoothing *= decay;
+    int proposalCount = outcome.proposals().size();
+    double approvalExcess =
+        (outcome.approvedCount() - gains.approvalShare() * proposalCount) / (proposalCount + 1);
+    System.arraycopy(computeAveragePrices(), 0, averagePrices, 0, averagePrices.length);
+    updateDamping(outcome, approvalExcess);
+    estimator.update(
+        outcome,
+        DECAY_GAIN * Math.max(approvalExcess, 0),
+        SMOOTHING_PER_REGRET_WATT * Certifier.computeRegretWatts(outcome));
+    progress.update(outcome, certificate, committedTotal);
   }
 
   public Checkpoint getCheckpoint() {
-    return new Checkpoint(iteration, multiplier.clone(), smoothing, damping, meanSize);
+    return new Checkpoint(
+        estimator.getState(), progress.getState(), averagePrices.clone(), damping, maxMoverCount);
   }
 
   public boolean isConverged() {
-    return iteration >= settings.maxIterations() || stallCount >= MAX_STALL_COUNT;
+    return progress.isConverged();
   }
 
-  /** Restarts the search because agents have joined or returned. */
+  /** Continues the search because agents have joined or returned, which voids the certificate. */
   public void resume() {
-    iteration = 0;
-    stallCount = 0;
-    bestCost = Double.MAX_VALUE;
+    resumed = true;
+    progress.resume();
   }
 
-  /** Returns empty: this search computes no lower bound. */
+  /** Returns the best lower bound since the last {@link #resume}. Only the peak has one. */
   public Optional<Certificate> getCertificate() {
-    return Optional.empty();
+    return progress.getState().certificate();
+  }
+
+  /** Returns the moving average of the estimated prices, including the current estimate. */
+  private double[] computeAveragePrices() {
+    PriceEstimator.State state = estimator.getState();
+    double[] prices = Approver.computePrices(function, state.multiplier(), state.smoothing());
+    return Vectors.createVector(
+        prices.length,
+        slot ->
+            prices[slot] == 0
+                ? 0
+                : averagePrices[slot] + AVERAGE_RATE * (prices[slot] - averagePrices[slot]));
+  }
+
+  /** Raises the damping when proposals overshoot, unless too few movers would be left to open. */
+  private void updateDamping(IterationOutcome outcome, double approvalExcess) {
+    maxMoverCount = Math.max(maxMoverCount, outcome.moverCount());
+    double cohortTarget = MOVER_MARGIN * minMovers;
+    double moverTarget =
+        Math.max(
+            1.5 * cohortTarget,
+            outcome.computeAttendance()
+                * Math.min(cohortCount * cohortTarget, MAX_MOVER_SHARE * maxMoverCount));
+    double ratio =
+        Math.min(
+            StrictMath.exp(-DAMPING_GAIN * approvalExcess), outcome.moverCount() / moverTarget);
+    damping = Math.max(MIN_DAMPING, damping * Math.max(ratio, 1 / MAX_DAMPING_RATIO));
   }
 }

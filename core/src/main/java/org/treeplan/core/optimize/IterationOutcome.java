@@ -7,13 +7,19 @@ import java.util.List;
  *
  * @param total the working total after approval
  * @param proposals the deltas that were offered at the root
+ * @param approvedCount the number of proposals that the root applied
  * @param statistics summed over {@code replyCount} members, approved or not
  * @param activeAgentCount the agents that have joined the run
  */
 public record IterationOutcome(
     long[] total,
     List<long[]> proposals,
+    int approvedCount,
     int replyCount,
     int moverCount,
     long[] statistics,
-    int activeAgentCount) {}
+    int activeAgentCount) {
+  double computeAttendance() {
+    return (double) replyCount / Math.max(activeAgentCount, 1);
+  }
+}

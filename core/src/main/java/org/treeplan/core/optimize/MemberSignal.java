@@ -1,4 +1,13 @@
 package org.treeplan.core.optimize;
 
-/** What a collector sends to each member of its cohort in one iteration. */
-public record MemberSignal(float[] prices, float damping, float meanSize) {}
+/**
+ * What a collector sends to each member of its cohort in one iteration.
+ *
+ * @param prices per watt in each slot, at most 2^20 in magnitude
+ * @param damping the penalty on a change, in the unit of the prices
+ * @param dampingPerWatt additional damping per watt of the member's amplitude
+ * @param localCostPrice per millionth of local cost
+ * @param boundWeights see {@link Signal}
+ */
+public record MemberSignal(
+    int[] prices, float damping, float dampingPerWatt, float localCostPrice, int[] boundWeights) {}

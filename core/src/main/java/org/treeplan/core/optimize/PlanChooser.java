@@ -1,62 +1,148 @@
 package org.treeplan.core.optimize;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 
-/** A member's choice among its own plans. */
+/**
+ * A member's choice among its own plans. Immutable.
+ *
+ * <p>Reading the full plans is bound by memory latency, so a typical plan set is cached in about 1
+ * KB: its differences from the first plan and its pairwise distances
+ * (journal/0012-plan-scoring.md).
+ */
 public final class PlanChooser {
-  public static final int STATISTIC_COUNT = 2;
-  static final int SIZE_STATISTIC = 0;
-  static final int FLEXIBLE_STATISTIC = 1;
+  /** The only statistic is the member's regret at the bound weights: see {@link Certifier}. */
+  public static final int STATISTIC_COUNT = 1;
+
+  private static final double MIN_DAMPING_FACTOR = 0.1;
+  private static final int MAX_CACHED_PLAN_COUNT = 20;
+  private static final int MAX_CACHED_ENTRY_COUNT = 640;
+  private static final int SLOT_BITS = 11;
+  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
 
   private final PlanSet plans;
-  private final double size;
+
+  /** The largest difference, in watts, between a plan and the first plan in one slot. */
+  private final int amplitude;
+
+  /**
+   * The start index of each plan's entries, then the entries: {@code difference << SLOT_BITS |
+   * slot} for every nonzero difference from the first plan, and a 0 after each plan. Empty if the
+   * plans are not cached.
+   */
+  private final int[] entries;
+
+  /** The lower triangle of the squared distances between plans; empty if {@link #entries} is. */
+  private final float[] squaredDistances;
 
   public PlanChooser(PlanSet plans) {
     this.plans = plans;
-    size =
-        Math.sqrt(
-            IntStream.range(0, plans.getPlanCount())
-                .mapToDouble(plan -> computeSquaredDistance(plan, plans.getDefaultIndex()))
-                .max()
-                .orElseThrow());
-  }
-
-  /** Returns the index of the plan to propose, and overwrites the start of {@code statistics}. */
-  public int choosePlan(
-      MemberSignal signal, int workingIndex, long privateRandomSeed, long[] statistics) {
-    statistics[SIZE_STATISTIC] = Math.round(size);
-    statistics[FLEXIBLE_STATISTIC] = size > 0 ? 1 : 0;
-    double weight = signal.meanSize() > 0 ? signal.meanSize() / Math.max(size, 1) : 1;
-    double damping =
-        Math.max(
-            1, signal.damping() * weight * new SplittableRandom(privateRandomSeed).nextDouble());
-    int[] working = plans.getWatts(workingIndex);
-    int bestIndex = workingIndex;
-    double bestScore = 0;
-    for (int plan = 0; plan < plans.getPlanCount(); plan++) {
+    int planCount = plans.getPlanCount();
+    int[] first = plans.getWatts(0);
+    int[] buffer = new int[planCount + MAX_CACHED_ENTRY_COUNT];
+    int length = planCount;
+    int maxDifference = 1;
+    for (int plan = 0; plan < planCount; plan++) {
       int[] watts = plans.getWatts(plan);
-      double score = damping * computeSquaredDistance(plan, workingIndex) / 2;
-      for (int slot = 0; slot < watts.length; slot++) {
-        score += (double) signal.prices()[slot] * (watts[slot] - working[slot]);
+      buffer[plan] = length;
+      for (int slot = 0; slot < first.length; slot++) {
+        int difference = watts[slot] - first[slot];
+        maxDifference = Math.max(maxDifference, Math.abs(difference));
+        if (difference != 0 && length < buffer.length) {
+          buffer[length++] = (difference << SLOT_BITS) | slot;
+        }
       }
-      if (score < bestScore) {
-        bestScore = score;
-        bestIndex = plan;
+      length++;
+    }
+    amplitude = maxDifference;
+    boolean isCached =
+        planCount <= MAX_CACHED_PLAN_COUNT
+            && length < buffer.length
+            && amplitude <= Integer.MAX_VALUE >> SLOT_BITS;
+    entries = Arrays.copyOf(buffer, isCached ? length : 0);
+    squaredDistances = new float[isCached ? getPairIndex(planCount, 0) : 0];
+    for (int plan = 1; isCached && plan < planCount; plan++) {
+      for (int other = 0; other < plan; other++) {
+        squaredDistances[getPairIndex(plan, other)] = computeSquaredDistance(plan, other);
       }
     }
+  }
+
+  /**
+   * Returns the index of the plan to propose, and overwrites the start of {@code statistics}. The
+   * damping is randomized, so the probability of a move grows with its gain.
+   */
+  public int choosePlan(
+      MemberSignal signal, int workingIndex, long privateRandomSeed, long[] statistics) {
+    double damping =
+        (MIN_DAMPING_FACTOR + new SplittableRandom(privateRandomSeed).nextDouble())
+            * ((double) signal.damping() / amplitude + signal.dampingPerWatt());
+    int[] prices = signal.prices();
+    boolean needsRegret = signal.boundWeights().length > 0;
+    int[] weights = needsRegret ? signal.boundWeights() : prices;
+    long workingPrice = 0;
+    long workingWeight = 0;
+    long regret = 0;
+    int bestIndex = workingIndex;
+    double bestScore = 0;
+    int plan = workingIndex;
+    do {
+      // Both sums are exact up to a constant, and share one loop because its exit is mispredicted.
+      long price = 0;
+      long weight = 0;
+      if (entries.length == 0) {
+        int[] watts = plans.getWatts(plan);
+        for (int slot = 0; slot < watts.length; slot++) {
+          price += (long) prices[slot] * watts[slot];
+          weight += (long) weights[slot] * watts[slot];
+        }
+      } else {
+        int index = entries[plan];
+        for (int entry = entries[index]; entry != 0; entry = entries[++index]) {
+          price += (long) prices[entry & SLOT_MASK] * (entry >> SLOT_BITS);
+          weight += (long) weights[entry & SLOT_MASK] * (entry >> SLOT_BITS);
+        }
+      }
+      if (plan == workingIndex) {
+        workingPrice = price;
+        workingWeight = weight;
+      }
+      regret = Math.max(regret, workingWeight - weight);
+      double score =
+          (double) (price - workingPrice)
+              + (double) signal.localCostPrice()
+                  * (plans.getLocalCost(plan) - plans.getLocalCost(workingIndex));
+      if (score < bestScore) {
+        score +=
+            damping
+                * (entries.length > 0
+                    ? squaredDistances[getPairIndex(plan, workingIndex)]
+                    : computeSquaredDistance(plan, workingIndex));
+        if (score < bestScore) {
+          bestScore = score;
+          bestIndex = plan;
+        }
+      }
+      plan = plan + 1 == plans.getPlanCount() ? 0 : plan + 1;
+    } while (plan != workingIndex);
+    statistics[0] = needsRegret ? Certifier.encodeRegret(regret) : 0;
     return bestIndex;
   }
 
-  private double computeSquaredDistance(int firstIndex, int secondIndex) {
-    int[] first = plans.getWatts(firstIndex);
-    int[] second = plans.getWatts(secondIndex);
+  private float computeSquaredDistance(int plan, int other) {
+    int[] watts = plans.getWatts(plan);
+    int[] otherWatts = plans.getWatts(other);
     double sum = 0;
-    for (int slot = 0; slot < first.length; slot++) {
-      double difference = first[slot] - second[slot];
+    for (int slot = 0; slot < watts.length; slot++) {
+      double difference = watts[slot] - otherWatts[slot];
       sum += difference * difference;
     }
-    return sum;
+    return (float) sum;
+  }
+
+  private static int getPairIndex(int plan, int other) {
+    int row = Math.max(plan, other);
+    return row * (row - 1) / 2 + Math.min(plan, other);
   }
 }

@@ -1,10 +1,29 @@
 package org.treeplan.core.optimize;
 
 /**
- * What the root sends to every collector in one iteration.
+ * What the root sends to every collector in one iteration. Vectors have one value per slot.
  *
  * @param total the working total, in the {@link org.treeplan.core.plan.Aggregate} layout
- * @param multiplier watts per slot that are added to the total before the surrogate is evaluated
+ * @param approvalOffset watts that are added to the total when proposals are compared
+ * @param approvalSmoothing the surrogate's temperature, in watts, when proposals are compared
+ * @param forecast the total, in watts, whose gradient the members receive as prices
+ * @param forecastNoise the standard deviation, in watts, of each cohort's change to the forecast
+ * @param cohortsPerForecast the number of adjacent cohorts that draw the same change
+ * @param smoothing the surrogate's temperature, in watts, at the forecast
+ * @param damping relative to the mean magnitude of the prices
+ * @param amplitudeGain the relative increase of the damping per watt of a member's amplitude
+ * @param localCostPrice surrogate units per millionth of local cost
+ * @param boundWeights the prices of the certificate; empty if this iteration computes none
  */
 public record Signal(
-    long[] total, float[] multiplier, double smoothing, double damping, double meanSize) {}
+    long[] total,
+    float[] approvalOffset,
+    double approvalSmoothing,
+    float[] forecast,
+    double forecastNoise,
+    int cohortsPerForecast,
+    double smoothing,
+    double damping,
+    double amplitudeGain,
+    double localCostPrice,
+    int[] boundWeights) {}

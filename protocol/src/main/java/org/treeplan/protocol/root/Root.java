@@ -225,6 +225,7 @@ final class Root {
         new IterationOutcome(
             state.copyTotal(),
             result.offeredDeltas(),
+            result.report().proposals().size(),
             result.report().statisticsCount(),
             ReplyLayout.getMoverCount(header),
             ReplyLayout.getStatistics(header),
@@ -308,7 +309,6 @@ final class Root {
   private Controller createController(Optional<RootCheckpoint> checkpoint) {
     return new Controller(
         request.search(),
-        state.getTokens().getSize(),
         tree.getCohortCount(),
         request.tree().minMovers(),
         state.copyTotal(),

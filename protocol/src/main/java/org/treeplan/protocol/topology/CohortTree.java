@@ -8,7 +8,7 @@ public final class CohortTree {
   private final int[] subtreeSizes;
   private final int[] heights;
 
-  CohortTree(int cohortCount, int fanout) {
+  public CohortTree(int cohortCount, int fanout) {
     parents = new int[cohortCount];
     subtreeSizes = new int[cohortCount];
     heights = new int[cohortCount];

@@ -197,8 +197,7 @@ class LedgerStateTest {
   /** Creates a round in which agent 2 has a new token. */
   private Command createCommit(int epoch, long id, long baseId, long[] total, int batchCount) {
     tokens.set(2, id - 1, (byte) id);
-    Controller controller =
-        new Controller(createSearchSettings(), AGENT_COUNT, 2, 32, total, Optional.empty());
+    Controller controller = new Controller(createSearchSettings(), 2, 32, total, Optional.empty());
     RootCheckpoint checkpoint =
         new RootCheckpoint(controller.getCheckpoint(), 0, 0, new byte[2], new byte[2], 1);
     return new Command.CommitRound(

@@ -87,8 +87,12 @@ public final class Workload {
   }
 
   private int[][] readWatts(String agentId) {
-    PlanSet planSet =
-        PlanFiles.readPlans(PlanFiles.getFile(plans.path(), agentId), plans.wattsPerUnit());
+    return listWatts(
+        PlanFiles.readPlans(PlanFiles.getFile(plans.path(), agentId), plans.wattsPerUnit()));
+  }
+
+  /** Returns the watts of {@code planSet}, indexed by plan and slot. */
+  public static int[][] listWatts(PlanSet planSet) {
     return IntStream.range(0, planSet.getPlanCount())
         .mapToObj(planSet::getWatts)
         .toArray(int[][]::new);

@@ -1,0 +1,68 @@
+package org.treeplan.core.optimize;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.plan.PlanSet;
+
+class PlanChooserTest {
+  private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
+
+  /** The ranges include plan sets on both sides of every limit of the cache. */
+  @Property(tries = 500, seed = "1")
+  void undampedChoiceIsTheCheapestPlanAndRegretIsRoundedUp(
+      @ForAll long seed,
+      @ForAll @IntRange(min = 1, max = 24) int planCount,
+      @ForAll @IntRange(min = 1, max = 96) int slotCount,
+      @ForAll @IntRange(max = 29) int bitCount) {
+    Random random = new Random(seed);
+    int[][] watts =
+        Stream.generate(() -> random.ints(slotCount, -(1 << bitCount), 1 << bitCount).toArray())
+            .limit(planCount)
+            .toArray(int[][]::new);
+    int[] prices = random.ints(slotCount, -(1 << 20), 1 << 20).toArray();
+    int[] weights = random.ints(slotCount, 0, 10_000).toArray();
+    int working = random.nextInt(planCount);
+
+    int choice =
+        new PlanChooser(new PlanSet(watts, new long[planCount], 0))
+            .choosePlan(new MemberSignal(prices, 0, 0, 0, weights), working, seed, statistics);
+
+    assertThat(computeMinPrice(prices, watts[choice])).isEqualTo(computeMinPrice(prices, watts));
+    long regret = computeMinPrice(weights, watts[working]) - computeMinPrice(weights, watts);
+    assertThat(statistics[0] * 1024).isBetween(regret, regret + 1023);
+  }
+
+  @Test
+  void dampingAndLocalCostCanOutweighAPriceGain() {
+    PlanChooser chooser =
+        new PlanChooser(new PlanSet(new int[][] {{10, 0}, {0, 10}}, new long[] {0, 100}, 0));
+    int[] prices = {2, 1};
+    assertThat(
+            chooser.choosePlan(new MemberSignal(prices, 0.1f, 0, 0, new int[0]), 0, 1, statistics))
+        .isOne();
+    assertThat(chooser.choosePlan(new MemberSignal(prices, 10, 0, 0, new int[0]), 0, 1, statistics))
+        .isZero();
+    assertThat(chooser.choosePlan(new MemberSignal(prices, 0, 0, 1, new int[0]), 1, 1, statistics))
+        .isZero();
+    assertThat(statistics).containsOnly(0);
+  }
+
+  private static long computeMinPrice(int[] prices, int[]... plans) {
+    return Arrays.stream(plans)
+        .mapToLong(
+            plan ->
+                IntStream.range(0, plan.length)
+                    .mapToLong(slot -> (long) prices[slot] * plan[slot])
+                    .sum())
+        .min()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,134 @@
+package org.treeplan.testkit.search;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.PeakBound;
+import org.treeplan.testkit.benchmark.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Prints the quality of the search, from {@link SearchModel}, for directories of plan files. */
+@Command(
+    name = "search",
+    description = "Measure the search without a cluster.",
+    showDefaultValues = true)
+public final class SearchCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+
+  @Parameters(arity = "1..*", paramLabel = "DIR", description = "Directories of plan files in kW.")
+  private List<Path> directories = new ArrayList<>();
+
+  @Option(names = "--cost", description = "The cost to minimize.")
+  private String cost = "peak";
+
+  @Option(names = "--runs", description = "Runs per directory, each with its own tree seed.")
+  private int runCount = 3;
+
+  @Option(names = "--copies", description = "Agents per plan file.")
+  private int copyCount = 1;
+
+  @Option(
+      names = "--drop-rate",
+      description = "Share of members, and of subtrees, lost in each iteration.")
+  private double dropRate;
+
+  @Option(
+      names = "--late-share",
+      description = "Share of agents that join after convergence; the recovery is measured.")
+  private double lateShare;
+
+  @Option(names = "--no-comfort", description = "Skip the comfort phase.")
+  private boolean skipsComfort;
+
+  @Option(names = "--subtree-feedback", description = "Members decide after their subtree.")
+  private boolean subtreeFeedback;
+
+  @Override
+  public Integer call() {
+    PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
+    output.println(
+        "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost |");
+    output.println("| --- ".repeat(9) + "|");
+    for (Path directory : directories) {
+      List<PlanSet> distinct =
+          PlanFiles.listFiles(directory).values().parallelStream()
+              .map(file -> PlanFiles.readPlans(file, PlanFileWriter.WATTS_PER_UNIT))
+              .toList();
+      double bound =
+          copyCount * PeakBound.computeBound(distinct.stream().map(Workload::listWatts).toList());
+      List<PlanSet> plans =
+          Collections.nCopies(copyCount, distinct).stream().flatMap(List::stream).toList();
+      IntStream.range(0, runCount)
+          .parallel()
+          .mapToObj(seed -> "| " + directory.getFileName() + " | " + measureRun(plans, bound, seed))
+          .forEachOrdered(output::println);
+    }
+    return 0;
+  }
+
+  private String measureRun(List<PlanSet> plans, double bound, int seed) {
+    SearchSettings search =
+        new SearchSettings(
+            Objective.of(cost), SearchSettings.DEFAULT_MAX_ITERATIONS, !skipsComfort);
+    TreeSettings tree =
+        new TreeSettings(
+            TreeSettings.DEFAULT_FANOUT,
+            TreeSettings.DEFAULT_COHORT_SIZE,
+            TreeSettings.DEFAULT_MIN_MOVERS,
+            seed,
+            subtreeFeedback,
+            true,
+            1);
+    SearchModel model =
+        new SearchModel(plans, (int) (plans.size() * (1 - lateShare)), search, tree);
+    model.setDropRate(dropRate);
+    if (lateShare > 0) {
+      model.runUntilConverged();
+      model.joinRemainingAgents();
+    }
+    List<long[]> totals = model.runUntilConverged();
+    long[] result = model.getCommittedTotal();
+    long[] defaultTotal = new long[result.length];
+    plans.forEach(planSet -> planSet.addTo(defaultTotal, planSet.getDefaultIndex(), 1));
+    double targetWatts = bound + 0.01 * (Aggregate.getPeakWatts(defaultTotal) - bound);
+    long missCount =
+        totals.stream().filter(total -> Aggregate.getPeakWatts(total) > targetWatts).count();
+    return String.format(
+        Locale.ROOT,
+        "%d | %s | %d | %s | %s | %.3f | %s | %s |",
+        seed,
+        missCount < totals.size() ? String.valueOf(missCount + 1) : "never",
+        totals.size(),
+        formatPercent((Aggregate.getPeakWatts(result) - bound) / Math.abs(bound)),
+        model
+            .getController()
+            .getCertificate()
+            .map(proof -> formatPercent((bound - proof.lowerBoundWatts()) / Math.abs(bound)))
+            .orElse("none"),
+        (double) Aggregate.getLocalCost(result) / Aggregate.LOCAL_COST_SCALE / plans.size(),
+        formatPercent((double) Aggregate.getMovedCount(result) / plans.size()),
+        search.objective().computeCost(result).terms().get(0));
+  }
+
+  private static String formatPercent(double share) {
+    return String.format(Locale.ROOT, "%.3f%%", 100 * share);
+  }
+}

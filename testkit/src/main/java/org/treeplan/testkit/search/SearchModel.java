@@ -1,0 +1,229 @@
+package org.treeplan.testkit.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.IterationOutcome;
+import org.treeplan.core.optimize.MemberSignal;
+import org.treeplan.core.optimize.PlanChooser;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.topology.CohortTree;
+import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.wire.Codec;
+
+/**
+ * Runs the real controller, approver and plan choosers in one thread, with cohorts, pooling and
+ * drops, but without a network, masks or a ledger. Deterministic for a given tree seed.
+ */
+public final class SearchModel {
+  /** A sum of deltas, and the agents that move in it. */
+  private record Batch(long[] delta, List<Integer> movers) {
+    void add(Batch other) {
+      Aggregate.add(delta, other.delta);
+      movers.addAll(other.movers);
+    }
+  }
+
+  /** What a collector sends up: opened batches, and one that has too few movers to open. */
+  private record Report(List<Batch> proposals, Batch pool) {}
+
+  private final List<PlanSet> plans;
+  private final List<PlanChooser> choosers;
+  private final SearchSettings search;
+  private final TreeSettings settings;
+  private final CohortTree tree;
+  private final Approver approver;
+  private final SplittableRandom random;
+  private final List<Integer> shuffledAgents;
+  private final int[] selections;
+  private final int[] proposedSelections;
+  private final long[] total;
+  private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
+  private Controller controller;
+  private long[] committedTotal;
+  private List<long[]> offeredDeltas = List.of();
+  private IntPredicate isAbsent = agent -> false;
+  private double dropRate;
+  private int joinedCount;
+  private int replyCount;
+  private int moverCount;
+
+  /** The first {@code joinedCount} agents start at their default plans; the others count as 0. */
+  public SearchModel(
+      List<PlanSet> plans, int joinedCount, SearchSettings search, TreeSettings settings) {
+    this.plans = plans;
+    this.search = search;
+    this.settings = settings;
+    choosers = plans.stream().map(PlanChooser::new).toList();
+    tree = new CohortTree(Topology.computeCohortCount(plans.size(), settings), settings.fanout());
+    approver = new Approver(search);
+    random = new SplittableRandom(settings.seed());
+    shuffledAgents = new ArrayList<>(IntStream.range(0, plans.size()).boxed().toList());
+    Collections.shuffle(shuffledAgents, new Random(settings.seed()));
+    selections = plans.stream().mapToInt(PlanSet::getDefaultIndex).toArray();
+    proposedSelections = selections.clone();
+    total = new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
+    addDefaultPlans(joinedCount);
+    committedTotal = total.clone();
+    controller = createController(Optional.empty());
+  }
+
+  /** Drops each member, and separately each subtree, with this probability in every iteration. */
+  public void setDropRate(double dropRate) {
+    this.dropRate = dropRate;
+  }
+
+  public void setAbsentAgents(IntPredicate isAbsent) {
+    this.isAbsent = isAbsent;
+  }
+
+  /** Adds the remaining agents to the working and committed totals, and resumes the search. */
+  public void joinRemainingAgents() {
+    addDefaultPlans(plans.size());
+    committedTotal = total.clone();
+    controller.resume();
+  }
+
+  /** Replaces the controller with one that is restored from its encoded checkpoint. */
+  public void restoreController() {
+    Codec<Controller.Checkpoint> codec = Codec.of(Controller.Checkpoint.class);
+    controller =
+        createController(Optional.of(codec.decode(codec.encode(controller.getCheckpoint()))));
+  }
+
+  public Controller getController() {
+    return controller;
+  }
+
+  public long[] getCommittedTotal() {
+    return committedTotal.clone();
+  }
+
+  /** Returns the committed total after each iteration. */
+  public List<long[]> runUntilConverged() {
+    List<long[]> totals = new ArrayList<>();
+    while (!controller.isConverged()) {
+      runIteration();
+      totals.add(committedTotal);
+    }
+    return totals;
+  }
+
+  public void runIteration() {
+    replyCount = 0;
+    moverCount = 0;
+    Arrays.fill(statistics, 0);
+    Signal signal = controller.createSignal(total, committedTotal);
+    List<Batch> approved = runSubtree(0, signal, random.nextLong()).proposals();
+    for (Batch batch : approved) {
+      Aggregate.add(total, batch.delta());
+      batch.movers().forEach(agent -> selections[agent] = proposedSelections[agent]);
+    }
+    controller.update(
+        new IterationOutcome(
+            total.clone(),
+            offeredDeltas,
+            approved.size(),
+            replyCount,
+            moverCount,
+            statistics.clone(),
+            joinedCount));
+    Objective objective = search.objective();
+    if (objective.computeCost(total).compareTo(objective.computeCost(committedTotal)) <= 0) {
+      committedTotal = total.clone();
+    }
+  }
+
+  private Report runSubtree(int cohort, Signal signal, long seed) {
+    List<Batch> offered = new ArrayList<>();
+    Batch pool = createBatch();
+    for (int child : tree.getChildren(cohort).stream().toArray()) {
+      if (random.nextDouble() >= dropRate) {
+        Report report = runSubtree(child, signal, seed);
+        offered.addAll(report.proposals());
+        pool.add(report.pool());
+      }
+    }
+    Batch subtree = createBatch();
+    if (settings.subtreeFeedback()) {
+      approveBatches(cohort, signal, offered).forEach(subtree::add);
+    }
+    Batch own =
+        pollMembers(cohort, approver.createMemberSignal(signal, subtree.delta(), cohort, seed));
+    if (settings.canOpen(own.movers().size())) {
+      offered.add(own);
+    } else {
+      pool.add(own);
+    }
+    if (settings.canOpen(pool.movers().size())) {
+      offered.add(pool);
+      pool = createBatch();
+    }
+    return new Report(approveBatches(cohort, signal, offered), pool);
+  }
+
+  private Batch pollMembers(int cohort, MemberSignal signal) {
+    Batch batch = createBatch();
+    long[] memberStatistics = new long[statistics.length];
+    for (int position = cohort; position < plans.size(); position += tree.getCohortCount()) {
+      int agent = shuffledAgents.get(position);
+      if (agent >= joinedCount || isAbsent.test(agent) || random.nextDouble() < dropRate) {
+        continue;
+      }
+      int choice =
+          choosers
+              .get(agent)
+              .choosePlan(signal, selections[agent], random.nextLong(), memberStatistics);
+      replyCount++;
+      Aggregate.add(statistics, memberStatistics);
+      if (choice != selections[agent]) {
+        moverCount++;
+        proposedSelections[agent] = choice;
+        plans.get(agent).addTo(batch.delta(), choice, 1);
+        plans.get(agent).addTo(batch.delta(), selections[agent], -1);
+        batch.movers().add(agent);
+      }
+    }
+    return batch;
+  }
+
+  /** The root approves last, so {@link #offeredDeltas} ends as its input. */
+  private List<Batch> approveBatches(int cohort, Signal signal, List<Batch> offered) {
+    offeredDeltas = offered.stream().map(Batch::delta).toList();
+    double rosterShare = (double) tree.getSubtreeSize(cohort) / tree.getCohortCount();
+    List<Batch> approved = new ArrayList<>();
+    for (int[] group : approver.approve(signal, offeredDeltas, rosterShare)) {
+      Batch sum = createBatch();
+      Arrays.stream(group).forEach(index -> sum.add(offered.get(index)));
+      approved.add(sum);
+    }
+    return approved;
+  }
+
+  private Batch createBatch() {
+    return new Batch(new long[total.length], new ArrayList<>());
+  }
+
+  private void addDefaultPlans(int endAgent) {
+    for (; joinedCount < endAgent; joinedCount++) {
+      plans.get(joinedCount).addTo(total, selections[joinedCount], 1);
+    }
+  }
+
+  private Controller createController(Optional<Controller.Checkpoint> checkpoint) {
+    return new Controller(search, tree.getCohortCount(), settings.minMovers(), total, checkpoint);
+  }
+}

@@ -1,0 +1,203 @@
+package org.treeplan.testkit.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.PeakBound;
+import org.treeplan.testkit.benchmark.Workload;
+
+class SearchModelTest {
+  private static final SearchSettings PEAK = SearchSettings.create(Objective.of("peak"));
+  private static final List<PlanSet> HOMES =
+      IntStream.range(0, 4096).mapToObj(index -> HomeGenerator.generateHome(7, index)).toList();
+  private static final double BOUND = computeBound(HOMES);
+
+  @Test
+  void reachesTheBoundAndProvesIt() {
+    SearchModel model = createModel(HOMES, HOMES.size(), PEAK);
+    double targetWatts = BOUND + 0.01 * (getPeak(model) - BOUND);
+
+    List<long[]> totals = model.runUntilConverged();
+
+    assertThat((double) Aggregate.getPeakWatts(totals.get(14))).isLessThan(targetWatts);
+    assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
+    Certificate certificate = model.getController().getCertificate().orElseThrow();
+    assertThat((double) certificate.lowerBoundWatts()).isBetween(0.997 * BOUND, getPeak(model));
+    assertThat(certificate.coveredAgentCount()).isEqualTo(HOMES.size());
+  }
+
+  @Test
+  void convergesWhenMembersAndSubtreesAreDropped() {
+    SearchModel model = createModel(HOMES, HOMES.size(), PEAK);
+    model.setDropRate(0.2);
+    model.runUntilConverged();
+    assertThat(getPeak(model)).isLessThan(1.006 * BOUND);
+  }
+
+  @Test
+  void recoversAfterLateJoinsAndVoidsTheOldCertificate() {
+    SearchModel model = createModel(HOMES, HOMES.size() * 2 / 3, PEAK);
+    model.runUntilConverged();
+    model.joinRemainingAgents();
+    assertThat(model.getController().getCertificate()).isEmpty();
+    model.runUntilConverged();
+    assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
+  }
+
+  @Test
+  void resumesFromEncodedCheckpoints() {
+    SearchModel model = createModel(HOMES, HOMES.size(), PEAK);
+    while (!model.getController().isConverged()) {
+      model.runIteration();
+      model.restoreController();
+    }
+    assertThat(getPeak(model)).isLessThan(1.006 * BOUND);
+  }
+
+  @Test
+  void isDeterministic() {
+    assertThat(solvePlans(HOMES, PEAK)).isEqualTo(solvePlans(HOMES, PEAK));
+  }
+
+  @Test
+  void comfortPhaseLowersTheLocalCost() {
+    long[] without =
+        solvePlans(HOMES, new SearchSettings(PEAK.objective(), PEAK.maxIterations(), false));
+    long[] with = solvePlans(HOMES, PEAK);
+    assertThat(Aggregate.getLocalCost(with)).isLessThan(Aggregate.getLocalCost(without));
+    assertThat(Aggregate.getMovedCount(with)).isLessThan(Aggregate.getMovedCount(without));
+  }
+
+  @Test
+  void handlesNegativeTotalsSinglePlanHomesAndLargeSites() {
+    List<PlanSet> plans = new ArrayList<>(HOMES);
+    plans.add(createPlanSet(createPulse(96, 0, 96, -50_000_000)));
+    plans.add(
+        createPlanSet(createPulse(96, 70, 80, 2_000_000), createPulse(96, 46, 56, 2_000_000)));
+    SearchModel model = createModel(plans, plans.size(), PEAK);
+    double defaultPeak = getPeak(model);
+    model.runUntilConverged();
+    double bound = computeBound(plans);
+    assertThat(getPeak(model)).isNegative().isLessThan(bound + 0.005 * (defaultPeak - bound));
+  }
+
+  @Test
+  void mergesProposalsWhenThereAreManyCohorts() {
+    SearchModel model =
+        new SearchModel(HOMES, HOMES.size(), PEAK, TreeSettings.create(12, 8, 1, 1));
+    model.runUntilConverged();
+    assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void spreadsIdenticalHomesEvenly(@ForAll long seed, @ForAll boolean isPeak) {
+    PlanSet home =
+        createPlanSet(
+            IntStream.range(0, 4)
+                .mapToObj(block -> createPulse(24, 6 * block, 6 * block + 6, 4000))
+                .toArray(int[][]::new));
+    SearchSettings search = SearchSettings.create(Objective.of(isPeak ? "peak" : "variance"));
+    SearchModel model =
+        new SearchModel(
+            Collections.nCopies(61, home), 61, search, TreeSettings.create(12, 512, 2, seed));
+    model.runUntilConverged();
+    assertThat(getPeak(model)).isEqualTo(16 * 4000);
+  }
+
+  @Property(tries = 300, seed = "1")
+  void certificateNeverExceedsTheExhaustiveOptimum(
+      @ForAll long seed,
+      @ForAll @IntRange(max = 3) int absentCount,
+      @ForAll @IntRange(max = 9) int digitCount) {
+    Random random = new Random(seed);
+    int maxWatts = (int) Math.pow(10, digitCount);
+    int slotCount = 1 + random.nextInt(5);
+    List<PlanSet> plans =
+        Stream.generate(
+                () ->
+                    createPlanSet(
+                        Stream.generate(
+                                () -> random.ints(slotCount, -maxWatts, maxWatts + 1).toArray())
+                            .limit(1 + random.nextInt(4))
+                            .toArray(int[][]::new)))
+            .limit(7)
+            .toList();
+    SearchModel model =
+        new SearchModel(
+            plans, plans.size(), PEAK, TreeSettings.create(2, 1 + random.nextInt(3), 1, seed));
+    model.setAbsentAgents(agent -> agent < absentCount);
+    long optimum = findOptimalPeak(plans, absentCount, 0, new long[Aggregate.getWidth(slotCount)]);
+
+    while (!model.getController().isConverged()) {
+      model.runIteration();
+      model
+          .getController()
+          .getCertificate()
+          .ifPresent(proof -> assertThat(proof.lowerBoundWatts()).isLessThanOrEqualTo(optimum));
+    }
+
+    assertThat(model.getController().getCertificate().orElseThrow().coveredAgentCount())
+        .isEqualTo(plans.size() - absentCount);
+  }
+
+  private static long findOptimalPeak(
+      List<PlanSet> plans, int fixedCount, int agent, long[] total) {
+    if (agent == plans.size()) {
+      return Aggregate.getPeakWatts(total);
+    }
+    long best = Long.MAX_VALUE;
+    for (int plan = 0; plan < (agent < fixedCount ? 1 : plans.get(agent).getPlanCount()); plan++) {
+      plans.get(agent).addTo(total, plan, 1);
+      best = Math.min(best, findOptimalPeak(plans, fixedCount, agent + 1, total));
+      plans.get(agent).addTo(total, plan, -1);
+    }
+    return best;
+  }
+
+  /** Uses the ratio of min_movers to cohort_size, and about the cohort count, of 40,000 homes. */
+  private static SearchModel createModel(
+      List<PlanSet> plans, int joinedCount, SearchSettings search) {
+    return new SearchModel(plans, joinedCount, search, TreeSettings.create(12, 64, 4, 1));
+  }
+
+  private static long[] solvePlans(List<PlanSet> plans, SearchSettings search) {
+    SearchModel model = createModel(plans, plans.size(), search);
+    model.runUntilConverged();
+    return model.getCommittedTotal();
+  }
+
+  private static double getPeak(SearchModel model) {
+    return (double) Aggregate.getPeakWatts(model.getCommittedTotal());
+  }
+
+  private static double computeBound(List<PlanSet> plans) {
+    return PeakBound.computeBound(plans.stream().map(Workload::listWatts).toList());
+  }
+
+  private static PlanSet createPlanSet(int[]... watts) {
+    return new PlanSet(watts, new long[watts.length], 0);
+  }
+
+  private static int[] createPulse(int slotCount, int startSlot, int endSlot, int watts) {
+    int[] pulse = new int[slotCount];
+    Arrays.fill(pulse, startSlot, endSlot, watts);
+    return pulse;
+  }
+}
