@@ -90,6 +90,7 @@ final class LocalReplica implements Closeable {
             builder
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
                 .intercept(new DurableReplyInterceptor(this::getSyncedIndex))
+                .intercept(new RecoveryInterceptor(() -> division != null))
                 .addService(ReplicaService.createDefinition(this, storage.getLog())));
     RaftProperties properties = RatisSettings.createProperties(config);
     // Ratis starts every group that it finds in its storage directory; this one contains none.

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
@@ -21,6 +23,7 @@ import org.apache.ratis.thirdparty.io.grpc.ClientCall;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
@@ -45,6 +48,13 @@ final class ReplicaClient implements Closeable {
   private static final Duration REPORT_TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** gRPC logs to java.util.logging, which keeps a level only while its logger is referenced. */
+  private static final Logger GRPC_LOGGER = Logger.getLogger(Status.class.getPackageName());
+
+  static {
+    GRPC_LOGGER.setLevel(Level.SEVERE);
+  }
 
   /** A replica whose log has reached {@code position}. */
   record LogSource(int replica, LogPosition position) {}

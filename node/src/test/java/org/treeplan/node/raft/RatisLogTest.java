@@ -10,6 +10,12 @@ import java.nio.file.Path;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.node.tls.CertificateAuthority;
@@ -156,6 +162,30 @@ class RatisLogTest {
       assertThat(RecordingFile.readAllEvents(events))
           .extracting(event -> event.getString("path"))
           .contains(segment.toString(), segment.getParent().toString());
+    }
+  }
+
+  @ClusterTest
+  void recoveringReplicaRefusesRaftCalls() throws Exception {
+    try (var cluster = new TestCluster(directory, 3)) {
+      cluster.startReplica(0);
+      GrpcTlsConfig tls =
+          ReplicaClient.createTlsConfig(
+              Credentials.read(cluster.getConfig(1).credentialsDirectory()));
+      ManagedChannel channel =
+          NettyChannelBuilder.forTarget(cluster.getConfig(1).addresses().get(0))
+              .proxyDetector(target -> null)
+              .sslContext(GrpcUtil.buildSslContextForClient(tls))
+              .build();
+      try {
+        assertThatThrownBy(
+                () ->
+                    RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+                        .requestVote(RequestVoteRequestProto.getDefaultInstance()))
+            .hasMessageContaining("the replica is recovering");
+      } finally {
+        channel.shutdownNow();
+      }
     }
   }
 

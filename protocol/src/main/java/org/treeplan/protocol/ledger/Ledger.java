@@ -63,6 +63,9 @@ public final class Ledger {
   }
 
   private static void requireQuorum(@Nullable Throwable failure) {
+    if (failure instanceof RefusedException refusal) {
+      throw refusal;
+    }
     if (failure != null) {
       LOG.debug("The replicated log is unavailable", failure);
       throw new RefusedException(
