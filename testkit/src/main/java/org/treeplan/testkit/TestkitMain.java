@@ -2,6 +2,7 @@ package org.treeplan.testkit;
 
 import org.treeplan.cli.Main;
 import org.treeplan.testkit.benchmark.BenchmarkCommand;
+import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.search.SearchCommand;
 
@@ -11,7 +12,11 @@ public final class TestkitMain {
 
   public static void main(String[] arguments) {
     System.exit(
-        Main.createCommandLine(new BenchmarkCommand(), new SearchCommand(), new CheckCommand())
+        Main.createCommandLine(
+                new BenchmarkCommand(),
+                new SearchCommand(),
+                new CheckCommand(),
+                new FaultsCommand())
             .execute(arguments));
   }
 }

@@ -22,6 +22,7 @@ import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.storage.DirectoryLock;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
@@ -123,6 +124,16 @@ public final class LocalCluster {
         manifest.listProcesses(Role.HOST),
         spec.hostCount(),
         host -> call.apply(host, getClient(host)));
+  }
+
+  public ProcessEntry findLeader() throws IOException, InterruptedException {
+    List<ReplicaView> replicas =
+        ledgerClient.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class).replicas();
+    int index = replicas.stream().map(ReplicaView::state).toList().indexOf("leader");
+    if (index < 0) {
+      throw new IOException("the ledger has no leader: " + replicas);
+    }
+    return manifest.listProcesses(Role.LEDGER).get(index);
   }
 
   /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */

@@ -3,7 +3,6 @@ package org.treeplan.testkit.benchmark;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.solve.SolveResult;
-import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.ledgerapi.RunView;
 
 /** Kills the root's host or the ledger leader early in the optimization, until the run is final. */
@@ -33,7 +31,7 @@ final class ProcessKill implements FaultSchedule {
   public void injectDueFaults(RunView status) throws IOException, InterruptedException {
     String rootId = status.tree().rootAgentId();
     if (victim == null && rootId != null) {
-      victim = role == Role.HOST ? cluster.getManifest().findHost(rootId) : findLeader();
+      victim = role == Role.HOST ? cluster.getManifest().findHost(rootId) : cluster.findLeader();
       killTime = Instant.now();
       cluster.killProcess(victim);
     }
@@ -61,18 +59,5 @@ final class ProcessKill implements FaultSchedule {
         .mapToDouble(Duration::toMillis)
         .findFirst()
         .orElse(Double.POSITIVE_INFINITY);
-  }
-
-  private ProcessEntry findLeader() throws IOException, InterruptedException {
-    List<ReplicaView> replicas =
-        cluster
-            .getLedgerClient()
-            .sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class)
-            .replicas();
-    int index = replicas.stream().map(ReplicaView::state).toList().indexOf("leader");
-    if (index < 0) {
-      throw new IllegalStateException("the ledger has no leader: " + replicas);
-    }
-    return cluster.getManifest().listProcesses(Role.LEDGER).get(index);
   }
 }

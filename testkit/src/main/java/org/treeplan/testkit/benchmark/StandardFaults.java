@@ -24,7 +24,7 @@ import org.treeplan.node.ledgerapi.RunView;
  * times early in the optimization, another 1% goes offline, a child of the root is killed, and the
  * root is paused.
  */
-final class StandardFaults implements FaultSchedule {
+public final class StandardFaults implements FaultSchedule {
   private static final int INJECTION_WINDOW_MILLIS = 400;
   private static final int ROOT_PAUSE_MILLIS = 5000;
 
@@ -42,7 +42,7 @@ final class StandardFaults implements FaultSchedule {
   private final Map<Event, Integer> pendingEventMillis = new TreeMap<>();
   private final Map<String, Instant> pauseEndById = new HashMap<>();
 
-  StandardFaults(LocalCluster cluster, List<String> agentIds, long seed) {
+  public StandardFaults(LocalCluster cluster, List<String> agentIds, long seed) {
     this.cluster = cluster;
     random = new Random(seed);
     stragglers = new RandomDelay(0.01, 200, 5000, seed);

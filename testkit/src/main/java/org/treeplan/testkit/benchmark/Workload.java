@@ -65,7 +65,7 @@ public final class Workload {
   }
 
   /** Returns the bound when the agents in {@code fixedSelections} have no other plan. */
-  double computeBound(List<AgentEntry> fixedSelections) {
+  public double computeBound(List<AgentEntry> fixedSelections) {
     if (fixedSelections.isEmpty() && !Double.isNaN(boundWatts)) {
       return boundWatts;
     }
@@ -78,7 +78,7 @@ public final class Workload {
     return bound;
   }
 
-  double computeGap(long peakWatts, double bound) {
+  public double computeGap(long peakWatts, double bound) {
     return (peakWatts - bound) / (defaultPeakWatts - bound);
   }
 

@@ -1,0 +1,74 @@
+package org.treeplan.testkit.fault;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.history.Deployment;
+import org.treeplan.testkit.history.HistoryChecker;
+import org.treeplan.testkit.history.Recorder;
+import org.treeplan.testkit.history.Verdict;
+
+/**
+ * Runs scenarios in sequence on one cluster while a recorder queries it, and checks the history.
+ */
+record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
+  private static final int LEDGER_QUERIES_PER_SECOND = 60;
+  private static final int HOST_QUERIES_PER_SECOND = 15;
+  private static final Duration SWEEP_RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Throws if the cluster does not recover from a scenario. {@code directory} must be new. */
+  Verdict runScenarios(List<Scenario> scenarios, Path directory)
+      throws IOException, InterruptedException, ExecutionException {
+    Path historyFile = directory.resolve("history.jsonl");
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      FaultCluster cluster =
+          FaultCluster.start(directory, spec.withDayCount(scenarios.size()), cleanup);
+      Deployment deployment =
+          Deployment.read(directory.resolve(ClusterManifest.FILE_NAME))
+              .withAgentTokens(cluster.readAgentTokens());
+      Recorder recorder =
+          cleanup.addResource(new Recorder(deployment, spec.plans().path(), historyFile));
+      recorder.startClients(LEDGER_QUERIES_PER_SECOND, HOST_QUERIES_PER_SECOND);
+      for (int index = 0; index < scenarios.size(); index++) {
+        runScenario(scenarios.get(index), cluster, spec.day().date().plusDays(index));
+      }
+      recorder.finishRecording(Integer.MAX_VALUE, SWEEP_RETRY_TIMEOUT);
+    }
+    return HistoryChecker.checkFile(historyFile, Set.of());
+  }
+
+  private void runScenario(Scenario scenario, FaultCluster cluster, LocalDate date)
+      throws IOException, InterruptedException {
+    System.out.printf("%-24s", scenario);
+    long startNanos = System.nanoTime();
+    Random random = new Random(new SplittableRandom(seed ^ scenario.name().hashCode()).nextLong());
+    FaultRun run = new FaultRun(cluster, date, random);
+    scenario.injectFaults(cluster, run, random);
+    cluster.processes().waitUntilHealthy(cluster.listProcesses());
+    cluster.network().resetLinks(0);
+    run.waitForStatus("is final", RunView::isFinal);
+    RunView status = run.fetchStatus();
+    System.out.printf(
+        "run %s: round %d, epoch %d, %d joined, gap %.2f%%, %.0f s%n",
+        status.id(),
+        status.latestRound(),
+        status.tree().epoch(),
+        status.joinedCount(),
+        100
+            * workload.computeGap(
+                Objects.requireNonNull(status.peakWatts()), workload.computeBound(List.of())),
+        (System.nanoTime() - startNanos) / 1e9);
+  }
+}

@@ -1,0 +1,133 @@
+package org.treeplan.testkit.fault;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterManifest.Role;
+import org.treeplan.cli.local.LocalRun;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RunView;
+
+/**
+ * Opens the run of one scenario, and observes it to time the faults and to choose their targets.
+ */
+final class FaultRun {
+  /** Lengthens the optimization, so that a fault starts and ends within it. */
+  static final int LINK_DELAY_MILLIS = 25;
+
+  private static final int FANOUT = 4;
+
+  private final FaultCluster cluster;
+  private final LocalDate date;
+  private final Random random;
+  private ProcessEntry observer;
+  private String id = "";
+
+  FaultRun(FaultCluster cluster, LocalDate date, Random random) {
+    this.cluster = cluster;
+    this.date = date;
+    this.random = random;
+    observer = cluster.listProcesses(Role.LEDGER).get(0);
+  }
+
+  LocalRun openRun(OpenRunBody.Finalization finalization, int joinSeconds, int cutoffSeconds)
+      throws IOException, InterruptedException {
+    OpenRunBody body = new OpenRunBody();
+    body.date = date;
+    body.finalize = finalization;
+    body.fanout = FANOUT;
+    body.seed = (long) random.nextInt(Integer.MAX_VALUE);
+    LocalRun run =
+        LocalRun.open(
+            cluster.local(),
+            body,
+            Duration.ofSeconds(joinSeconds),
+            Duration.ofSeconds(cutoffSeconds));
+    id = run.fetchStatus().id();
+    return run;
+  }
+
+  /**
+   * Opens a run that is final at convergence, and returns at a random step of an early iteration.
+   */
+  void startOptimizing() throws IOException, InterruptedException {
+    startOptimizing(OpenRunBody.Finalization.CONVERGED, 300);
+  }
+
+  void startOptimizing(OpenRunBody.Finalization finalization, int cutoffSeconds)
+      throws IOException, InterruptedException {
+    cluster.network().resetLinks(LINK_DELAY_MILLIS);
+    openRun(finalization, cutoffSeconds / 3, cutoffSeconds);
+    waitForRound(1);
+    Thread.sleep(random.nextInt(20 * LINK_DELAY_MILLIS));
+    if (fetchStatus().isFinal()) {
+      throw new IllegalStateException("run " + id + " was final before the fault");
+    }
+  }
+
+  RunView fetchStatus() throws IOException, InterruptedException {
+    return new RunClient(cluster.local().getClient(observer)).getRun(id);
+  }
+
+  void waitForStatus(String description, Predicate<RunView> condition) throws InterruptedException {
+    Polling.waitUntil("run " + id + " " + description, () -> condition.test(fetchStatus()));
+  }
+
+  /** Also returns if the search has converged before {@code round}. */
+  void waitForRound(int round) throws InterruptedException {
+    waitForStatus(
+        "commits round " + round, status -> status.isFinal() || getRoundNumber(status) >= round);
+  }
+
+  /** Waits for two commits, because the first may have been in flight before a fault. */
+  void waitForProgress() throws IOException, InterruptedException {
+    waitForStatus("is readable", status -> true);
+    waitForRound(getRoundNumber(fetchStatus()) + 2);
+  }
+
+  ProcessEntry findRootHost() throws IOException, InterruptedException {
+    return cluster
+        .local()
+        .getManifest()
+        .findHost(Objects.requireNonNull(fetchTree().rootAgentId()));
+  }
+
+  String chooseRootChild() throws IOException, InterruptedException {
+    return chooseElement(fetchTree().rootChildAgentIds());
+  }
+
+  /** Returns the replicas, leader first. The run is then observed at the last one. */
+  List<ProcessEntry> orderReplicas() throws InterruptedException {
+    List<ProcessEntry> replicas = new ArrayList<>(cluster.listProcesses(Role.LEDGER));
+    Collections.shuffle(replicas, random);
+    Polling.waitUntil(
+        "the ledger has a leader",
+        () -> {
+          Collections.swap(replicas, 0, replicas.indexOf(cluster.local().findLeader()));
+          return true;
+        });
+    observer = replicas.get(replicas.size() - 1);
+    return replicas;
+  }
+
+  <T> T chooseElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private RunView.Tree fetchTree() throws IOException, InterruptedException {
+    waitForStatus("has a root", status -> status.tree().rootAgentId() != null);
+    return fetchStatus().tree();
+  }
+
+  private static int getRoundNumber(RunView status) {
+    return Objects.requireNonNullElse(status.latestRound(), -1);
+  }
+}

@@ -1,0 +1,110 @@
+package org.treeplan.testkit.fault;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.ProcessGroup;
+
+/** Kills, pauses and restarts the processes of a manifest. */
+final class ProcessFaults implements Closeable {
+  private final LocalCluster cluster;
+  private final ProcessGroup restartedProcesses = new ProcessGroup();
+  private final Map<String, ProcessHandle> handles = new HashMap<>();
+
+  ProcessFaults(LocalCluster cluster) {
+    this.cluster = cluster;
+    cluster
+        .getManifest()
+        .processes()
+        .forEach(
+            process -> handles.put(process.name(), ProcessHandle.of(process.pid()).orElseThrow()));
+  }
+
+  /** Sends SIGKILL to all {@code processes} before it waits for any. */
+  void killProcesses(List<ProcessEntry> processes) {
+    processes.forEach(process -> getHandle(process).destroyForcibly());
+    processes.forEach(process -> getHandle(process).onExit().join());
+  }
+
+  void pauseProcess(ProcessEntry process) throws IOException {
+    sendSignal(process, "STOP");
+  }
+
+  void resumeProcess(ProcessEntry process) throws IOException {
+    sendSignal(process, "CONT");
+  }
+
+  /** Kills {@code process} if it is alive, and starts {@code command} without waiting for it. */
+  void restartProcess(ProcessEntry process, List<String> command) throws IOException {
+    killProcesses(List.of(process));
+    long pid = restartedProcesses.startProcess(command, Path.of(process.logFile()));
+    handles.put(process.name(), ProcessHandle.of(pid).orElseThrow());
+  }
+
+  /** Restarts {@code process} under libfaketime, which offsets only its wall clock. */
+  void restartWithClockOffset(ProcessEntry process, long offsetSeconds) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "LD_PRELOAD=" + findFaketimeLibrary(),
+                "FAKETIME=%+d".formatted(offsetSeconds),
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0"));
+    command.addAll(process.command());
+    restartProcess(process, command);
+  }
+
+  private static String findFaketimeLibrary() throws IOException {
+    return SystemCommand.runCommand("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD");
+  }
+
+  /** Starts those of {@code processes} that have exited, and waits until all serve requests. */
+  void recoverProcesses(List<ProcessEntry> processes) throws IOException, InterruptedException {
+    for (ProcessEntry process : processes) {
+      if (!isAlive(process)) {
+        restartProcess(process, process.command());
+      }
+    }
+    waitUntilHealthy(processes);
+  }
+
+  void waitUntilHealthy(List<ProcessEntry> processes) throws InterruptedException {
+    for (ProcessEntry process : processes) {
+      Polling.waitUntil(
+          process.name() + " is healthy",
+          () -> {
+            if (!isAlive(process)) {
+              throw new IllegalStateException(
+                  process.name() + " has exited; see " + process.logFile());
+            }
+            cluster.getClient(process).sendRequest("GET", "/health", null);
+            return true;
+          });
+    }
+  }
+
+  boolean isAlive(ProcessEntry process) {
+    return getHandle(process).isAlive();
+  }
+
+  @Override
+  public void close() {
+    restartedProcesses.close();
+  }
+
+  private void sendSignal(ProcessEntry process, String signal) throws IOException {
+    SystemCommand.runCommand("sh", "-c", "kill -" + signal + " " + getHandle(process).pid());
+  }
+
+  private ProcessHandle getHandle(ProcessEntry process) {
+    return Objects.requireNonNull(handles.get(process.name()));
+  }
+}

@@ -1,0 +1,294 @@
+package org.treeplan.testkit.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.testkit.history.Operation.Body;
+import org.treeplan.testkit.history.Operation.Call;
+import org.treeplan.testkit.history.Operation.Kind;
+import org.treeplan.testkit.history.Operation.RoundTotal;
+import org.treeplan.testkit.history.Operation.RunState;
+import org.treeplan.testkit.history.SelectionReducer.Entry;
+import org.treeplan.testkit.history.Verdict.Property;
+
+/** Each test extends a valid history of rounds 0 and 1 with the symptom of one defect. */
+class HistoryCheckerTest {
+  private static final String RUN = "run";
+  private static final int CUTOFF_SECONDS = 1000;
+  private static final Entry A_DEFAULT = new Entry("a", 0, new long[] {3000, 0});
+  private static final Entry A_MOVED = new Entry("a", 1, new long[] {0, 3000});
+  private static final Entry B_DEFAULT = new Entry("b", 0, new long[] {2000, 500});
+  private static final RoundTotal ROUND_0 = createRound(0, false, 5000, 500, 0);
+  private static final RoundTotal ROUND_1 = createRound(1, false, 2000, 3500, 1);
+  private static final RoundTotal FINAL_ROUND_1 = createRound(1, true, 2000, 3500, 1);
+
+  @TempDir private Path directory;
+  private final List<Operation> operations = new ArrayList<>();
+  private SelectionReducer reducer;
+  private int nowSeconds;
+
+  @BeforeEach
+  void recordValidHistory() throws IOException {
+    Files.writeString(directory.resolve("agent_a.plans"), "0:3,0\n1:0,3\n");
+    Files.writeString(directory.resolve("agent_b.plans"), "0:2,0.5\n1:2.1,0.4\n");
+    var host = new Deployment.Server("host", "host", "", "", List.of("a", "b"), null);
+    reducer =
+        new SelectionReducer(new PlanCatalog(directory, new Deployment("", "", List.of(host))));
+    readRun(0, null);
+    readLatestRound(ROUND_0);
+    readSelections(0, A_DEFAULT, B_DEFAULT);
+    readLatestRound(ROUND_1);
+  }
+
+  @Test
+  void acceptsAValidHistoryFile() throws IOException {
+    readLatestRound(FINAL_ROUND_1);
+    readRun(1, Instant.ofEpochSecond(nowSeconds));
+    readSelections(1, A_MOVED, B_DEFAULT);
+    addOperation(Kind.UNAUTHORIZED, null, 403, Body.EMPTY);
+    addOperation(Kind.ROUND, null, 503, Body.EMPTY);
+    Path file = directory.resolve("history.jsonl");
+    try (HistoryFile history = new HistoryFile(file, List.of("host"))) {
+      for (Operation operation : operations) {
+        history.appendLine(operation);
+      }
+    }
+    assertThat(HistoryChecker.checkFile(file, Set.of()).toString())
+        .contains("rounds summed over all agents: 2")
+        .endsWith("verdict: PASS");
+  }
+
+  @Test
+  void detectsADoubleCountedBatch() {
+    readLatestRound(createRound(2, false, 2000 + 2 * 100, 3500 - 2 * 100, 2));
+    readSelections(2, A_MOVED, new Entry("b", 1, new long[] {2100, 400}));
+    assertViolation(Property.EXACT_TOTAL);
+  }
+
+  @Test
+  void detectsARoundLostToASkippedFsync() {
+    addOperation(Kind.ROUND, 1, 404, Body.EMPTY);
+    assertViolation(Property.DURABILITY);
+  }
+
+  @Test
+  void detectsAGapInTheRounds() {
+    addOperation(Kind.ROUNDS, null, 200, new Body(List.of(), List.of(ROUND_1), List.of()));
+    assertViolation(Property.DURABILITY);
+  }
+
+  @Test
+  void detectsALostRun() {
+    addOperation(Kind.RUNS, null, 200, Body.EMPTY);
+    assertViolation(Property.DURABILITY);
+  }
+
+  @Test
+  void detectsAStaleReadAtAReplica() {
+    readLatestRound(ROUND_0);
+    assertViolation(Property.LINEARIZABILITY);
+  }
+
+  @Test
+  void detectsAHostThatIsBehindAReplica() {
+    addOperation(Kind.SELECTIONS, null, 200, createAnswer(0, A_DEFAULT, B_DEFAULT));
+    assertViolation(Property.LINEARIZABILITY);
+  }
+
+  @Test
+  void acceptsAnOlderRoundFromAConcurrentRead() {
+    nowSeconds -= 2;
+    readLatestRound(ROUND_0);
+    assertThat(checkHistory(Set.of())).isEmpty();
+  }
+
+  @Test
+  void detectsARoundForkedByAnUnfencedRoot() {
+    readLatestRound(createRound(1, false, 5000, 500, 0));
+    assertViolation(Property.IMMUTABILITY);
+  }
+
+  @Test
+  void detectsAChangedSelection() {
+    readSelections(0, A_MOVED, B_DEFAULT);
+    assertViolation(Property.IMMUTABILITY);
+  }
+
+  @Test
+  void detectsARisingPeak() {
+    readLatestRound(createRound(2, false, 5000, 500, 0));
+    assertViolation(Property.MONOTONIC_COST);
+  }
+
+  @Test
+  void detectsARisingLocalCostAtTheSamePeak() {
+    readLatestRound(createRound(2, false, 2000, 3500, 2));
+    assertViolation(Property.MONOTONIC_COST);
+  }
+
+  @Test
+  void detectsAMisreportedCost() {
+    readLatestRound(
+        new RoundTotal(
+            2,
+            false,
+            2,
+            0,
+            ROUND_1.totalWatts(),
+            List.of(BigInteger.ONE, BigInteger.ONE),
+            2,
+            0,
+            1));
+    assertViolation(Property.MONOTONIC_COST);
+  }
+
+  @Test
+  void detectsAMissingAgent() {
+    readSelections(2, A_MOVED);
+    assertViolation(Property.VALID_SELECTION);
+  }
+
+  @Test
+  void detectsADuplicateAgent() {
+    readSelections(2, A_MOVED, B_DEFAULT, B_DEFAULT);
+    assertViolation(Property.VALID_SELECTION);
+  }
+
+  @Test
+  void detectsAPlanOfAnotherAgent() {
+    readSelections(2, A_MOVED, new Entry("b", 0, A_DEFAULT.watts()));
+    assertViolation(Property.VALID_SELECTION);
+  }
+
+  @Test
+  void detectsAJoinedAgentAtItsStandardProfile() {
+    readSelections(2, A_MOVED, new Entry("b", null, new long[] {1000, 1500}));
+    assertViolation(Property.VALID_SELECTION);
+  }
+
+  @Test
+  void requiresOneStandardProfileWithTheDeclaredEnergy() {
+    assertThat(findProfileErrors(1000, 1600)).hasSize(1);
+    assertThat(findProfileErrors(1000, 1500)).isEmpty();
+    assertThat(findProfileErrors(1500, 1000)).hasSize(1);
+  }
+
+  @Test
+  void detectsARoundAfterTheFinalRound() {
+    readLatestRound(FINAL_ROUND_1);
+    readLatestRound(createRound(2, false, 2000, 3500, 1));
+    assertViolation(Property.FINALITY);
+  }
+
+  @Test
+  void detectsAnUnfinishedRunAfterTheCutoffUnlessItMayBeLate() {
+    nowSeconds = CUTOFF_SECONDS + 1;
+    readLatestRound(ROUND_1);
+    assertViolation(Property.FINALITY);
+    assertThat(checkHistory(Set.of(RUN))).isEmpty();
+  }
+
+  @Test
+  void detectsALateFinalization() {
+    readSelections(1, A_MOVED, B_DEFAULT);
+    readRun(1, Instant.ofEpochSecond(CUTOFF_SECONDS + 1));
+    assertViolation(Property.FINALITY);
+  }
+
+  @Test
+  void detectsAnUnauthorizedRead() {
+    addOperation(Kind.UNAUTHORIZED, null, 200, Body.EMPTY);
+    assertViolation(Property.ACCESS_CONTROL);
+  }
+
+  @Test
+  void detectsAServerError() {
+    addOperation(Kind.ROUND, null, 500, Body.EMPTY);
+    assertViolation(Property.VALID_STATUS);
+  }
+
+  @Test
+  void rejectsAHistoryWithoutEvidence() {
+    readRun(1, Instant.ofEpochSecond(nowSeconds));
+    assertViolation(Property.COVERAGE);
+    operations.clear();
+    assertViolation(Property.COVERAGE);
+  }
+
+  private static RoundTotal createRound(
+      int round, boolean isFinal, long firstWatts, long secondWatts, int movedCount) {
+    return new RoundTotal(
+        round,
+        isFinal,
+        round,
+        0,
+        List.of(firstWatts, secondWatts),
+        List.of(
+            BigInteger.valueOf(Math.max(firstWatts, secondWatts)),
+            BigInteger.valueOf(movedCount * 1_000_000L)),
+        2,
+        0,
+        movedCount);
+  }
+
+  private Body createAnswer(int round, Entry... entries) {
+    var response = new SelectionReducer.Response(RUN, round, false, List.of(entries), List.of());
+    return new Body(List.of(), List.of(), List.of(reducer.reduceResponse("host", response)));
+  }
+
+  private List<String> findProfileErrors(long... watts) {
+    return createAnswer(0, A_DEFAULT, new Entry("b", null, watts)).answers().get(0).errors();
+  }
+
+  private void readRun(int latestRound, @Nullable Instant finalizedAt) {
+    var run =
+        new RunState(
+            RUN,
+            "2030-01-01",
+            "peak",
+            Instant.ofEpochSecond(CUTOFF_SECONDS),
+            Instant.EPOCH,
+            finalizedAt,
+            latestRound);
+    addOperation(Kind.RUNS, null, 200, new Body(List.of(run), List.of(), List.of()));
+  }
+
+  private void readLatestRound(RoundTotal round) {
+    addOperation(Kind.ROUND, null, 200, new Body(List.of(), List.of(round), List.of()));
+  }
+
+  private void readSelections(int round, Entry... entries) {
+    addOperation(Kind.SELECTIONS, round, 200, createAnswer(round, entries));
+  }
+
+  private void addOperation(Kind kind, @Nullable Integer round, int status, Body body) {
+    operations.add(
+        new Operation(
+            new Call(kind == Kind.SELECTIONS ? "host" : "ledger", kind, RUN, round),
+            Instant.ofEpochSecond(nowSeconds),
+            Instant.ofEpochSecond(nowSeconds + 1),
+            status,
+            body));
+    nowSeconds += 2;
+  }
+
+  private Set<Property> checkHistory(Set<String> lateRunIds) {
+    return HistoryChecker.checkHistory(new History(List.of("host"), operations), lateRunIds)
+        .getViolatedProperties();
+  }
+
+  private void assertViolation(Property expected) {
+    assertThat(checkHistory(Set.of())).containsExactly(expected);
+  }
+}
