@@ -84,7 +84,8 @@ class ArchitectureTest {
     assertNoAccessMatches(
         "java\\.lang\\.Thread\\..*|java\\.util\\.Timer\\..*"
             + "|java\\.util\\.concurrent\\.(Executors|\\w*Pool\\w*)\\..*"
-            + "|java\\..*\\.(parallel\\w*|(run|supply)Async|delayedExecutor|orTimeout)\\(.*");
+            + "|java\\..*\\.(parallel\\w*|delayedExecutor|orTimeout)\\(.*"
+            + "|java\\..*Async\\((?!.*Executor).*");
   }
 
   @Test

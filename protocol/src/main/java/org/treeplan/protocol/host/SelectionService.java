@@ -41,6 +41,9 @@ final class SelectionService {
   private final Map<RoundSelector, List<CompletableFuture<Selections>>> waitingCallers =
       new HashMap<>();
 
+  /** Saves resolving every agent for each query. The ledger still confirms each use. */
+  private Optional<Resolved> finalRound = Optional.empty();
+
   SelectionService(LedgerClient ledger, PlanSource plans, List<AgentIdentity> identities) {
     this.ledger = ledger;
     this.plans = plans;
@@ -133,45 +136,62 @@ final class SelectionService {
   }
 
   private CompletableFuture<Resolved> fetch(RoundSelector selector) {
+    Optional<Resolved> cached = finalRound;
     return ledger
-        .fetch(new Query.GetTokens(selector, agents), Reply.Tokens.class)
+        .fetch(new Query.GetTokens(selector, agents, cached.map(Resolved::run)), Reply.class)
         .thenCompose(
-            round -> {
-              Selection[] selections = new Selection[round.agents().length];
-              Arrays.setAll(
-                  selections,
-                  i ->
-                      getReader(round.run(), round.request(), round.agents()[i])
-                          .resolve(round.tokens().get(i), round.dailyWattHours()[i]));
-              int[] unresolved =
-                  Arrays.stream(selections)
-                      .filter(
-                          selection ->
-                              round.isFinal() && selection.kind() == Selection.Kind.UNRESOLVED)
-                      .mapToInt(Selection::agent)
-                      .toArray();
-              CompletableFuture<Reply.Backups> stored =
-                  unresolved.length == 0
-                      ? CompletableFuture.completedFuture(new Reply.Backups(List.of()))
-                      : ledger.fetch(
-                          new Query.GetBackups(round.run(), unresolved), Reply.Backups.class);
-              return stored.thenApply(
-                  reply -> {
-                    for (Command.Backup backup : reply.backups()) {
-                      selections[Arrays.binarySearch(round.agents(), backup.agent())] =
-                          getReader(round.run(), round.request(), backup.agent())
-                              .decryptBackup(backup.ciphertext());
-                    }
-                    return new Resolved(
-                        round.run(),
-                        new Selections(
-                            round.runId(),
-                            round.request(),
-                            round.round(),
-                            round.isFinal(),
-                            List.of(selections)));
-                  });
-            });
+            reply ->
+                reply instanceof Reply.Tokens tokens
+                    ? resolveTokens(tokens).thenApply(this::cacheIfComplete)
+                    : CompletableFuture.completedFuture(cached.orElseThrow()));
+  }
+
+  /** An answer that lacks an agent's plans changes when they are submitted again. */
+  private Resolved cacheIfComplete(Resolved resolved) {
+    Selections round = resolved.selections();
+    if (round.isFinal()
+        && round.selections().stream()
+            .allMatch(
+                selection ->
+                    selection.plans().isPresent()
+                        || selection.kind() == Selection.Kind.STANDARD_PROFILE)) {
+      finalRound = Optional.of(resolved);
+    }
+    return resolved;
+  }
+
+  private CompletableFuture<Resolved> resolveTokens(Reply.Tokens round) {
+    Selection[] selections = new Selection[round.agents().length];
+    Arrays.setAll(
+        selections,
+        i ->
+            getReader(round.run(), round.request(), round.agents()[i])
+                .resolve(round.tokens().get(i), round.dailyWattHours()[i]));
+    int[] unresolved =
+        Arrays.stream(selections)
+            .filter(selection -> round.isFinal() && selection.kind() == Selection.Kind.UNRESOLVED)
+            .mapToInt(Selection::agent)
+            .toArray();
+    CompletableFuture<Reply.Backups> stored =
+        unresolved.length == 0
+            ? CompletableFuture.completedFuture(new Reply.Backups(List.of()))
+            : ledger.fetch(new Query.GetBackups(round.run(), unresolved), Reply.Backups.class);
+    return stored.thenApply(
+        reply -> {
+          for (Command.Backup backup : reply.backups()) {
+            selections[Arrays.binarySearch(round.agents(), backup.agent())] =
+                getReader(round.run(), round.request(), backup.agent())
+                    .decryptBackup(backup.ciphertext());
+          }
+          return new Resolved(
+              round.run(),
+              new Selections(
+                  round.runId(),
+                  round.request(),
+                  round.round(),
+                  round.isFinal(),
+                  List.of(selections)));
+        });
   }
 
   private SelectionReader getReader(long run, RunRequest request, int agent) {

@@ -137,6 +137,9 @@ final class HostRequests {
         selector.byDate() ? runs.getByDate(selector.name()) : runs.getById(selector.name());
     Round round = run.getRoundWithTokens(selector.round());
     RunSpec spec = run.getSpec();
+    if (round.isFinal() && query.cachedRun().equals(Optional.of(spec.key()))) {
+      return new Reply.Done();
+    }
     RosterIndex roster = rosters.getRoster(spec);
     List<AgentRecord> agents =
         Arrays.stream(query.agents())

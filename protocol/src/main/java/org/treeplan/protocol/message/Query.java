@@ -17,7 +17,11 @@ public sealed interface Query extends Request {
 
   record GetRootState(long run) implements Linearizable {}
 
-  record GetTokens(RoundSelector selector, int[] agents) implements Linearizable {}
+  /**
+   * The reply is {@link Reply.Done} if {@code selector} names the final round of {@code cachedRun}.
+   */
+  record GetTokens(RoundSelector selector, int[] agents, Optional<Long> cachedRun)
+      implements Linearizable {}
 
   record GetJoin(long run, int agent) implements Linearizable {}
 

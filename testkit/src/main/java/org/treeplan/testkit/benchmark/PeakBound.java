@@ -3,6 +3,7 @@ package org.treeplan.testkit.benchmark;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
@@ -26,9 +27,8 @@ public final class PeakBound {
   /** Returns the bound for {@code watts}, which is indexed by agent, plan and slot. */
   public static double computeBound(List<int[][]> watts) {
     int slotCount = watts.get(0)[0].length;
-    double[] ones = new double[slotCount];
-    Arrays.fill(ones, 1);
-    Point point = evaluateDual(watts, ones);
+    // Equal prices would be a kink: they tie all plans that only shift energy.
+    Point point = evaluateDual(watts, new Random(1).doubles(slotCount, 0.99, 1.01).toArray());
     double[][] inverseHessian = new double[slotCount][slotCount];
     for (int i = 0; i < slotCount; i++) {
       inverseHessian[i][i] =

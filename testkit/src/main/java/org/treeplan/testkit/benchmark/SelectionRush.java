@@ -10,9 +10,9 @@ import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 
-/** Every agent fetches its final selection at once, over a few connections per host. */
+/** Every agent fetches its final selection at once, over 32 connections per host. */
 final class SelectionRush {
-  private static final int CONNECTIONS_PER_HOST = 4;
+  private static final int CONNECTIONS_PER_HOST = 32;
 
   private record SelectedPlan(int round, int[] values) {}
 
