@@ -71,6 +71,11 @@ class DashboardIT {
     browser.assertText("#state", "final");
     RoundView round = new RunClient(cluster.ledger).getLatestRound(FIRST_RUN);
     assertThat(round.round()).isPositive();
+    RunView run = new RunClient(cluster.ledger).getRun(FIRST_RUN);
+    double bound = round.lowerBoundWatts();
+    assertThat(run.certifiedGap())
+        .isEqualTo((round.peakWatts() - bound) / (run.baselinePeakWatts() - bound));
+    browser.assertText("#tiles", "bound covers");
     assertChartsShow(browser, round);
 
     String repeatRun =

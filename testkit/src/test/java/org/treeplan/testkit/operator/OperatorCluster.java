@@ -50,8 +50,8 @@ final class OperatorCluster {
     ledger = cluster.getLedgerClient();
   }
 
-  /** Runs the CLI with the space-separated {@code arguments}. */
-  CommandResult runCommand(String arguments) {
+  /** Runs the CLI with the space-separated {@code arguments}, then {@code verbatimArguments}. */
+  CommandResult runCommand(String arguments, String... verbatimArguments) {
     StringWriter output = new StringWriter();
     StringWriter errorOutput = new StringWriter();
     String credentials = "--credentials=" + Path.of(manifest.caCertificate()).getParent();
@@ -60,7 +60,8 @@ final class OperatorCluster {
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errorOutput))
             .execute(
-                Stream.concat(Stream.of(arguments.split(" ")), Stream.of(credentials))
+                Stream.of(arguments.split(" "), verbatimArguments, new String[] {credentials})
+                    .flatMap(Stream::of)
                     .toArray(String[]::new));
     return new CommandResult(exitStatus, output.toString(), errorOutput.toString());
   }

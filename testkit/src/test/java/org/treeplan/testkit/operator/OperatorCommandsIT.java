@@ -31,7 +31,7 @@ class OperatorCommandsIT {
   }
 
   @Test
-  void exportsNewestFinalRun() throws Exception {
+  void exportsNewestFinalRun(@TempDir Path directory) throws Exception {
     assertThat(cluster.runCommand("export --date " + DATE).exitStatus()).isEqualTo(1);
     for (String id : List.of(DATE + "-1", DATE + "-2")) {
       assertThat(
@@ -45,6 +45,9 @@ class OperatorCommandsIT {
         .isEqualTo(DATE + "-3");
 
     var export = cluster.runCommand("export --date " + DATE);
+    Path file = directory.resolve("outbox/total.csv");
+    cluster.runCommand("export --date " + DATE, "--output=" + file);
+    assertThat(file).hasContent(export.output());
     assertThat(export.errorOutput()).contains(DATE + "-3 is still");
     assertThat(
             export
