@@ -1,5 +1,6 @@
 package org.treeplan.protocol.member;
 
+import java.util.function.UnaryOperator;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.MaskKey;
 import org.treeplan.protocol.run.TreeSettings;
@@ -11,6 +12,7 @@ public final class AgentIdentity {
   private final int number;
   private final byte[] secret;
   private final int minMoversFloor;
+  private final UnaryOperator<byte[]> keyAgreement;
 
   /**
    * Creates an identity.
@@ -19,6 +21,13 @@ public final class AgentIdentity {
    * @param minMoversFloor the agent refuses a run whose {@code min_movers} is lower
    */
   public AgentIdentity(int number, byte[] secret, int minMoversFloor) {
+    this(number, secret, minMoversFloor, createKeyAgreement(derivePrivateKey(secret)));
+  }
+
+  /** Creates an identity whose {@code keyAgreement} maps a peer's public key to a shared secret. */
+  public AgentIdentity(
+      int number, byte[] secret, int minMoversFloor, UnaryOperator<byte[]> keyAgreement) {
+    this.keyAgreement = keyAgreement;
     this.number = number;
     this.secret = secret.clone();
     this.minMoversFloor = minMoversFloor;
@@ -40,12 +49,16 @@ public final class AgentIdentity {
 
   /** Returns the mask key of {@code member} and {@code holder}; this agent is one of the two. */
   public MaskKey agreeMaskKey(byte[] peerPublicKey, long runNonce, int member, int holder) {
-    byte[] sharedSecret = Keys.agreeSecret(derivePrivateKey(secret), peerPublicKey);
+    byte[] sharedSecret = keyAgreement.apply(peerPublicKey);
     return new MaskKey(Keys.deriveKey(sharedSecret, "mask", runNonce, member, holder));
   }
 
   byte[] deriveKey(String label, long... context) {
     return Keys.deriveKey(secret, label, context);
+  }
+
+  private static UnaryOperator<byte[]> createKeyAgreement(byte[] privateKey) {
+    return peerPublicKey -> Keys.agreeSecret(privateKey, peerPublicKey);
   }
 
   private static byte[] derivePrivateKey(byte[] secret) {

@@ -1,0 +1,102 @@
+package org.treeplan.testkit.simulation;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+
+/**
+ * The ground truth: every agent's secret and every plan set that it has submitted. An agent's
+ * number equals its roster index.
+ *
+ * <p>X25519 would take most of a simulation's CPU time, so two agents' shared secret is the XOR of
+ * their random public keys. Key derivation, masks and tokens are the product's.
+ */
+public final class Population {
+  private final long seed;
+  private final ClusterShape shape;
+  private final List<AgentIdentity> identities = new ArrayList<>();
+  private final List<AgentTable.Row> enrollments = new ArrayList<>();
+  private final PlanDisk submittedPlans = new PlanDisk();
+  private final Registry.Snapshot registry;
+
+  Population(ClusterShape shape, RandomGenerator random) {
+    this.shape = shape;
+    seed = random.nextLong();
+    for (int agent = 0; agent < shape.agentCount(); agent++) {
+      byte[] secret = new byte[AgentIdentity.SECRET_BYTES];
+      byte[] publicKey = new byte[Keys.KEY_BYTES];
+      random.nextBytes(secret);
+      random.nextBytes(publicKey);
+      identities.add(
+          new AgentIdentity(
+              agent,
+              secret,
+              1,
+              peerKey -> new BigInteger(publicKey).xor(new BigInteger(peerKey)).toByteArray()));
+      enrollments.add(
+          new AgentTable.Row(
+              "agent-" + agent,
+              publicKey,
+              StandardProfile.estimateDailyWattHours(generatePlans(agent, 0).getWatts(0))));
+    }
+    Registry enrolled = new Registry();
+    for (int host = 0; host < shape.hostCount(); host++) {
+      String name = "host-" + host;
+      enrolled.apply(
+          new RegistryCommand.AddHost(
+              name,
+              shape.isBehindNat(host) ? Optional.empty() : Optional.of(name + ".invalid:7400"),
+              Fingerprints.hashToken(name),
+              AgentTable.of(shape.streamAgents(host).mapToObj(enrollments::get).toList())),
+          0);
+    }
+    registry = enrolled.createSnapshot();
+  }
+
+  public AgentIdentity getIdentity(int agent) {
+    return identities.get(agent);
+  }
+
+  public AgentTable.Row getEnrollment(int agent) {
+    return enrollments.get(agent);
+  }
+
+  /** Returns all submissions, including those that a host's disk has lost. */
+  public PlanDisk getSubmittedPlans() {
+    return submittedPlans;
+  }
+
+  /**
+   * Returns a synthetic home at the cluster's slot count. Each {@code revision} reorders its plans
+   * and lowers them by 1 W.
+   */
+  public PlanSet generatePlans(int agent, int revision) {
+    PlanSet home = HomeGenerator.generateHome(seed, agent);
+    int[][] watts = new int[home.getPlanCount()][shape.slotCount()];
+    long[] localCosts = new long[watts.length];
+    for (int plan = 0; plan < watts.length; plan++) {
+      int[] source = home.getWatts(plan);
+      int index = (plan + revision) % watts.length;
+      Arrays.setAll(
+          watts[index], slot -> source[slot * source.length / shape.slotCount()] - revision);
+      localCosts[index] = home.getLocalCost(plan);
+    }
+    return new PlanSet(watts, localCosts, revision % watts.length);
+  }
+
+  Registry createRegistry() {
+    return new Registry(registry);
+  }
+}

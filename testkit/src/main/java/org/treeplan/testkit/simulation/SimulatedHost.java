@@ -1,0 +1,53 @@
+package org.treeplan.testkit.simulation;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.host.HostEnvironment;
+import org.treeplan.protocol.host.HostNode;
+import org.treeplan.protocol.message.Message;
+
+/** A machine that runs the real {@link HostNode}. */
+public final class SimulatedHost extends Machine {
+  private final PlanDisk disk = new PlanDisk();
+  private @Nullable HostNode node;
+
+  SimulatedHost(Simulation simulation, int host) {
+    super(simulation, host);
+  }
+
+  public PlanDisk getDisk() {
+    return disk;
+  }
+
+  public HostNode getNode() {
+    return Objects.requireNonNull(node);
+  }
+
+  public IntStream streamAgents() {
+    return simulation.getShape().streamAgents(getPeer());
+  }
+
+  @Override
+  void startNode() {
+    HostEnvironment environment =
+        new HostEnvironment(
+            getProcess(),
+            simulation.getNetwork().createEndpoint(this),
+            simulation.getRandom().split(),
+            disk,
+            simulation.getAgentFaults(),
+            simulation.getTopologies());
+    node =
+        new HostNode(
+            environment,
+            getPeer(),
+            streamAgents().mapToObj(simulation.getPopulation()::getIdentity).toList());
+    node.start();
+  }
+
+  @Override
+  void receive(int from, Message message) {
+    getNode().receive(from, message);
+  }
+}

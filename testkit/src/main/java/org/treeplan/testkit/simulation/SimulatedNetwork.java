@@ -1,0 +1,168 @@
+package org.treeplan.testkit.simulation;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.wire.Codec;
+
+/**
+ * Carries encoded messages between machines, with the delays of a {@link LinkModel} and injected
+ * faults.
+ */
+public final class SimulatedNetwork {
+  private static final Codec<Message> CODEC = Codec.of(Message.class);
+
+  /** TCP and TLS 1.3 take one round trip each. */
+  private static final int HANDSHAKE_ROUND_TRIPS = 2;
+
+  /**
+   * Faults that apply to each message between two machines independently.
+   *
+   * @param maxDelayNanos bounds the extra delay of a reordered message or a duplicate
+   */
+  public record Noise(
+      double lossRate, double duplicationRate, double reorderRate, long maxDelayNanos) {
+    public static final Noise NONE = new Noise(0, 0, 0, 0);
+  }
+
+  /** Decides which messages are dropped without notice. */
+  @FunctionalInterface
+  public interface Filter {
+    boolean dropsMessage(int from, int to, Message message);
+  }
+
+  private record Connection(SimulatedProcess sender, SimulatedProcess receiver) {}
+
+  private final Simulation simulation;
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final ClusterShape shape;
+  private final List<Integer> replicas;
+  private final long[] uplinkFreeNanos;
+  private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private final List<Filter> filters = new ArrayList<>();
+  private Noise noise = Noise.NONE;
+
+  SimulatedNetwork(
+      Simulation simulation, EventQueue events, RandomGenerator random, ClusterShape shape) {
+    this.simulation = simulation;
+    this.events = events;
+    this.random = random;
+    this.shape = shape;
+    replicas = IntStream.range(0, shape.replicaCount()).mapToObj(index -> -1 - index).toList();
+    uplinkFreeNanos = new long[shape.replicaCount() + shape.hostCount()];
+  }
+
+  public void setNoise(Noise noise) {
+    this.noise = noise;
+  }
+
+  public void addFilter(Filter filter, long durationNanos) {
+    filters.add(filter);
+    events.schedule(durationNanos, () -> filters.remove(filter));
+  }
+
+  /** Returns the network of the current process of {@code machine}. */
+  Network<Message> createEndpoint(Machine machine) {
+    SimulatedProcess process = machine.getProcess();
+    return new Network<>() {
+      @Override
+      public void send(int peer, Message message) {
+        if (process.isAlive()) {
+          events.runChecked(
+              () ->
+                  sendMessage(
+                      machine,
+                      simulation.getMachine(peer),
+                      simulation.getMutation().rewriteMessage(message)));
+        }
+      }
+
+      @Override
+      public List<Integer> getReplicas() {
+        return replicas;
+      }
+    };
+  }
+
+  private void sendMessage(Machine sender, Machine receiver, Message message) {
+    int from = sender.getPeer();
+    int to = receiver.getPeer();
+    byte[] bytes = CODEC.encode(message);
+    simulation.notifyObservers(observer -> observer.onSend(from, to, message, bytes));
+    if (from == to) {
+      scheduleDelivery(from, receiver, bytes, 0);
+      return;
+    }
+    for (Filter filter : filters) {
+      if (filter.dropsMessage(from, to, message)) {
+        return;
+      }
+    }
+    OptionalLong transitNanos = transmitBytes(sender, receiver, bytes.length);
+    if (transitNanos.isPresent() && random.nextDouble() >= noise.lossRate()) {
+      long reorderNanos =
+          random.nextDouble() < noise.reorderRate() ? random.nextLong(noise.maxDelayNanos()) : 0;
+      scheduleDelivery(from, receiver, bytes, transitNanos.getAsLong() + reorderNanos);
+      if (random.nextDouble() < noise.duplicationRate()) {
+        scheduleDelivery(
+            from,
+            receiver,
+            bytes,
+            transitNanos.getAsLong() + random.nextLong(noise.maxDelayNanos()));
+      }
+    }
+  }
+
+  /**
+   * Occupies the sender's uplink and returns the time until arrival, or empty if no connection can
+   * be made.
+   */
+  private OptionalLong transmitBytes(Machine sender, Machine receiver, int byteCount) {
+    LinkModel link = shape.link();
+    long nowNanos = events.getNanos();
+    Connection connection = new Connection(sender.getProcess(), receiver.getProcess());
+    Long earliestNanos = lastArrivalNanos.get(connection);
+    if (earliestNanos == null) {
+      if (shape.isBehindNat(receiver.getPeer())) {
+        return OptionalLong.empty();
+      }
+      earliestNanos =
+          nowNanos + HANDSHAKE_ROUND_TRIPS * link.roundTripNanos() + link.roundTripNanos() / 2;
+      lastArrivalNanos.put(
+          new Connection(/* sender= */ connection.receiver(), /* receiver= */ connection.sender()),
+          earliestNanos);
+    }
+    int uplink = sender.getPeer() + shape.replicaCount();
+    uplinkFreeNanos[uplink] =
+        Math.max(nowNanos, uplinkFreeNanos[uplink])
+            + (sender.getPeer() < 0 ? LinkModel.DATA_CENTER : link)
+                .computeTransmissionNanos(byteCount);
+    long arrivalNanos =
+        Math.max(
+            earliestNanos,
+            uplinkFreeNanos[uplink]
+                + link.roundTripNanos() / 2
+                + link.drawRetransmissionNanos(byteCount, random));
+    lastArrivalNanos.put(connection, arrivalNanos);
+    return OptionalLong.of(arrivalNanos - nowNanos);
+  }
+
+  private void scheduleDelivery(int from, Machine receiver, byte[] bytes, long delayNanos) {
+    SimulatedProcess process = receiver.getProcess();
+    process.schedule(
+        delayNanos,
+        () -> {
+          Message message = CODEC.decode(bytes);
+          simulation.notifyObservers(
+              observer -> observer.onDeliver(from, receiver.getPeer(), message));
+          receiver.receive(from, message);
+        });
+  }
+}

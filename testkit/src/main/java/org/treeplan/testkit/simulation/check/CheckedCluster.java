@@ -1,0 +1,173 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.SimulatedReplica;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation;
+
+/** A {@link Simulation} with every checker attached, and the actions of its operator. */
+public final class CheckedCluster {
+  private final Simulation simulation;
+  private final RoundChecker rounds;
+  private final LedgerChecker ledger;
+  private final QueryChecker queries;
+  private final LivenessChecker liveness;
+  private final CRC32C messageChecksum = new CRC32C();
+  private int requestCount;
+  private long lastCutoffNanos;
+
+  public CheckedCluster(long seed, ClusterShape shape) {
+    simulation = new Simulation(seed, shape);
+    rounds = new RoundChecker(simulation);
+    ledger = new LedgerChecker(simulation, rounds);
+    queries = new QueryChecker(simulation, rounds);
+    liveness = new LivenessChecker(simulation, rounds);
+    List.of(rounds, ledger, queries, liveness, new PrivacyChecker(rounds))
+        .forEach(simulation::addObserver);
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            messageChecksum.update(bytes);
+          }
+        });
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public RoundChecker getRounds() {
+    return rounds;
+  }
+
+  public QueryChecker getQueries() {
+    return queries;
+  }
+
+  public RunTruth getLatestRun() {
+    return rounds.getRuns().get(rounds.getRuns().size() - 1);
+  }
+
+  /**
+   * Returns a hash of the event count and all messages, which is equal for two executions of one
+   * seed.
+   */
+  public long getTraceHash() {
+    return simulation.getEvents().getEventCount() << Integer.SIZE | messageChecksum.getValue();
+  }
+
+  /** Returns a request for tomorrow. The start and the cutoff are relative to the current time. */
+  public RunRequest createRequest(
+      TreeSettings tree,
+      SearchSettings search,
+      long startNanos,
+      long cutoffNanos,
+      boolean finalizeWhenConverged) {
+    long nowMillis = simulation.getWallClockMillis();
+    int slotCount = simulation.getShape().slotCount();
+    DeliveryDay day =
+        new DeliveryDay(
+            LocalDate.ofInstant(Instant.ofEpochMilli(nowMillis), ZoneOffset.UTC).plusDays(1),
+            ZoneOffset.UTC,
+            (int) Duration.ofDays(1).toSeconds() / slotCount);
+    return new RunRequest(
+        simulation.getRandom().nextLong(),
+        day.date().toString(),
+        "UTC",
+        day.getStart().toEpochMilli(),
+        day.slotSeconds(),
+        StandardProfile.createShape(day),
+        nowMillis + startNanos / MILLISECOND,
+        nowMillis + cutoffNanos / MILLISECOND,
+        finalizeWhenConverged,
+        tree,
+        search);
+  }
+
+  /** Submits a {@code revision} of the plans of {@code agents} for the date of {@code request}. */
+  public void submitPlans(RunRequest request, IntStream agents, int revision) {
+    agents.forEach(
+        agent ->
+            simulation.submitPlans(
+                agent, request.date(), simulation.getPopulation().generatePlans(agent, revision)));
+  }
+
+  /** Sends {@code request} after {@code delayNanos}, and repeats it until its run is open. */
+  public void openRun(RunRequest request, long delayNanos) {
+    requestCount++;
+    lastCutoffNanos =
+        Math.max(
+            lastCutoffNanos,
+            simulation.getEvents().getNanos()
+                + (request.cutoffMillis() - simulation.getWallClockMillis()) * MILLISECOND);
+    simulation.getEvents().schedule(delayNanos, () -> sendRequest(request));
+  }
+
+  /** Runs until every requested run is final, and checks liveness. */
+  public void awaitFinalRuns() {
+    List<RunTruth> runs = rounds.getRuns();
+    int finalCount = (int) runs.stream().takeWhile(RunTruth::isFinal).count();
+    simulation
+        .getEvents()
+        .runUntil(
+            () -> runs.size() >= requestCount && !rounds.hasUnfinishedRuns(), lastCutoffNanos);
+    Violation.require(
+        runs.size() == requestCount,
+        Violation.Invariant.LIVE,
+        () -> requestCount + " requests opened " + runs.size() + " runs");
+    for (RunTruth run : runs.subList(finalCount, runs.size())) {
+      liveness.checkFinal(run);
+      if (!run.getRequest().finalizeWhenConverged()) {
+        liveness.checkParticipation(run);
+      }
+    }
+  }
+
+  /**
+   * Checks every host's answer on the latest run, and every replica's state. All machines must be
+   * up.
+   */
+  public void checkFinalState() {
+    queries.fetchSelections(getLatestRun(), simulation.getHosts());
+    ledger.checkReplicas();
+  }
+
+  private void sendRequest(RunRequest request) {
+    List<SimulatedReplica> replicas = simulation.getReplicas();
+    CompletableFuture<Reply> outcome =
+        replicas
+            .get(simulation.getRandom().nextInt(replicas.size()))
+            .getLedger()
+            .execute(new Command.OpenRun(request));
+    simulation
+        .getEvents()
+        .schedule(
+            SECOND / 4,
+            () -> {
+              if (!outcome.isDone() || outcome.isCompletedExceptionally()) {
+                sendRequest(request);
+              }
+            });
+  }
+}

@@ -1,0 +1,109 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.SimulatedLog;
+import org.treeplan.testkit.simulation.SimulatedReplica;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/**
+ * Checks that the ledger acknowledges only committed rounds, fences old roots and keeps what it
+ * committed.
+ */
+public final class LedgerChecker implements Observer {
+  private record RoundId(long run, long id) {}
+
+  private final Simulation simulation;
+  private final RoundChecker rounds;
+  private final Map<Long, RoundId> proposalsByRequestId = new HashMap<>();
+  private final Set<RoundId> committedRounds = new HashSet<>();
+  private final Map<Long, Integer> epochsByRun = new HashMap<>();
+
+  public LedgerChecker(Simulation simulation, RoundChecker rounds) {
+    this.simulation = simulation;
+    this.rounds = rounds;
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.LedgerRequest request
+        && request.request() instanceof Command.CommitRound commit) {
+      proposalsByRequestId.put(request.id(), new RoundId(commit.run(), commit.id()));
+    } else if (message instanceof Message.LedgerResponse response) {
+      if (response.reply() instanceof Reply.Refused refused) {
+        require(
+            !refused.message().contains("internal error"),
+            Invariant.NO_EXCEPTION,
+            () -> "replica " + from + " failed on a request of host " + to);
+      } else {
+        RoundId proposal = proposalsByRequestId.get(response.id());
+        require(
+            proposal == null || committedRounds.contains(proposal),
+            Invariant.DURABLE,
+            () -> proposal + " is acknowledged, but not in the log");
+      }
+    }
+  }
+
+  @Override
+  public void onCommit(Command command, Reply reply, byte[] entry) {
+    if (reply instanceof Reply.Refused) {
+      return;
+    }
+    if (command instanceof Command.ClaimEpoch claim) {
+      epochsByRun.merge(claim.run(), claim.previousEpoch() + 1, Math::max);
+    } else if (command instanceof Command.CommitRound commit) {
+      int epoch = epochsByRun.getOrDefault(commit.run(), 0);
+      long proposerEpoch = commit.id() >> Integer.SIZE;
+      require(
+          proposerEpoch == epoch,
+          Invariant.FENCED,
+          () -> "a round of epoch " + proposerEpoch + " is accepted in epoch " + epoch);
+      committedRounds.add(new RoundId(commit.run(), commit.id()));
+    }
+  }
+
+  /**
+   * Checks that each replica has every final round, and that replicas with equal logs have equal
+   * snapshots.
+   */
+  public void checkReplicas() {
+    byte[] expectedSnapshot = SimulatedLog.encodeSnapshot(simulation.getLog().getCommittedState());
+    for (SimulatedReplica replica : simulation.getReplicas()) {
+      replica.applyEntries(simulation.getLog().getEntryCount());
+      LedgerState state = replica.getLedger().getLocalState();
+      for (RunTruth run : rounds.getRuns()) {
+        Round expected = run.getLatestRound();
+        require(
+            state
+                .getRun(run.getId())
+                .latestRound()
+                .filter(
+                    round ->
+                        round.isFinal()
+                            && round.number() == expected.number()
+                            && Arrays.equals(round.total(), expected.total()))
+                .isPresent(),
+            Invariant.DURABLE,
+            () -> "replica " + replica.getPeer() + " lacks the final round of run " + run.getId());
+      }
+      require(
+          Arrays.equals(SimulatedLog.encodeSnapshot(state), expectedSnapshot),
+          Invariant.DETERMINISTIC,
+          () ->
+              "the snapshot of replica " + replica.getPeer() + " differs from a replay of the log");
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.topology.Topology;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/**
+ * Checks that a run is final before its cutoff, and that slow and returning homes get to join and
+ * to move.
+ */
+public final class LivenessChecker implements Observer {
+  private final Simulation simulation;
+  private final RoundChecker rounds;
+
+  /**
+   * Per run id, the agents whose reply to a move iteration was in time for their collector's list.
+   */
+  private final Map<String, BitSet> listedAgents = new HashMap<>();
+
+  public LivenessChecker(Simulation simulation, RoundChecker rounds) {
+    this.simulation = simulation;
+    this.rounds = rounds;
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.Envelope envelope
+        && envelope.scope().kind() == IterationKind.MOVE
+        && envelope.body() instanceof AgentMessage.ReplyList list) {
+      Topology topology = rounds.getTopology(envelope);
+      BitSet listed = getListedAgents(rounds.getRun(envelope.run()));
+      list.members().stream()
+          .forEach(offset -> listed.set(topology.getMember(envelope.scope().cohort(), offset)));
+    }
+  }
+
+  public void checkFinal(RunTruth run) {
+    require(
+        run.isFinal()
+            && simulation.getLog().getCommittedState().getRun(run.getId()).finalizedAtMillis()
+                <= run.getRequest().cutoffMillis(),
+        Invariant.LIVE,
+        () -> "run " + run.getId() + " is not final at its cutoff");
+  }
+
+  /**
+   * Checks the agents that are online and have their plans. Fewer than {@code min_movers} of them
+   * cannot join on their own.
+   */
+  public void checkParticipation(RunTruth run) {
+    BitSet available =
+        IntStream.range(0, simulation.getShape().agentCount())
+            .filter(agent -> isAvailable(run, agent))
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+    BitSet unjoined = (BitSet) available.clone();
+    unjoined.andNot(run.findRecordedJoiners());
+    require(
+        unjoined.cardinality() < run.getRequest().tree().minMovers(),
+        Invariant.LIVE,
+        () -> describeAgents(unjoined) + " never joined run " + run.getId());
+    BitSet listed = getListedAgents(run);
+    BitSet excluded =
+        available.stream()
+            .filter(agent -> !listed.get(agent) && run.getLatestSelection(agent).planIndex() >= 0)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+    require(
+        excluded.isEmpty(),
+        Invariant.LIVE,
+        () -> describeAgents(excluded) + " never got to move in run " + run.getId());
+  }
+
+  private boolean isAvailable(RunTruth run, int agent) {
+    List<PlanSet> stored =
+        simulation
+            .getHosts()
+            .get(simulation.getShape().getHost(agent))
+            .getDisk()
+            .getVersions(agent, run.getRequest().date());
+    return simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
+        && run.getLatestSelection(agent).plans().map(stored::contains).orElse(!stored.isEmpty());
+  }
+
+  private BitSet getListedAgents(RunTruth run) {
+    return listedAgents.computeIfAbsent(run.getId(), unused -> new BitSet());
+  }
+
+  private static String describeAgents(BitSet agents) {
+    return agents.cardinality() + " available agents (first: " + agents.nextSetBit(0) + ")";
+  }
+}

@@ -1,0 +1,142 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.topology.Topology;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/**
+ * Builds each run's {@link RunTruth} from the log, and checks that every round is exact and no
+ * worse than the last.
+ */
+public final class RoundChecker implements Observer {
+  private final Simulation simulation;
+  private final LedgerState state;
+  private final List<RunTruth> runs = new ArrayList<>();
+  private final List<RunTruth> unfinishedRuns = new ArrayList<>();
+  private final Map<Long, RunTruth> runsByKey = new HashMap<>();
+
+  public RoundChecker(Simulation simulation) {
+    this.simulation = simulation;
+    state = simulation.getLog().getCommittedState();
+  }
+
+  /** Returns all runs in the order of opening. */
+  public List<RunTruth> getRuns() {
+    return runs;
+  }
+
+  public RunTruth getRun(long key) {
+    return Objects.requireNonNull(runsByKey.get(key));
+  }
+
+  public boolean hasUnfinishedRuns() {
+    return !unfinishedRuns.isEmpty();
+  }
+
+  /** Returns the layout that {@code envelope} belongs to. */
+  public Topology getTopology(Message.Envelope envelope) {
+    return simulation
+        .getTopologies()
+        .getTopology(getRun(envelope.run()).getSpec(), envelope.scope().layout());
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.LedgerResponse response
+        && response.reply() instanceof Reply.Spec reply) {
+      RunTruth run = runs.get(reply.spec().number() - 1);
+      run.setSpec(reply.spec());
+      runsByKey.put(reply.spec().key(), run);
+    }
+  }
+
+  @Override
+  public void onCommit(Command command, Reply reply, byte[] entry) {
+    if (reply instanceof Reply.Opened opened && state.getRun(opened.id()).number() > runs.size()) {
+      RunTruth run = new RunTruth(simulation.getPopulation(), state.getRun(opened.id()));
+      runs.add(run);
+      unfinishedRuns.add(run);
+    }
+    for (RunTruth run : unfinishedRuns) {
+      state
+          .getRun(run.getId())
+          .latestRound()
+          .ifPresent(
+              round -> {
+                if (round.number() != run.getRounds().size() - 1) {
+                  addRound(run, round, command);
+                }
+                if (round.isFinal()) {
+                  run.markFinal();
+                }
+              });
+    }
+    unfinishedRuns.removeIf(RunTruth::isFinal);
+    if (command instanceof Command.RecordJoins joins && reply instanceof Reply.Done) {
+      getRun(joins.run()).recordJoins(joins.batch());
+    }
+  }
+
+  private void addRound(RunTruth run, Round round, Command command) {
+    String name = "round " + round.number() + " of run " + run.getId();
+    require(
+        round.number() == run.getRounds().size(),
+        Invariant.DURABLE,
+        () -> name + " follows " + run.getRounds().size() + " rounds");
+    if (round.number() == 0) {
+      run.applyStart();
+    } else {
+      run.applyCommit((Command.CommitRound) command);
+      Objective objective = run.getRequest().search().objective();
+      require(
+          objective
+                  .computeCost(round.total())
+                  .compareTo(objective.computeCost(run.getLatestRound().total()))
+              <= 0,
+          Invariant.MONOTONE,
+          () -> name + " costs more than the previous round");
+    }
+    long[] sum = new long[round.total().length];
+    short[] planIndexes = new short[simulation.getShape().agentCount()];
+    for (int agent = 0; agent < planIndexes.length; agent++) {
+      Selection selection = run.getLatestSelection(agent);
+      require(
+          selection.kind() != Selection.Kind.UNRESOLVED,
+          Invariant.EXACT,
+          () -> name + " counts agent " + selection.agent() + " at plans that it never submitted");
+      planIndexes[agent] = (short) selection.planIndex();
+      selection
+          .plans()
+          .orElseGet(() -> new PlanSet(new int[][] {selection.watts()}, new long[1], 0))
+          .addTo(sum, Math.max(0, selection.planIndex()), 1);
+    }
+    require(
+        Arrays.equals(sum, round.total()),
+        Invariant.EXACT,
+        () ->
+            name
+                + " has total "
+                + Arrays.toString(round.total())
+                + ", but its selections sum to "
+                + Arrays.toString(sum));
+    run.getRounds()
+        .add(new RunTruth.CommittedRound(round, simulation.getEvents().getNanos(), planIndexes));
+  }
+}
