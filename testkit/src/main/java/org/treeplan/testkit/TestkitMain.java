@@ -2,6 +2,8 @@ package org.treeplan.testkit;
 
 import org.treeplan.cli.Main;
 import org.treeplan.testkit.benchmark.BenchmarkCommand;
+import org.treeplan.testkit.deployment.ManifestCommand;
+import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.search.SearchCommand;
@@ -16,6 +18,8 @@ public final class TestkitMain {
                 new BenchmarkCommand(),
                 new SearchCommand(),
                 new CheckCommand(),
+                new RosterCommand(),
+                new ManifestCommand(),
                 new FaultsCommand())
             .execute(arguments));
   }

@@ -45,12 +45,18 @@ public final class ApiClient {
   private volatile int preferredIndex;
 
   public ApiClient(SSLContext tls, List<Endpoint> servers, String token) {
-    this.http =
+    this(
         HttpClient.newBuilder()
             .sslContext(tls)
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT)
-            .build();
+            .build(),
+        servers,
+        token);
+  }
+
+  private ApiClient(HttpClient http, List<Endpoint> servers, String token) {
+    this.http = http;
     this.servers = List.copyOf(servers);
     this.token = token;
   }
@@ -69,6 +75,11 @@ public final class ApiClient {
         Pem.readCertificate(credentialsDirectory.resolve(Credentials.AUTHORITY_FILE)),
         config.replicas(),
         config.token());
+  }
+
+  /** Returns a client of {@code server} that shares this client's threads and connection pool. */
+  public ApiClient withServer(Endpoint server, String serverToken) {
+    return new ApiClient(http, List.of(server), serverToken);
   }
 
   /** Percent-encodes {@code text} for use as one path segment or query value. */

@@ -2,18 +2,12 @@ package org.treeplan.cli.local;
 
 import java.io.IOException;
 import java.net.Socket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.node.config.AgentConfig;
@@ -22,34 +16,26 @@ import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
-import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.storage.DirectoryLock;
-import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
-import org.treeplan.node.tls.Pem;
-import org.treeplan.node.tls.Tls;
 
 /** Ledger replicas and hosts as child processes on loopback, with TLS and their own directories. */
-public final class LocalCluster {
+public final class LocalCluster extends ClusterClient {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final long POLL_INTERVAL_MILLIS = 50;
 
-  /** A blocking call to one host. */
-  public interface HostCall<R> {
-    R apply(ProcessEntry host, ApiClient client) throws IOException, InterruptedException;
-  }
-
   private final ClusterSpec spec;
   private final ProcessGroup processes;
-  private final ClusterManifest manifest;
-  private final SSLContext tls;
-  private final ApiClient ledgerClient;
-  private final Map<String, ApiClient> clientsByName = new ConcurrentHashMap<>();
 
   private LocalCluster(ClusterSpec spec, LocalDeployment deployment, ProcessGroup processes)
       throws IOException {
+    super(startProcesses(spec, deployment, processes));
     this.spec = spec;
     this.processes = processes;
+  }
+
+  private static ClusterManifest startProcesses(
+      ClusterSpec spec, LocalDeployment deployment, ProcessGroup processes) throws IOException {
     ClientConfig operator = ClientConfig.read(deployment.getOperatorDirectory());
     ProcessCommands commands = new ProcessCommands(spec);
     List<ProcessEntry> entries = new ArrayList<>();
@@ -57,6 +43,7 @@ public final class LocalCluster {
       ProcessDirectory directory = deployment.getReplicaDirectory(index);
       entries.add(
           startProcess(
+              processes,
               directory,
               commands.createReplicaCommand(directory),
               operator.replicas().get(index),
@@ -66,14 +53,16 @@ public final class LocalCluster {
       ProcessDirectory directory = deployment.getHostDirectory(index);
       HostConfig host = HostConfig.read(directory.getConfigDirectory());
       entries.add(
-          startProcess(directory, commands.createHostCommand(directory), host.apiAddress(), host));
+          startProcess(
+              processes,
+              directory,
+              commands.createHostCommand(directory),
+              host.apiAddress(),
+              host));
     }
     Path authorityFile = deployment.getOperatorDirectory().resolve(Credentials.AUTHORITY_FILE);
-    manifest =
-        new ClusterManifest(
-            ConfigFiles.VERSION, authorityFile.toString(), operator.token(), entries);
-    tls = Tls.createClientContext(Pem.readCertificate(authorityFile), Certificates.ANY_PEER);
-    ledgerClient = ApiClient.createForLedger(deployment.getOperatorDirectory());
+    return new ClusterManifest(
+        ConfigFiles.VERSION, authorityFile.toString(), operator.token(), entries);
   }
 
   /**
@@ -91,49 +80,15 @@ public final class LocalCluster {
     Files.deleteIfExists(manifestFile);
     var cluster = new LocalCluster(spec, deployment, cleanup.addResource(new ProcessGroup()));
 
-    List<ProcessEntry> entries = cluster.manifest.processes();
+    List<ProcessEntry> entries = cluster.getManifest().processes();
     ConcurrentCalls.mapItems(entries, entries.size(), cluster::waitUntilHealthy);
     cluster.requireAllAlive();
-    ConfigFiles.writeFile(manifestFile, cluster.manifest);
+    ConfigFiles.writeFile(manifestFile, cluster.getManifest());
     return cluster;
   }
 
   public ClusterSpec getSpec() {
     return spec;
-  }
-
-  public ClusterManifest getManifest() {
-    return manifest;
-  }
-
-  /** Returns an operator client that fails over between the replicas. */
-  public ApiClient getLedgerClient() {
-    return ledgerClient;
-  }
-
-  /** Returns a client of one process, with the host's token or the operator's. */
-  public ApiClient getClient(ProcessEntry process) {
-    String token = Objects.requireNonNullElse(process.token(), manifest.operatorToken());
-    return clientsByName.computeIfAbsent(
-        process.name(), name -> new ApiClient(tls, List.of(getEndpoint(process)), token));
-  }
-
-  /** Calls all hosts concurrently, and returns the results in host order. */
-  public <R> List<R> callHosts(HostCall<R> call) {
-    return ConcurrentCalls.mapItems(
-        manifest.listProcesses(Role.HOST),
-        spec.hostCount(),
-        host -> call.apply(host, getClient(host)));
-  }
-
-  public ProcessEntry findLeader() throws IOException, InterruptedException {
-    List<ReplicaView> replicas =
-        ledgerClient.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class).replicas();
-    int index = replicas.stream().map(ReplicaView::state).toList().indexOf("leader");
-    if (index < 0) {
-      throw new IOException("the ledger has no leader: " + replicas);
-    }
-    return manifest.listProcesses(Role.LEDGER).get(index);
   }
 
   /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */
@@ -152,7 +107,8 @@ public final class LocalCluster {
     processes.requireAllAlive();
   }
 
-  private ProcessEntry startProcess(
+  private static ProcessEntry startProcess(
+      ProcessGroup processes,
       ProcessDirectory directory,
       List<String> command,
       Endpoint apiAddress,
@@ -195,9 +151,5 @@ public final class LocalCluster {
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     }
-  }
-
-  private static Endpoint getEndpoint(ProcessEntry process) {
-    return Endpoint.parse(URI.create(process.url()).getAuthority());
   }
 }

@@ -3,27 +3,31 @@ package org.treeplan.cli.local;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.treeplan.cli.client.RunClient;
-import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 
-/** A run on a local cluster, accessed through the public HTTP APIs. */
+/** A run on stand-in hosts, accessed through the public HTTP APIs. */
 public final class LocalRun {
 
-  private final LocalCluster cluster;
+  private final ClusterClient cluster;
   private final RunClient ledger;
   private final String id;
 
-  private LocalRun(LocalCluster cluster, OpenRunBody body)
+  /** Opens a run with the date and the settings in {@code body}. */
+  public LocalRun(
+      ClusterClient cluster, OpenRunBody body, Duration joinTimeout, Duration timeToCutoff)
       throws IOException, InterruptedException {
     this.cluster = cluster;
+    OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    body.startAt = now.plus(joinTimeout);
+    body.cutoff = now.plus(timeToCutoff);
     ledger = new RunClient(cluster.getLedgerClient());
     id = ledger.openRun(body);
   }
@@ -32,13 +36,9 @@ public final class LocalRun {
   public static LocalRun open(
       LocalCluster cluster, OpenRunBody body, Duration joinTimeout, Duration timeToCutoff)
       throws IOException, InterruptedException {
-    DeliveryDay day = cluster.getSpec().day();
-    OffsetDateTime now = OffsetDateTime.now(day.timeZone());
-    body.date = Objects.requireNonNullElse(body.date, day.date());
+    body.date = Objects.requireNonNullElse(body.date, cluster.getSpec().day().date());
     body.slotCount = cluster.getSpec().plans().slotCount();
-    body.startAt = now.plus(joinTimeout);
-    body.cutoff = now.plus(timeToCutoff);
-    return new LocalRun(cluster, body);
+    return new LocalRun(cluster, body, joinTimeout, timeToCutoff);
   }
 
   public RunView fetchStatus() throws IOException, InterruptedException {
@@ -63,7 +63,9 @@ public final class LocalRun {
             .flatMap(response -> response.selections().stream())
             .toList();
     List<String> expectedIds =
-        cluster.getSpec().plans().agents().stream().map(HostSpec.Agent::id).toList();
+        cluster.getManifest().listProcesses(ClusterManifest.Role.HOST).stream()
+            .flatMap(host -> Objects.requireNonNull(host.agentIds()).stream())
+            .toList();
     if (!selections.stream().map(HostSelections.AgentEntry::agentId).toList().equals(expectedIds)) {
       throw new IllegalStateException(
           "round %s: the %s selections do not match the %s agents of the roster"

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
@@ -135,7 +136,7 @@ public final class Provisioner {
                       agent.dailyWattHours());
                 })
             .toList();
-    Credentials credentials = authority.issueCredentials(host, List.of());
+    Credentials credentials = authority.issueCredentials(host, listCertificateNames(spec));
     return new HostKeys(
         credentials,
         secrets,
@@ -144,6 +145,18 @@ public final class Provisioner {
             spec.transportAddress(),
             Fingerprints.hashBytes(credentials.certificate().getPublicKey().getEncoded()),
             AgentTable.of(rows)));
+  }
+
+  /** Omits a name that a replica shares, with which the host could impersonate that replica. */
+  private List<String> listCertificateNames(HostSpec spec) {
+    return Stream.ofNullable(spec.transportAddress())
+        .map(Endpoint::host)
+        .filter(
+            name ->
+                cluster.listApiAddresses().stream()
+                    .map(Endpoint::host)
+                    .noneMatch(name::equalsIgnoreCase))
+        .toList();
   }
 
   private ProvisionedHost writeHost(HostSpec spec, HostKeys keys, Registry registry) {

@@ -2,13 +2,16 @@ package org.treeplan.testkit.benchmark;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ExitCleanup;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "benchmark",
     description =
-        "Measure quality, speed and recovery on local clusters. Exits with 1 on a wrong answer.")
+        "Measure quality, speed and recovery on local clusters or a deployment. Exits with 1 on a wrong answer.")
 public final class BenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--plans",
@@ -31,6 +34,27 @@ public final class BenchmarkCommand implements Callable<Integer> {
       description = "Number of generated homes (default: ${DEFAULT-VALUE}).")
   private int agentCount = 40_000;
 
+  static final class DeploymentOptions {
+    @Option(
+        names = "--manifest",
+        required = true,
+        paramLabel = "FILE",
+        description =
+            "Measure this running deployment of generated homes, started with --enable-fault-injection.")
+    private Path manifestFile = Path.of("");
+
+    @Option(
+        names = "--first-date",
+        required = true,
+        paramLabel = "YYYY-MM-DD",
+        description =
+            "Each run takes the next date without a run. The hosts must hold plans for it.")
+    private LocalDate firstDate = LocalDate.EPOCH;
+  }
+
+  @ArgGroup(exclusive = false)
+  private @Nullable DeploymentOptions deployment;
+
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
   @Override
@@ -39,6 +63,20 @@ public final class BenchmarkCommand implements Callable<Integer> {
         "Java %s, %s cores%n", Runtime.version(), Runtime.getRuntime().availableProcessors());
     Figures figures = new Figures();
     Random faultSeeds = new Random(options.seed);
+    if (deployment == null) {
+      measureLocalClusters(figures, faultSeeds);
+    } else if (planDirectories.isEmpty()) {
+      new DeploymentBenchmark(deployment.manifestFile, deployment.firstDate, options)
+          .measureScenarios(Workload.generateHomes(agentCount, options.seed), figures, faultSeeds);
+    } else {
+      throw new IllegalArgumentException("--manifest takes --agents and --seed, not --plans");
+    }
+    figures.printSummary();
+    return 0;
+  }
+
+  private void measureLocalClusters(Figures figures, Random faultSeeds)
+      throws IOException, InterruptedException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       if (planDirectories.isEmpty()) {
         planDirectories.add(cleanup.createTemporaryDirectory());
@@ -47,14 +85,11 @@ public final class BenchmarkCommand implements Callable<Integer> {
       }
       for (Path directory : planDirectories) {
         System.out.println("Workload " + directory);
-        var benchmark =
-            new WorkloadBenchmark(new Workload(directory), options, figures, faultSeeds);
+        var benchmark = new WorkloadBenchmark(directory, options, figures, faultSeeds);
         for (BenchmarkOptions.Scenario scenario : options.scenarios) {
           benchmark.measureScenario(scenario);
         }
       }
     }
-    figures.printSummary();
-    return 0;
   }
 }

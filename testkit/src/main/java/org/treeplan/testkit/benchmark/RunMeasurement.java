@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.solve.SolveResult;
@@ -28,10 +29,11 @@ final class RunMeasurement {
   private final SolveResult result;
   private final Duration cpuTime;
   private final double boundWatts;
+  private final double hostFetchMillis;
 
   /** Executes the run. It must be the first for {@code date}: a repeat run starts differently. */
   RunMeasurement(
-      LocalCluster cluster,
+      ClusterClient cluster,
       Workload workload,
       LocalDate date,
       FaultSchedule faults,
@@ -41,7 +43,9 @@ final class RunMeasurement {
     faults.injectInitialFaults();
     OpenRunBody settings = options.createRunSettings();
     settings.date = date;
-    settings.finalize = OpenRunBody.Finalization.CONVERGED;
+    settings.slotCount = workload.getSlotCount();
+    settings.finalize =
+        Objects.requireNonNullElse(settings.finalize, OpenRunBody.Finalization.CONVERGED);
     Duration timeout = Duration.ofSeconds(options.cutoffSeconds);
     Duration joinTimeout =
         faults.getOfflineAgentIds().isEmpty() ? timeout : Duration.ofSeconds(options.joinSeconds);
@@ -50,9 +54,11 @@ final class RunMeasurement {
     CpuSampler cpu = new CpuSampler();
     try (cpu) {
       openTime = Instant.now();
-      run = LocalRun.open(cluster, settings, joinTimeout, joinTimeout.plus(timeout));
+      run = new LocalRun(cluster, settings, joinTimeout, joinTimeout.plus(timeout));
       for (status = run.fetchStatus(); !status.isFinal(); status = run.fetchStatus()) {
-        cluster.requireAllAlive();
+        if (cluster instanceof LocalCluster local) {
+          local.requireAllAlive();
+        }
         if (status.startedAt() != null) {
           faults.injectDueFaults(status);
         }
@@ -61,7 +67,9 @@ final class RunMeasurement {
     }
     faults.clearFaults();
     List<RoundView> rounds = run.fetchRounds();
+    long fetchStartNanos = System.nanoTime();
     List<AgentEntry> selections = run.fetchVerifiedSelections(rounds.get(rounds.size() - 1));
+    hostFetchMillis = (System.nanoTime() - fetchStartNanos) / 1e6;
     workload.verifySelections(selections);
     result = new SolveResult(status, rounds, selections);
     cpuTime =
@@ -105,9 +113,13 @@ final class RunMeasurement {
             ? Double.POSITIVE_INFINITY
             : 100 * (1 - certifiedWatts / boundWatts));
     figures.put("iterations", (double) round.iteration());
-    figures.put(
-        "cpu_us_per_agent_iteration",
-        cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
+    figures.put("fetch_by_host_ms", hostFetchMillis);
+    // Only child processes are sampled, and a remote deployment has none.
+    if (!cpuTime.isZero()) {
+      figures.put(
+          "cpu_us_per_agent_iteration",
+          cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
+    }
     return figures;
   }
 

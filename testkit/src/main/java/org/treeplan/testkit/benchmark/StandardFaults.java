@@ -13,8 +13,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.treeplan.cli.local.ClusterClient;
+import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.RandomDelay;
 import org.treeplan.node.ledgerapi.RunView;
@@ -34,15 +35,16 @@ public final class StandardFaults implements FaultSchedule {
     PAUSE_ROOT
   }
 
-  private final LocalCluster cluster;
+  private final ClusterClient cluster;
   private final Random random;
   private final RandomDelay stragglers;
   private final Set<String> offlineIds;
   private final List<String> outageIds;
   private final Map<Event, Integer> pendingEventMillis = new TreeMap<>();
   private final Map<String, Instant> pauseEndById = new HashMap<>();
+  private final Map<String, Object> bodiesByHost = new HashMap<>();
 
-  public StandardFaults(LocalCluster cluster, List<String> agentIds, long seed) {
+  public StandardFaults(ClusterClient cluster, List<String> agentIds, long seed) {
     this.cluster = cluster;
     random = new Random(seed);
     stragglers = new RandomDelay(0.01, 200, 5000, seed);
@@ -113,8 +115,18 @@ public final class StandardFaults implements FaultSchedule {
         ids.stream().filter(offlineIds::contains).toList(), pausedMillis, null, stragglers);
   }
 
+  /** Calls only the hosts whose faults change, so that a fault is on time among 1,000 hosts. */
   private void sendRequests(Function<ProcessEntry, Object> createBody) {
+    List<ProcessEntry> changedHosts = new ArrayList<>();
+    for (ProcessEntry host : cluster.getManifest().listProcesses(ClusterManifest.Role.HOST)) {
+      Object body = createBody.apply(host);
+      if (!body.equals(bodiesByHost.put(host.name(), body))) {
+        changedHosts.add(host);
+      }
+    }
     cluster.callHosts(
-        (host, client) -> client.sendRequest("PUT", "/v1/faults/agents", createBody.apply(host)));
+        changedHosts,
+        (host, client) ->
+            client.sendRequest("PUT", "/v1/faults/agents", bodiesByHost.get(host.name())));
   }
 }

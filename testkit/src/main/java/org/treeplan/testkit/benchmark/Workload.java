@@ -1,6 +1,5 @@
 package org.treeplan.testkit.benchmark;
 
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -9,29 +8,43 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.plans.PlanFiles;
 
-/** A directory of plan files in kW, held in memory as the ground truth for checking results. */
+/** All agents' plans, held in memory as the ground truth for checking results. */
 public final class Workload {
-  private final PlanDirectory plans;
+  private final List<String> agentIds;
   private final Map<String, int[][]> wattsByAgent;
   private final long defaultPeakWatts;
   private double boundWatts = Double.NaN;
 
-  public Workload(Path directory) {
-    plans = PlanDirectory.validateFiles(directory, PlanFileWriter.WATTS_PER_UNIT);
+  private Workload(List<String> agentIds, Function<String, PlanSet> loadPlans) {
+    this.agentIds = agentIds;
     wattsByAgent =
-        listAgentIds().parallelStream().collect(Collectors.toMap(id -> id, this::readWatts));
+        agentIds.parallelStream()
+            .collect(Collectors.toMap(id -> id, id -> listWatts(loadPlans.apply(id))));
     defaultPeakWatts = Arrays.stream(sumPlans(id -> 0)).max().orElseThrow();
   }
 
-  public PlanDirectory getPlans() {
-    return plans;
+  public static Workload readFiles(PlanDirectory plans) {
+    return new Workload(
+        plans.agents().stream().map(HostSpec.Agent::id).toList(),
+        id -> PlanFiles.readPlans(PlanFiles.getFile(plans.path(), id), plans.wattsPerUnit()));
+  }
+
+  /** Returns the homes that {@code generate} writes for the same arguments. */
+  static Workload generateHomes(int agentCount, long seed) {
+    return new Workload(
+        IntStream.range(0, agentCount).mapToObj(Integer::toString).toList(),
+        id -> HomeGenerator.generateHome(seed, Integer.parseInt(id)));
+  }
+
+  int getSlotCount() {
+    return getWatts(agentIds.get(0))[0].length;
   }
 
   /** Throws unless each agent that is counted at a plan reports that plan of its file. */
@@ -51,11 +64,11 @@ public final class Workload {
   }
 
   List<String> listAgentIds() {
-    return plans.agents().stream().map(HostSpec.Agent::id).toList();
+    return agentIds;
   }
 
   long[] sumPlans(Function<String, Integer> planIndexByAgent) {
-    long[] total = new long[plans.slotCount()];
+    long[] total = new long[getSlotCount()];
     wattsByAgent.forEach(
         (id, watts) -> {
           int[] plan = watts[planIndexByAgent.apply(id)];
@@ -84,11 +97,6 @@ public final class Workload {
 
   private int[][] getWatts(String agentId) {
     return Objects.requireNonNull(wattsByAgent.get(agentId));
-  }
-
-  private int[][] readWatts(String agentId) {
-    return listWatts(
-        PlanFiles.readPlans(PlanFiles.getFile(plans.path(), agentId), plans.wattsPerUnit()));
   }
 
   /** Returns the watts of {@code planSet}, indexed by plan and slot. */

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
@@ -29,14 +31,15 @@ final class WorkloadBenchmark {
     void measureRun(LocalCluster cluster, LocalDate date) throws IOException, InterruptedException;
   }
 
+  private final PlanDirectory plans;
   private final Workload workload;
   private final BenchmarkOptions options;
   private final Figures figures;
   private final Random faultSeeds;
 
-  WorkloadBenchmark(
-      Workload workload, BenchmarkOptions options, Figures figures, Random faultSeeds) {
-    this.workload = workload;
+  WorkloadBenchmark(Path directory, BenchmarkOptions options, Figures figures, Random faultSeeds) {
+    plans = PlanDirectory.validateFiles(directory, PlanFileWriter.WATTS_PER_UNIT);
+    workload = Workload.readFiles(plans);
     this.options = options;
     this.figures = figures;
     this.faultSeeds = faultSeeds;
@@ -77,7 +80,7 @@ final class WorkloadBenchmark {
 
   private ClusterSpec createSpec() {
     return options.cluster.createSpec(
-        workload.getPlans(),
+        plans,
         ClusterSpec.createNominalDay(),
         options.createRunSettings().createTreeSettings(0),
         true);
@@ -96,7 +99,7 @@ final class WorkloadBenchmark {
       throws IOException, InterruptedException {
     RunMeasurement run = measureRun(cluster, date, FaultSchedule.NONE);
     Map<String, Double> values = run.computeFaultFreeFigures();
-    values.put("fetch_all_selections_ms", SelectionRush.measureMillis(cluster, run.getResult()));
+    values.put(SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult()));
     figures.addRun("warm", values);
   }
 

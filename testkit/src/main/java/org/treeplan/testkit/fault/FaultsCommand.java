@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.treeplan.cli.command.LocalClusterOptions;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.history.Verdict;
@@ -69,12 +70,13 @@ public final class FaultsCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path planDirectory = outputDirectory.resolve("plans");
     PlanFileWriter.writeHomes(planDirectory, seed, IntStream.range(0, agentCount));
-    Workload workload = new Workload(planDirectory);
+    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
+    Workload workload = Workload.readFiles(plans);
     FaultDriver driver =
         new FaultDriver(
             workload,
             cluster.createSpec(
-                workload.getPlans(),
+                plans,
                 ClusterSpec.createNominalDay(),
                 new RunOptions().createTreeSettings(seed),
                 true),

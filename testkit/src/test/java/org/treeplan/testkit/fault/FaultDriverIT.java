@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.history.Verdict;
@@ -21,10 +22,12 @@ class FaultDriverIT {
   void historySatisfiesTheGuaranteesUnderFaults(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 1000));
-    Workload workload = new Workload(directory.resolve("plans"));
+    PlanDirectory plans =
+        PlanDirectory.validateFiles(directory.resolve("plans"), PlanFileWriter.WATTS_PER_UNIT);
+    Workload workload = Workload.readFiles(plans);
     var spec =
         new ClusterSpec(
-            workload.getPlans(),
+            plans,
             ClusterSpec.createNominalDay(),
             1,
             4,

@@ -20,6 +20,7 @@ import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.ledgerapi.OpenRunBody;
@@ -34,10 +35,12 @@ class HostKillIT {
   void everyRoundIsTheSumOfTheAgentsAnswersWhenAHostIsKilledMidRun(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 3000));
-    Workload workload = new Workload(directory.resolve("plans"));
+    PlanDirectory plans =
+        PlanDirectory.validateFiles(directory.resolve("plans"), PlanFileWriter.WATTS_PER_UNIT);
+    Workload workload = Workload.readFiles(plans);
     var spec =
         new ClusterSpec(
-            workload.getPlans(),
+            plans,
             ClusterSpec.createNominalDay(),
             1,
             5,

@@ -1,0 +1,63 @@
+package org.treeplan.testkit.benchmark;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ClusterClient;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
+
+/** Measures a running deployment whose hosts hold the workload's plans for consecutive dates. */
+final class DeploymentBenchmark {
+  private final ClusterClient cluster;
+  private final BenchmarkOptions options;
+  private LocalDate date;
+
+  DeploymentBenchmark(Path manifestFile, LocalDate firstDate, BenchmarkOptions options)
+      throws IOException {
+    if (!Set.of(Scenario.RUNS, Scenario.FAULTS).containsAll(options.scenarios)
+        || options.roundTripMillis > 0) {
+      throw new IllegalArgumentException(
+          "--manifest needs --scenarios with only runs or faults, and no --round-trip-ms");
+    }
+    this.options = options;
+    cluster = new ClusterClient(ConfigFiles.readFile(manifestFile, ClusterManifest.class));
+    date = firstDate;
+  }
+
+  void measureScenarios(Workload workload, Figures figures, Random faultSeeds)
+      throws IOException, InterruptedException {
+    for (Scenario scenario : options.scenarios) {
+      for (int index = 0; index < options.runCount; index++) {
+        skipUsedDates();
+        System.out.print(date + " ");
+        if (scenario == Scenario.FAULTS) {
+          // The date varies the schedules between invocations with the same --seed.
+          var faults =
+              new StandardFaults(
+                  cluster, workload.listAgentIds(), faultSeeds.nextLong() + date.toEpochDay());
+          figures.addRun(
+              "faults",
+              new RunMeasurement(cluster, workload, date, faults, options)
+                  .computeConvergenceFigures());
+        } else {
+          var run = new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options);
+          Map<String, Double> values = run.computeFaultFreeFigures();
+          values.put(SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult()));
+          figures.addRun("runs", values);
+        }
+      }
+    }
+  }
+
+  private void skipUsedDates() throws IOException, InterruptedException {
+    while (!new RunClient(cluster.getLedgerClient()).listRuns(date).isEmpty()) {
+      date = date.plusDays(1);
+    }
+  }
+}
