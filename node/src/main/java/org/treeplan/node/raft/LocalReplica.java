@@ -51,6 +51,7 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
  * acknowledges entries until {@link #startRaft}. Thread-safe.
  */
 final class LocalReplica implements Closeable {
+  private static final String PEER_PREFIX = "replica-";
   private static final long PURGE_TIMEOUT_MILLIS = 10_000;
 
   private final RaftConfig config;
@@ -73,13 +74,20 @@ final class LocalReplica implements Closeable {
       Credentials credentials,
       UUID group,
       ReplicaStorage storage,
+      ReplicaClient client,
       ReplicatedLog.StateMachine state)
       throws IOException {
     this.config = config;
     this.storage = storage;
     storedLog = storage.inspectLog(BootstrapMarker.exists(config.credentialsDirectory()));
     snapshots = new SnapshotStore(storage);
-    stateMachine = new StateMachineAdapter(state, snapshots, storage.getLog(), failure::complete);
+    stateMachine =
+        new StateMachineAdapter(
+            state,
+            snapshots,
+            new SnapshotDownloader(client, storage, failure::complete),
+            storage.getLog(),
+            failure::complete);
     groupId = RaftGroupId.valueOf(group);
     peers = createPeers(config);
     var parameters = new Parameters();
@@ -105,7 +113,11 @@ final class LocalReplica implements Closeable {
   }
 
   static RaftPeerId getPeerId(int replicaIndex) {
-    return RaftPeerId.valueOf("replica-" + replicaIndex);
+    return RaftPeerId.valueOf(PEER_PREFIX + replicaIndex);
+  }
+
+  static int getReplicaIndex(RaftPeerId peer) {
+    return Integer.parseInt(peer.toString().substring(PEER_PREFIX.length()));
   }
 
   static List<RaftPeer> createPeers(RaftConfig config) {
@@ -253,9 +265,7 @@ final class LocalReplica implements Closeable {
     RaftServer.Division running = division;
     RaftPeerId leader =
         running == null || failure.isDone() ? null : running.getInfo().getLeaderId();
-    return IntStream.range(0, peers.size())
-        .filter(index -> peers.get(index).getId().equals(leader))
-        .findFirst();
+    return leader == null ? OptionalInt.empty() : OptionalInt.of(getReplicaIndex(leader));
   }
 
   Role getRole() {

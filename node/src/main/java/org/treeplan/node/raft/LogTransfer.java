@@ -36,7 +36,9 @@ final class LogTransfer {
     try {
       List<String> names = log.listDataFiles();
       for (String name : names) {
-        channels.put(name, FileChannel.open(log.resolveDataFile(name)));
+        if (name.startsWith(request.prefix())) {
+          channels.put(name, FileChannel.open(log.resolveDataFile(name)));
+        }
       }
       if (!names.equals(log.listDataFiles())) {
         throw new IOException("the set of log files changed while it was opened");
@@ -70,19 +72,50 @@ final class LogTransfer {
       ReplicaClient client, ReplicaClient.LogSource source, ReplicaStorage storage)
       throws IOException {
     LogDirectory local = storage.getLog();
-    LogDirectory staging = storage.getStaging();
-    staging.createEmpty();
+
     List<FileDigest> localFiles = new ArrayList<>();
     for (String name : local.listDataFiles()) {
       try (FileChannel channel = FileChannel.open(local.resolveDataFile(name))) {
         localFiles.add(computeDigest(name, channel));
       }
     }
+    LogPosition last =
+        receiveFiles(
+            client,
+            source.replica(),
+            new DownloadRequest("", localFiles),
+            local,
+            storage.getStaging());
+    if (last.compareTo(source.position()) < 0) {
+      throw new CorruptLogException("the copy ends at " + last + ", expected " + source.position());
+    }
+    return last;
+  }
+
+  /** Copies the snapshot of {@code replica} into {@code target}, and returns its position. */
+  static LogPosition downloadSnapshot(ReplicaClient client, int replica, LogDirectory target)
+      throws IOException {
+    return receiveFiles(
+        client,
+        replica,
+        new DownloadRequest(target.getSnapshotDirectory().toFile().getName(), List.of()),
+        target,
+        target);
+  }
+
+  private static LogPosition receiveFiles(
+      ReplicaClient client,
+      int replica,
+      DownloadRequest request,
+      LogDirectory local,
+      LogDirectory target)
+      throws IOException {
+    target.createEmpty();
     client.download(
-        source.replica(),
-        new DownloadRequest(localFiles),
+        replica,
+        request,
         chunk -> {
-          Path file = staging.resolveDataFile(chunk.name());
+          Path file = target.resolveDataFile(chunk.name());
           if (chunk.data().isPresent()) {
             Files.write(
                 file, chunk.data().get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
@@ -90,11 +123,7 @@ final class LogTransfer {
             Files.copy(local.resolveDataFile(chunk.name()), file);
           }
         });
-    LogPosition last = staging.verifyAndTrim();
-    if (last.compareTo(source.position()) < 0) {
-      throw new CorruptLogException("the copy ends at " + last + ", expected " + source.position());
-    }
-    return last;
+    return target.verifyAndTrim();
   }
 
   private static FileDigest computeDigest(String name, FileChannel channel) throws IOException {

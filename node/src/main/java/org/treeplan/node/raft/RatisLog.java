@@ -77,16 +77,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     Credentials credentials = Credentials.read(config.credentialsDirectory());
     UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.addresses().size());
     ReplicaStorage storage = ReplicaStorage.open(config.dataDirectory(), groupId);
+    var client = new ReplicaClient(config.addresses(), credentials);
     try {
-      var replica = new LocalReplica(config, credentials, groupId, storage, stateMachine);
+      var replica = new LocalReplica(config, credentials, groupId, storage, client, stateMachine);
       replica.startListening();
-      var log =
-          new RatisLog(
-              config, storage, replica, new ReplicaClient(config.addresses(), credentials));
+      var log = new RatisLog(config, storage, replica, client);
       log.supervisor.setDaemon(true);
       log.supervisor.start();
       return log;
     } catch (IOException | RuntimeException e) {
+      client.close();
       storage.close();
       throw e;
     }

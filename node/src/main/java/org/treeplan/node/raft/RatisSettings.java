@@ -52,7 +52,8 @@ final class RatisSettings {
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setRetryPolicy(properties, "10ms,5, 200ms," + Integer.MAX_VALUE / 2);
-    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+    // The leader only notifies a lagging follower, whose SnapshotDownloader does the transfer.
+    Log.Appender.setInstallSnapshotEnabled(properties, false);
 
     // An absent follower must not prevent purging; a briefly lagging one needs no snapshot.
     Log.setPurgeUptoSnapshotIndex(properties, true);

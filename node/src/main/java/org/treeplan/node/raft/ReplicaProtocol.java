@@ -75,8 +75,11 @@ public final class ReplicaProtocol {
   /** Identifies the content of a file by its path relative to the log directory. */
   public record FileDigest(String name, long length, long checksum) {}
 
-  /** Asks for the snapshot and the log segments, except for the content of {@code localFiles}. */
-  public record DownloadRequest(List<FileDigest> localFiles) {}
+  /**
+   * Asks for the files whose names start with {@code prefix}, except for the content of {@code
+   * localFiles}.
+   */
+  public record DownloadRequest(String prefix, List<FileDigest> localFiles) {}
 
   /** The next bytes of a file. Without {@code data}, the receiver's own file is identical. */
   public record FileChunk(String name, Optional<byte[]> data) {}

@@ -65,7 +65,7 @@ final class ReplicaStorage implements Closeable {
       }
       storage.finishInstallation();
       DurableFiles.deleteRecursively(storage.staging.root());
-      DurableFiles.deleteRecursively(storage.log.root().resolve("tmp"));
+
       return storage;
     } catch (IOException e) {
       storage.close();

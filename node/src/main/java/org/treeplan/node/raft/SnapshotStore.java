@@ -7,10 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.MD5FileUtil;
@@ -34,8 +34,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
   private final AtomicReference<@Nullable Path> writtenFile = new AtomicReference<>();
   private volatile @Nullable Path syncedFile;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
-  private volatile CompletableFuture<Boolean> installation =
-      CompletableFuture.completedFuture(true);
+  private volatile boolean awaitsReload;
 
   SnapshotStore(ReplicaStorage storage) {
     log = storage.getLog();
@@ -100,49 +99,50 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     syncedFile = null;
     SingleFileSnapshotInfo latest = getLatestSnapshot();
     long index = getTermIndexFromSnapshotFile(file.toFile()).getIndex();
-    boolean superseded = !installation.isDone() || (latest != null && latest.getIndex() >= index);
-    for (Path source : List.of(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(), file)) {
-      if (superseded) {
-        Files.delete(source);
-      } else {
-        DurableFiles.moveAtomically(
-            source, log.getSnapshotDirectory().resolve(source.getFileName()));
-      }
-    }
-    if (superseded) {
+    if (awaitsReload || (latest != null && latest.getIndex() >= index)) {
+      Files.delete(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath());
+      Files.delete(file);
       return RaftLog.INVALID_LOG_INDEX;
     }
+    moveIntoLog(file);
     loadLatestSnapshot();
     return index;
   }
 
-  /**
-   * Records that Ratis is replacing the snapshot directory with an unsynced one from the leader.
-   */
-  synchronized void beginInstallation() {
-    if (installation.isDone()) {
-      installation = new CompletableFuture<>();
+  /** Stores a synced snapshot from the leader, which {@link #readSnapshot} must load next. */
+  synchronized void installSnapshot(Path file) throws IOException {
+    moveIntoLog(file);
+    awaitsReload = true;
+  }
+
+  boolean isAwaitingReload() {
+    return awaitsReload;
+  }
+
+  private void moveIntoLog(Path file) throws IOException {
+    for (Path source : List.of(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(), file)) {
+      DurableFiles.moveAtomically(source, log.getSnapshotDirectory().resolve(source.getFileName()));
     }
   }
 
-  /** Completes once any snapshot from the leader is synced. */
-  CompletableFuture<Boolean> awaitInstallation() {
-    return installation;
+  /** Synchronized, because it deletes a digest file whose snapshot is not yet beside it. */
+  @Override
+  public synchronized void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
+    super.cleanupOldSnapshots(policy);
   }
 
-  /** Syncs the latest snapshot, if any, loads it into {@code state} and returns its position. */
+  /** Loads the latest snapshot, if any, into {@code state} and returns its position. */
   Optional<TermIndex> readSnapshot(ReplicatedLog.StateMachine state) throws IOException {
     SingleFileSnapshotInfo latest = loadLatestSnapshot();
     if (latest == null) {
       return Optional.empty();
     }
     Path file = latest.getFile().getPath();
-    DurableFiles.syncFile(file);
-    log.syncDirectories();
-    installation.complete(true);
+
     try (var input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
       state.readSnapshot(input);
     }
+    awaitsReload = false;
     return Optional.of(latest.getTermIndex());
   }
 }

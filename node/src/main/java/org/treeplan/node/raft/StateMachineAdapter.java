@@ -6,18 +6,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   private final ReplicatedLog.StateMachine delegate;
   private final SnapshotStore snapshots;
+  private final SnapshotDownloader downloader;
   private final LogDirectory log;
   private final Consumer<Throwable> failureHandler;
   private final NavigableMap<Long, CompletableFuture<@Nullable Void>> appliedFutures =
@@ -48,10 +53,12 @@ final class StateMachineAdapter extends BaseStateMachine {
   StateMachineAdapter(
       ReplicatedLog.StateMachine delegate,
       SnapshotStore snapshots,
+      SnapshotDownloader downloader,
       LogDirectory log,
       Consumer<Throwable> failureHandler) {
     this.delegate = delegate;
     this.snapshots = snapshots;
+    this.downloader = downloader;
     this.log = log;
     this.failureHandler = failureHandler;
   }
@@ -150,7 +157,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         DurableFiles.syncDirectory(directory);
         syncedDirectoryState = state;
       }
-      return CompletableFuture.allOf(snapshots.awaitInstallation());
+      return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -169,10 +176,33 @@ final class StateMachineAdapter extends BaseStateMachine {
     reinitialize();
   }
 
-  /** Precedes the installation of a snapshot from the leader; {@link #reinitialize} follows it. */
+  /**
+   * Returns a completed future, with null until the download has finished. While a future is
+   * pending Ratis rejects all entries, and a leader change can leave it in that state.
+   */
   @Override
-  public void pause() {
-    snapshots.beginInstallation();
+  public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
+      RoleInfoProto role, TermIndex firstInLog) {
+    try {
+      RaftPeerId leader =
+          RaftPeerId.valueOf(role.getFollowerInfo().getLeaderInfo().getId().getId());
+      long committedIndex =
+          getServer().join().getDivision(getGroupId()).getRaftLog().getLastCommittedIndex();
+      Optional<Path> file =
+          snapshots.isAwaitingReload()
+              ? Optional.empty()
+              : downloader.pollSnapshot(
+                  LocalReplica.getReplicaIndex(leader),
+                  Math.max(firstInLog.getIndex() - 1, committedIndex + 1));
+      if (file.isPresent()) {
+        snapshots.installSnapshot(file.get());
+        return CompletableFuture.completedFuture(
+            SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.get().toFile()));
+      }
+    } catch (IOException e) {
+      failureHandler.accept(e);
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override
@@ -184,9 +214,7 @@ final class StateMachineAdapter extends BaseStateMachine {
 
   @Override
   public LifeCycle.State getLifeCycleState() {
-    return snapshots.awaitInstallation().isDone()
-        ? LifeCycle.State.RUNNING
-        : LifeCycle.State.PAUSED;
+    return snapshots.isAwaitingReload() ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
   }
 
   @Override
