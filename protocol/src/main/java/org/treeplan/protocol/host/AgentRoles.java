@@ -43,8 +43,8 @@ final class AgentRoles {
             receiveEnvelope(envelope);
           } else if (message instanceof Message.Invite invite) {
             getRootCandidate().receiveInvite(invite);
-          } else if (message instanceof Message.RunChanged changed) {
-            getRootCandidate().observe(changed.summary());
+          } else if (message instanceof Message.HeartbeatReply reply) {
+            getRootCandidate().observe(reply.summary());
           }
         });
   }

@@ -138,8 +138,8 @@ public final class HostNode implements HostQueries {
       ledger.receive(replica, response);
     } else if (message instanceof Message.Invite invite) {
       withRun(invite.run(), run -> run.receiveInvite(invite));
-    } else if (message instanceof Message.RunChanged changed) {
-      withRun(changed.summary().run(), run -> run.receiveChange(changed));
+    } else if (message instanceof Message.HeartbeatReply reply) {
+      withRun(reply.summary().run(), run -> run.receiveHeartbeatReply(reply));
     } else if (message instanceof Message.RunList list) {
       receiveRunList(list);
     }

@@ -58,8 +58,8 @@ final class HostedRun {
     deliver(invite.agent(), invite);
   }
 
-  void receiveChange(Message.RunChanged changed) {
-    invitedAgents.forEach(agent -> deliver(agent, changed));
+  void receiveHeartbeatReply(Message.HeartbeatReply reply) {
+    invitedAgents.forEach(agent -> deliver(agent, reply));
   }
 
   /** If this host cannot be dialed, dials every host that may poll its agents in {@code layout}. */

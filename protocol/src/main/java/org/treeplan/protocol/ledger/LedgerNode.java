@@ -92,9 +92,7 @@ public final class LedgerNode {
     if (run == null) {
       return;
     }
-    if (run.epoch() > heartbeat.epoch() || run.phase().compareTo(heartbeat.phase()) > 0) {
-      network.send(host, new Message.RunChanged(run));
-    }
+network.send(host, new Message.HeartbeatReply(run));
     if (run.epoch() == heartbeat.epoch() && isRootHost(host, run)) {
       state.recordHeartbeat(heartbeat);
       Optional.ofNullable(supervisors.get(run.run())).ifPresent(RunSupervisor::renewLease);

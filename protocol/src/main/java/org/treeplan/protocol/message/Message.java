@@ -25,13 +25,13 @@ public sealed interface Message {
   record Invite(long run, int epoch, int agent) implements Message {}
 
   /** Renews the root's lease. */
-  record Heartbeat(long run, int epoch, RunPhase phase, int layout, TreeHealth health)
+  record Heartbeat(long run, int epoch, int layout, TreeHealth health)
       implements Message {
     public static final long INTERVAL_NANOS = 50_000_000;
   }
 
-  /** Answers a {@link Heartbeat} whose epoch or phase is outdated. */
-  record RunChanged(RunSummary summary) implements Message {}
+  /** Answers every {@link Heartbeat}. */
+  record HeartbeatReply(RunSummary summary) implements Message {}
 
   /** Opens a connection from a host that cannot accept one. */
   record KeepAlive() implements Message {}

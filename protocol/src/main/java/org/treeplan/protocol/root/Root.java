@@ -39,6 +39,9 @@ final class Root {
   /** A root that hears no member in this many iterations is probably cut off, and resigns. */
   private static final int MAX_SILENT_ITERATIONS = 6;
 
+  /** A root that can send but not receive would keep its lease, so it resigns after 3 s. */
+  private static final int MAX_UNANSWERED_HEARTBEATS = 60;
+
   private final Epoch epoch;
   private final RunRequest request;
   private final TreeDriver tree;
@@ -56,6 +59,7 @@ final class Root {
   private int iterationCount;
   private int remainingLongIterations;
   private int silentIterationCount;
+  private int unansweredHeartbeatCount;
 
   /** Identifies the warm-up or move iteration in progress, or 0. */
   private long activeStep;
@@ -113,6 +117,7 @@ final class Root {
 
   /** Takes a replica's view of the run, which reveals a newer epoch or the commit of round 0. */
   void observe(Message.RunSummary run) {
+ unansweredHeartbeatCount = 0;
     if (run.epoch() > epoch.getNumber() || run.phase() == RunPhase.FINAL) {
       end();
     } else if (run.phase() == RunPhase.OPTIMIZING) {
@@ -291,6 +296,7 @@ final class Root {
   }
 
   private void sendHeartbeats() {
+ if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) { end(); return; }
     epoch.schedule(Message.Heartbeat.INTERVAL_NANOS, this::sendHeartbeats);
     TreeHealth health =
         tree.getHealth(
@@ -301,7 +307,6 @@ final class Root {
             new Message.Heartbeat(
                 epoch.getRun(),
                 epoch.getNumber(),
-                committer == null ? RunPhase.JOINING : RunPhase.OPTIMIZING,
                 tree.getLayout(),
                 health));
   }

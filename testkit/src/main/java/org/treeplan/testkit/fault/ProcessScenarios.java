@@ -100,6 +100,15 @@ record ProcessScenarios(FaultCluster cluster, FaultRun run, Random random) {
     cluster.processes().recoverProcesses(cluster.listProcesses());
   }
 
+  /** Before round 0, the root can send heartbeats but receives nothing. */
+  void isolateJoiningRoot() throws IOException, InterruptedException {
+    cluster.network().resetLinks(FaultRun.LINK_DELAY_MILLIS);
+    run.openRun(OpenRunBody.Finalization.CONVERGED, 60, 120);
+    cluster.network().isolateProcess(run.findRootHost(), NetworkFaults.Direction.INBOUND);
+    int epoch = run.fetchStatus().tree().epoch();
+    run.waitForStatus("has a new root", status -> status.tree().epoch() > epoch);
+  }
+
   private ProcessEntry findProcess(Target target) throws IOException, InterruptedException {
     return switch (target) {
       case ROOT -> run.findRootHost();

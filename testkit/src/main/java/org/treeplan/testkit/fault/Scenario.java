@@ -19,6 +19,7 @@ enum Scenario {
   ISOLATE_ROOT,
   ISOLATE_ROOT_INBOUND,
   ISOLATE_ROOT_OUTBOUND,
+  ISOLATE_JOINING_ROOT,
   ISOLATE_ROOT_CHILD,
   ISOLATE_LEADER,
   ISOLATE_LEADER_INBOUND,
@@ -54,6 +55,7 @@ enum Scenario {
       case ISOLATE_ROOT -> processes.isolateTarget(Target.ROOT, Direction.BOTH);
       case ISOLATE_ROOT_INBOUND -> processes.isolateTarget(Target.ROOT, Direction.INBOUND);
       case ISOLATE_ROOT_OUTBOUND -> processes.isolateTarget(Target.ROOT, Direction.OUTBOUND);
+      case ISOLATE_JOINING_ROOT -> processes.isolateJoiningRoot();
       case ISOLATE_ROOT_CHILD ->
           processes.isolateTarget(
               Target.ROOT_CHILD, run.chooseElement(List.of(Direction.values())));
