@@ -92,7 +92,7 @@ public final class LedgerNode {
     if (run == null) {
       return;
     }
-network.send(host, new Message.HeartbeatReply(run));
+    network.send(host, new Message.HeartbeatReply(run));
     if (run.epoch() == heartbeat.epoch() && isRootHost(host, run)) {
       state.recordHeartbeat(heartbeat);
       Optional.ofNullable(supervisors.get(run.run())).ifPresent(RunSupervisor::renewLease);

@@ -25,8 +25,7 @@ public sealed interface Message {
   record Invite(long run, int epoch, int agent) implements Message {}
 
   /** Renews the root's lease. */
-  record Heartbeat(long run, int epoch, int layout, TreeHealth health)
-      implements Message {
+  record Heartbeat(long run, int epoch, int layout, TreeHealth health) implements Message {
     public static final long INTERVAL_NANOS = 50_000_000;
   }
 

@@ -117,7 +117,7 @@ final class Root {
 
   /** Takes a replica's view of the run, which reveals a newer epoch or the commit of round 0. */
   void observe(Message.RunSummary run) {
- unansweredHeartbeatCount = 0;
+    unansweredHeartbeatCount = 0;
     if (run.epoch() > epoch.getNumber() || run.phase() == RunPhase.FINAL) {
       end();
     } else if (run.phase() == RunPhase.OPTIMIZING) {
@@ -296,7 +296,10 @@ final class Root {
   }
 
   private void sendHeartbeats() {
- if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) { end(); return; }
+    if (++unansweredHeartbeatCount > MAX_UNANSWERED_HEARTBEATS) {
+      end();
+      return;
+    }
     epoch.schedule(Message.Heartbeat.INTERVAL_NANOS, this::sendHeartbeats);
     TreeHealth health =
         tree.getHealth(
@@ -304,11 +307,7 @@ final class Root {
     epoch
         .getContext()
         .sendToReplicas(
-            new Message.Heartbeat(
-                epoch.getRun(),
-                epoch.getNumber(),
-                tree.getLayout(),
-                health));
+            new Message.Heartbeat(epoch.getRun(), epoch.getNumber(), tree.getLayout(), health));
   }
 
   private Controller createController(Optional<RootCheckpoint> checkpoint) {

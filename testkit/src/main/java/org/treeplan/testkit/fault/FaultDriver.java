@@ -28,10 +28,11 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
   private static final int HOST_QUERIES_PER_SECOND = 15;
   private static final Duration SWEEP_RETRY_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Throws if the cluster does not recover from a scenario. {@code directory} must be new. */
+  /** Stops at the first scenario that fails. {@code directory} must be new. */
   Verdict runScenarios(List<Scenario> scenarios, Path directory)
       throws IOException, InterruptedException, ExecutionException {
     Path historyFile = directory.resolve("history.jsonl");
+    String failure = null;
     try (ExitCleanup cleanup = new ExitCleanup()) {
       FaultCluster cluster =
           FaultCluster.start(directory, spec.withDayCount(scenarios.size()), cleanup);
@@ -41,12 +42,21 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
       Recorder recorder =
           cleanup.addResource(new Recorder(deployment, spec.plans().path(), historyFile));
       recorder.startClients(LEDGER_QUERIES_PER_SECOND, HOST_QUERIES_PER_SECOND);
-      for (int index = 0; index < scenarios.size(); index++) {
-        runScenario(scenarios.get(index), cluster, spec.day().date().plusDays(index));
+      for (int index = 0; index < scenarios.size() && failure == null; index++) {
+        try {
+          runScenario(scenarios.get(index), cluster, spec.day().date().plusDays(index));
+        } catch (IOException | RuntimeException error) {
+          System.out.println("FAIL: " + error);
+          failure = scenarios.get(index) + ": " + error;
+        }
       }
       recorder.finishRecording(Integer.MAX_VALUE, SWEEP_RETRY_TIMEOUT);
     }
-    return HistoryChecker.checkFile(historyFile, Set.of());
+    Verdict verdict = HistoryChecker.checkFile(historyFile, Set.of());
+    if (failure != null) {
+      verdict.addViolation(Verdict.Property.LIVENESS, failure);
+    }
+    return verdict;
   }
 
   private void runScenario(Scenario scenario, FaultCluster cluster, LocalDate date)

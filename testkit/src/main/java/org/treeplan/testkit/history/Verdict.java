@@ -30,7 +30,9 @@ public final class Verdict {
     /** An authorized query gets status 200, 404 or 503, or no response. */
     VALID_STATUS,
     /** The history has a run, and all selections of the latest round of each final run. */
-    COVERAGE
+    COVERAGE,
+    /** Reported by the fault driver: the run progresses during a fault, and recovers after it. */
+    LIVENESS
   }
 
   private final Map<Property, Set<String>> violations = new TreeMap<>();
@@ -44,7 +46,7 @@ public final class Verdict {
     return violations.isEmpty();
   }
 
-  void addViolation(Property property, String description) {
+  public void addViolation(Property property, String description) {
     violations.computeIfAbsent(property, key -> new LinkedHashSet<>()).add(description);
   }
 
