@@ -94,7 +94,7 @@ public final class Controller {
             1 + cohortCount / MAX_FORECAST_COUNT,
             prices.smoothing(),
             damping,
-            gains.amplitudeGain() / prices.smoothing(),
+            estimator.computeAmplitudeGain(),
             progress.getLocalCostPrice(),
             function.isPeak() && (resumed || progress.needsCertificate())
                 ? Certifier.createWeights(computeAveragePrices())

@@ -14,6 +14,7 @@ package org.treeplan.core.optimize;
  * @param approvalShare the share of approved proposals at which the damping is constant
  * @param approvalSmoothingShare approval uses this share of the smoothing, to be closer to the cost
  * @param amplitudeGain a member's damping doubles at an amplitude of the smoothing divided by this
+ * @param amplitudeRampExponent a higher value applies the amplitude gain later
  */
 record Gains(
     double residualRate,
@@ -24,7 +25,8 @@ record Gains(
     double annealingExponent,
     double approvalShare,
     double approvalSmoothingShare,
-    double amplitudeGain) {
+    double amplitudeGain,
+    double amplitudeRampExponent) {
 
   static Gains create(int cohortCount) {
     double weight =
@@ -38,7 +40,8 @@ record Gains(
         interpolateGain(1.1, 2.1, weight),
         interpolateGain(0.7, 0.45, weight),
         interpolateGain(0.95, 0.35, weight),
-        interpolateGain(500, 100, weight));
+        interpolateGain(500, 100, weight),
+        8 * weight);
   }
 
   private static double interpolateGain(double fewCohorts, double manyCohorts, double weight) {

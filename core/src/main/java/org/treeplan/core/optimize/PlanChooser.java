@@ -114,12 +114,14 @@ public final class PlanChooser {
               + (double) signal.localCostPrice()
                   * (plans.getLocalCost(plan) - plans.getLocalCost(workingIndex));
       if (score < bestScore) {
-        score +=
-            damping
-                * (entries.length > 0
-                    ? squaredDistances[getPairIndex(plan, workingIndex)]
-                    : computeSquaredDistance(plan, workingIndex));
-        if (score < bestScore) {
+        float distance =
+            entries.length > 0
+                ? squaredDistances[getPairIndex(plan, workingIndex)]
+                : computeSquaredDistance(plan, workingIndex);
+        score += damping * distance;
+        // A mover with unchanged watts would count toward min_movers without hiding any other.
+        if (distance > 0
+            && (score < bestScore || (score == bestScore && plan == plans.getDefaultIndex()))) {
           bestScore = score;
           bestIndex = plan;
         }

@@ -53,6 +53,13 @@ final class PriceEstimator {
     return state;
   }
 
+  /** Starts at 0: a large site's move is approved only while the residual is as large as it. */
+  double computeAmplitudeGain() {
+    return StrictMath.pow(1 - computeRemainingShare(), gains.amplitudeRampExponent())
+        * gains.amplitudeGain()
+        / (isPeak ? state.smoothing() : state.spread());
+  }
+
   float[] computeApprovalOffset() {
     double[] multiplier = state.multiplier();
     double share = isPeak ? gains.approvalSmoothingShare() : 0;
@@ -83,25 +90,29 @@ final class PriceEstimator {
     }
     double[] forecast = multiplier.clone();
     Vectors.addScaled(forecast, gains.forecastGain(), step);
-    state = new State(multiplier, forecast, gains.noise() * deviation, smoothing, state.spread());
-
     double proposalWatts =
         outcome.proposals().stream()
             .mapToDouble(delta -> Vectors.computeNorm(Vectors.convertWatts(delta), weights))
             .average()
             .orElse(0);
+    double noise = gains.noise() * Math.max(deviation, proposalWatts);
+    state = new State(multiplier, forecast, noise, smoothing, state.spread());
+
     double floor = Math.max(minSmoothing, 1 + MIN_SMOOTHING_PER_PROPOSAL_WATT * proposalWatts);
     double annealed =
         smoothing * StrictMath.exp(-attendance * (computeDecayRate() + extraDecayRate));
     setSmoothing(Math.max(annealed, Math.min(smoothing, floor)));
   }
 
+  private double computeRemainingShare() {
+    return state.smoothing() / (INITIAL_SMOOTHING_SHARE * state.spread());
+  }
+
   /** Returns the rate of a power law in the iteration count, as a function of the smoothing. */
   private double computeDecayRate() {
-    double remainingShare = state.smoothing() / (INITIAL_SMOOTHING_SHARE * state.spread());
     return INITIAL_DECAY_RATE
         * gains.annealingExponent()
-        * StrictMath.pow(remainingShare, 1 / gains.annealingExponent());
+        * StrictMath.pow(computeRemainingShare(), 1 / gains.annealingExponent());
   }
 
   /** Raises the negligible prices of violated slots, and limits the range of the prices. */

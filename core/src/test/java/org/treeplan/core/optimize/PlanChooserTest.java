@@ -55,6 +55,15 @@ class PlanChooserTest {
     assertThat(statistics).containsOnly(0);
   }
 
+  @Test
+  void prefersTheDefaultAmongEqualPlansAndNeverMovesWithoutChangingWatts() {
+    int[][] watts = {{0, 10}, {10, 0}, {0, 10}, {0, 10}};
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0));
+    MemberSignal signal = new MemberSignal(new int[] {2, 1}, 0.1f, 0, 1, new int[0]);
+    assertThat(chooser.choosePlan(signal, 1, 1, statistics)).isZero();
+    assertThat(chooser.choosePlan(signal, 3, 1, statistics)).isEqualTo(3);
+  }
+
   private static long computeMinPrice(int[] prices, int[]... plans) {
     return Arrays.stream(plans)
         .mapToLong(
