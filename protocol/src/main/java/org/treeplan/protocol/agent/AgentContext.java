@@ -127,8 +127,8 @@ public final class AgentContext {
                   agents.stream()
                       .map(
                           agent ->
-                              CompletableFuture.supplyAsync(
-                                  () -> mapper.apply(agent), run.background()))
+                              CompletableFuture.completedFuture(agent)
+                                  .<T>thenApplyAsync(mapper, run.background()))
                       .toList();
               return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                   .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());

@@ -11,7 +11,7 @@ import org.bouncycastle.math.ec.rfc7748.X25519;
 /** X25519 key agreement and HKDF-SHA256 key derivation. */
 public final class Keys {
   public static final int KEY_BYTES = 32;
-  private static final int AES_KEY_BYTES = 16;
+  static final int AES_KEY_BYTES = 16;
 
   private Keys() {}
 

@@ -2,7 +2,6 @@ package org.treeplan.protocol.member;
 
 import java.util.function.UnaryOperator;
 import org.treeplan.protocol.crypto.Keys;
-import org.treeplan.protocol.crypto.MaskKey;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** An agent's credentials and privacy floor. Not a record, so the wire codec cannot encode it. */
@@ -48,9 +47,9 @@ public final class AgentIdentity {
   }
 
   /** Returns the mask key of {@code member} and {@code holder}; this agent is one of the two. */
-  public MaskKey agreeMaskKey(byte[] peerPublicKey, long runNonce, int member, int holder) {
+  public byte[] agreeMaskKey(byte[] peerPublicKey, long run, int member, int holder) {
     byte[] sharedSecret = keyAgreement.apply(peerPublicKey);
-    return new MaskKey(Keys.deriveKey(sharedSecret, "mask", runNonce, member, holder));
+    return Keys.deriveKey(sharedSecret, "mask", run, member, holder);
   }
 
   byte[] deriveKey(String label, long... context) {

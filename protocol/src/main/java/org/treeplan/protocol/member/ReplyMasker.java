@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.agent.AgentContext;
-import org.treeplan.protocol.crypto.MaskKey;
+import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.runtime.AsyncValue;
 import org.treeplan.protocol.topology.Team;
 
@@ -15,7 +15,7 @@ import org.treeplan.protocol.topology.Team;
 final class ReplyMasker {
   private static final int MAX_TEAM_COUNT = 8;
 
-  private record TeamKeys(Team team, AsyncValue<List<MaskKey>> keys) {}
+  private record TeamKeys(Team team, AsyncValue<MaskKeys> keys) {}
 
   private final AgentContext context;
   private final AgentIdentity identity;
@@ -26,7 +26,7 @@ final class ReplyMasker {
 
   private long nonceCounter;
   private @Nullable Team team;
-  private List<MaskKey> keys = List.of();
+  private MaskKeys keys = new MaskKeys(List.of());
 
   ReplyMasker(AgentContext context, AgentIdentity identity, RandomGenerator random) {
     this.context = context;
@@ -50,7 +50,7 @@ final class ReplyMasker {
     if (knownTeams.size() > MAX_TEAM_COUNT) {
       knownTeams.remove(0);
     }
-    List<MaskKey> agreed = known.keys().poll();
+    MaskKeys agreed = known.keys().poll();
     if (agreed != null) {
       team = next;
       keys = agreed;
@@ -61,24 +61,26 @@ final class ReplyMasker {
   /** Adds both masks of the selected team to {@code words}, and returns their fresh nonce. */
   byte[] addMasks(long[] words) {
     byte[] nonce =
-        ByteBuffer.allocate(MaskKey.NONCE_BYTES)
+        ByteBuffer.allocate(MaskKeys.NONCE_BYTES)
             .putInt(noncePrefix)
             .putLong(nonceCounter++)
             .array();
     for (int side = 0; side < Team.SIDE_COUNT; side++) {
-      keys.get(side).addMask(words, nonce, 0);
+      keys.addMask(words, side, nonce, 0);
     }
     return nonce;
   }
 
-  private CompletableFuture<List<MaskKey>> agreeKeys(Team holders) {
-    return context.mapAgents(
-        new int[] {holders.firstHolder(), holders.secondHolder()},
-        holder ->
-            identity.agreeMaskKey(
-                holder.publicKey(),
-                context.getSpec().key(),
-                identity.getNumber(),
-                holder.number()));
+  private CompletableFuture<MaskKeys> agreeKeys(Team holders) {
+    return context
+        .mapAgents(
+            new int[] {holders.firstHolder(), holders.secondHolder()},
+            holder ->
+                identity.agreeMaskKey(
+                    holder.publicKey(),
+                    context.getSpec().key(),
+                    identity.getNumber(),
+                    holder.number()))
+        .thenApply(MaskKeys::new);
   }
 }

@@ -2,13 +2,12 @@ package org.treeplan.protocol.tree;
 
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
-import org.treeplan.protocol.crypto.MaskKey;
+import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -23,7 +22,7 @@ import org.treeplan.protocol.topology.Team;
  */
 final class Holder {
   private final AgentContext context;
-  private final AsyncValue<List<MaskKey>> memberKeys;
+  private final AsyncValue<MaskKeys> memberKeys;
   private final Map<Integer, Session> sessionsByLane = new HashMap<>();
 
   Holder(AgentContext context, AgentIdentity identity, int[] members) {
@@ -31,14 +30,16 @@ final class Holder {
     memberKeys =
         new AsyncValue<>(
             () ->
-                context.mapAgents(
-                    members,
-                    member ->
-                        identity.agreeMaskKey(
-                            member.publicKey(),
-                            context.getSpec().key(),
-                            member.number(),
-                            identity.getNumber())));
+                context
+                    .mapAgents(
+                        members,
+                        member ->
+                            identity.agreeMaskKey(
+                                member.publicKey(),
+                                context.getSpec().key(),
+                                member.number(),
+                                identity.getNumber()))
+                    .thenApply(MaskKeys::new));
   }
 
   void receive(Scope scope, int from, AgentMessage message) {
@@ -91,7 +92,7 @@ final class Holder {
     }
 
     private void acceptList(AgentMessage.ReplyList list) {
-      List<MaskKey> keys = memberKeys.poll();
+      MaskKeys keys = memberKeys.poll();
       if (keys == null) {
         context.send(scope, team.collector(), new AgentMessage.HolderCold());
       } else if (!masksByPart.containsKey(scope.cohort())) {
@@ -100,7 +101,7 @@ final class Holder {
         int memberCount = list.members().cardinality();
         for (int rank = 0, offset = -1; rank < memberCount; rank++) {
           offset = list.members().nextSetBit(offset + 1);
-          keys.get(offset).addMask(words, list.nonces(), rank);
+          keys.addMask(words, offset, list.nonces(), rank);
         }
         masksByPart.put(scope.cohort(), ReplyLayout.getBody(words));
         context.send(

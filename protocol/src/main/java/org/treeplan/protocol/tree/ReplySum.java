@@ -2,7 +2,7 @@ package org.treeplan.protocol.tree;
 
 import java.util.BitSet;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.crypto.MaskKey;
+import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -22,7 +22,7 @@ final class ReplySum {
     this.firstOffset = firstOffset;
     words = new long[ReplyLayout.getWidth(slotCount)];
     ciphertexts = new byte[endOffset - firstOffset];
-    nonces = new byte[ciphertexts.length * MaskKey.NONCE_BYTES];
+    nonces = new byte[ciphertexts.length * MaskKeys.NONCE_BYTES];
     digests = new long[kind.isJoin() ? ciphertexts.length : 0];
   }
 
@@ -60,17 +60,17 @@ final class ReplySum {
 
   /** Returns the members' nonces in offset order. */
   byte[] collectNonces() {
-    byte[] collected = new byte[members.cardinality() * MaskKey.NONCE_BYTES];
+    byte[] collected = new byte[members.cardinality() * MaskKeys.NONCE_BYTES];
     for (int position = 0, offset = -1;
         position < collected.length;
-        position += MaskKey.NONCE_BYTES) {
+        position += MaskKeys.NONCE_BYTES) {
       offset = members.nextSetBit(offset + 1);
       System.arraycopy(
           nonces,
-          (offset - firstOffset) * MaskKey.NONCE_BYTES,
+          (offset - firstOffset) * MaskKeys.NONCE_BYTES,
           collected,
           position,
-          MaskKey.NONCE_BYTES);
+          MaskKeys.NONCE_BYTES);
     }
     return collected;
   }
@@ -93,10 +93,10 @@ final class ReplySum {
     int row = offset - firstOffset;
     System.arraycopy(
         sourceNonces,
-        nonceIndex * MaskKey.NONCE_BYTES,
+        nonceIndex * MaskKeys.NONCE_BYTES,
         nonces,
-        row * MaskKey.NONCE_BYTES,
-        MaskKey.NONCE_BYTES);
+        row * MaskKeys.NONCE_BYTES,
+        MaskKeys.NONCE_BYTES);
     ciphertexts[row] = ciphertext;
     if (digests.length > 0) {
       digests[row] = digest;
