@@ -19,15 +19,24 @@ public sealed interface AgentMessage {
    * decision of the previous one.
    *
    * @param orders one per cohort of the child's subtree, its own first
-   * @param requiredJoinerCount the root opens a join only if this many members replied
+   * @param deferredJoinerCounts the root opens no join whose member count is in this range
    */
   record Down(
       Optional<Signal> signal,
       Timing timing,
       List<CohortOrder> orders,
       int parentTeam,
-      int requiredJoinerCount)
+      CountRange deferredJoinerCounts)
       implements AgentMessage {}
+
+  /** The counts from {@code start} (inclusive) to {@code end} (exclusive). */
+  record CountRange(int start, int end) {
+    public static final CountRange EMPTY = new CountRange(0, 0);
+
+    public boolean contains(int count) {
+      return count >= start && count < end;
+    }
+  }
 
   /**
    * The root's instructions for one cohort.

@@ -3,6 +3,7 @@ package org.treeplan.protocol.root;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Timing;
 
@@ -66,7 +67,12 @@ final class AbsenceMonitor {
       Timing timing = tree.getLatency().createLongTiming(epoch.getNanosUntilFinal() / 8);
       tree.startIteration(
           new TreeDriver.Order(
-              IterationKind.PROBE, Optional.empty(), timing, Optional.of(absent), 0, false),
+              IterationKind.PROBE,
+              Optional.empty(),
+              timing,
+              Optional.of(absent),
+              CountRange.EMPTY,
+              false),
           this::evaluateProbe);
     }
   }

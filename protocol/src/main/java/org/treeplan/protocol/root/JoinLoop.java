@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Timing;
@@ -19,7 +20,8 @@ import org.treeplan.protocol.token.TokenUpdate;
  *
  * <p>Fewer than {@code min_movers} late homes could never join on their own. Until the start is
  * near, the loop therefore keeps a reserve of responsive homes out of its batches, to join with
- * them.
+ * them. After the start, it retries a batch that would leave fewer than {@code min_movers}
+ * unjoined.
  */
 final class JoinLoop {
   private static final long MIN_INTERVAL_NANOS = 50_000_000;
@@ -27,6 +29,7 @@ final class JoinLoop {
   private static final long FIRST_TIMEOUT_NANOS = 2_000_000_000;
   private static final long MAX_CLOSING_NANOS = 60_000_000_000L;
   private static final int RESERVE_FACTOR = 2;
+  private static final int MAX_LATE_DEFERRALS = 3;
 
   private final Epoch epoch;
   private final TreeDriver tree;
@@ -38,6 +41,8 @@ final class JoinLoop {
   private IterationKind kind;
   private long intervalNanos = MIN_INTERVAL_NANOS;
   private long timeoutLimitNanos = FIRST_TIMEOUT_NANOS;
+  private CountRange deferredCounts = CountRange.EMPTY;
+  private int lateDeferralCount;
   private boolean running;
   private boolean exhausted;
 
@@ -86,8 +91,10 @@ final class JoinLoop {
       return;
     }
     BitSet polled = (BitSet) unjoined.clone();
-    int reserveSize = RESERVE_FACTOR * epoch.getContext().getRequest().tree().minMovers();
-    int requiredJoinerCount = 0;
+    int minMovers = epoch.getContext().getRequest().tree().minMovers();
+    int reserveSize = RESERVE_FACTOR * minMovers;
+    int unjoinedCount = unjoined.cardinality();
+    deferredCounts = CountRange.EMPTY;
     if (epoch.getNanosUntilStart() > closingNanos) {
       if (maskedJoiners.cardinality() >= 2 * reserveSize && !maskedJoiners.equals(unjoined)) {
         // Spread over the roster, so that the loss of one host does not remove the reserve.
@@ -95,14 +102,17 @@ final class JoinLoop {
         IntStream.range(0, reserveSize)
             .forEach(i -> polled.clear(responsive[i * (responsive.length / reserveSize)]));
       } else {
-        requiredJoinerCount = unjoined.cardinality();
+        deferredCounts = new CountRange(0, unjoinedCount);
       }
+    } else if (epoch.getNanosUntilStart() == 0 && lateDeferralCount < MAX_LATE_DEFERRALS) {
+      deferredCounts =
+          new CountRange(Math.max(minMovers, unjoinedCount - minMovers + 1), unjoinedCount);
     }
     Timing timing =
         tree.getLatency().createLongTiming(Math.min(timeoutLimitNanos, getRemainingNanos() / 5));
     tree.startIteration(
         new TreeDriver.Order(
-            kind, Optional.empty(), timing, Optional.of(polled), requiredJoinerCount, false),
+            kind, Optional.empty(), timing, Optional.of(polled), deferredCounts, false),
         this::recordJoiners);
   }
 
@@ -120,7 +130,10 @@ final class JoinLoop {
         // The masks may still arrive after their timeout, which amounts to an unrecorded opening.
         kind = IterationKind.RANDOMIZED_JOIN;
       }
-      exhausted = unchanged;
+      boolean deferred =
+          epoch.getNanosUntilStart() == 0 && deferredCounts.contains(attendance.cardinality());
+      lateDeferralCount += deferred ? 1 : 0;
+      exhausted = unchanged && !deferred;
       finishAttempt();
       return;
     }

@@ -9,6 +9,7 @@ import org.treeplan.core.optimize.Controller;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -203,7 +204,12 @@ final class Root {
     Signal signal = controller.createSignal(state.copyTotal(), rounds.getProposedTotal());
     tree.startIteration(
         new TreeDriver.Order(
-            IterationKind.MOVE, Optional.of(signal), timing, Optional.empty(), 0, false),
+            IterationKind.MOVE,
+            Optional.of(signal),
+            timing,
+            Optional.empty(),
+            CountRange.EMPTY,
+            false),
         result -> {
           if (result.countReplies() == 0
               || (result.getColdShare() > 0.5 && result.report().proposals().isEmpty())) {

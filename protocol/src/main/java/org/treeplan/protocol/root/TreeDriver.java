@@ -49,7 +49,7 @@ final class TreeDriver {
       Optional<Signal> signal,
       Timing timing,
       Optional<BitSet> polled,
-      int requiredJoinerCount,
+      AgentMessage.CountRange deferredJoinerCounts,
       boolean onStandby) {}
 
   private final Epoch epoch;
@@ -122,7 +122,7 @@ final class TreeDriver {
         .startIteration(
             scope,
             new AgentMessage.Down(
-                order.signal(), order.timing(), orders, 0, order.requiredJoinerCount()),
+                order.signal(), order.timing(), orders, 0, order.deferredJoinerCounts()),
             (report, offeredDeltas) -> {
               if (epoch.isEnded()) {
                 return;

@@ -2,6 +2,7 @@ package org.treeplan.protocol.root;
 
 import java.util.Optional;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Timing;
 
@@ -71,7 +72,7 @@ final class WarmUp {
             Optional.of(signal),
             timing,
             Optional.empty(),
-            0,
+            CountRange.EMPTY,
             stage == Stage.STANDBY_KEYS),
         result -> {
           if (hasKeys()) {

@@ -105,7 +105,7 @@ final class CollectorIteration {
                       down.timing(),
                       orders,
                       scope.team(),
-                      down.requiredJoinerCount()));
+                      down.deferredJoinerCounts()));
             });
     if (childCount > 0) {
       context.schedule(
@@ -306,7 +306,8 @@ final class CollectorIteration {
   /** Joins are opened only at the root, which records them at once. */
   private boolean isJoinComplete(Pool pool) {
     return scope.cohort() == 0
-        && report.countMembers(poll.finish(), pool.cohorts()) >= down.requiredJoinerCount();
+        && !down.deferredJoinerCounts()
+            .contains(report.countMembers(poll.finish(), pool.cohorts()));
   }
 
   private void finish(Optional<Pool> forwarded) {

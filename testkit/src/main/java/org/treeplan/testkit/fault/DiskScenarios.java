@@ -13,8 +13,8 @@ import org.treeplan.node.storage.DurableFiles;
 
 /** Damaged and full disks. */
 record DiskScenarios(FaultCluster cluster, FaultRun run, Random random) {
-  /** The time for a restarted replica to start, win an election and answer clients, if it could. */
-  private static final int EXPOSURE_SECONDS = 10;
+  /** The time for a restarted replica to win an election and answer clients, if it could. */
+  private static final int EXPOSURE_SECONDS = 6;
 
   /**
    * Two replicas commit rounds, and one of them loses those rounds. With the third replica it then
@@ -37,6 +37,11 @@ record DiskScenarios(FaultCluster cluster, FaultRun run, Random random) {
     damage.damageDirectory(Path.of(damaged.dataDirectory()), oldCopy, random);
     processes.restartProcess(damaged, damaged.command());
     processes.restartProcess(lagging, lagging.command());
+    for (ProcessEntry replica : List.of(damaged, lagging)) {
+      Polling.waitUntil(
+          replica.name() + " serves HTTP",
+          () -> cluster.local().getClient(replica).sendRequest("GET", "/metrics", null).length > 0);
+    }
     TimeUnit.SECONDS.sleep(EXPOSURE_SECONDS);
     processes.resumeProcess(leader);
   }
