@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.command.BackupCommand;
 import org.treeplan.cli.command.ClusterCommand;
@@ -81,6 +83,8 @@ public final class Main {
 
   public static void main(String[] arguments) {
     ParentWatchdog.startIfEnabled();
+    // gRPC logs through java.util.logging, which simplelogger.properties does not configure.
+    Logger.getLogger("").setLevel(Level.WARNING);
     System.exit(createCommandLine().execute(arguments));
   }
 

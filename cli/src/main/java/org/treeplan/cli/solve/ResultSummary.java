@@ -19,7 +19,7 @@ public final class ResultSummary {
     return """
         Before: peak %s
         After:  %s
-        %s of %s agents left their default plan; the %s cost was minimized in %s iterations.
+        %s of %s agents left their default plan (cost: %s; %s iterations).
         The committed total is exactly the sum of the agents' selections.
         """
         .formatted(

@@ -57,8 +57,9 @@ public final class StandardProfile {
   }
 
   /**
-   * Returns the energy of a plan that spans 24 hours, rounded up to whole kWh so that the profile
-   * never holds less energy than the plan that replaces it.
+   * Returns the energy of a plan that spans 24 hours, raised to the next whole kWh. The profile
+   * thus holds more energy than the plan that replaces it and never equals it: a zero delta would
+   * not count toward {@code min_movers}, so agents with all-zero default plans could not join.
    */
   public static long estimateDailyWattHours(int[] defaultPlanWatts) {
     return estimateDailyWattHours(defaultPlanWatts, SECONDS_PER_DAY);
@@ -68,7 +69,8 @@ public final class StandardProfile {
   public static long estimateDailyWattHours(int[] defaultPlanWatts, int daySeconds) {
     long wattSum = Arrays.stream(defaultPlanWatts).asLongStream().sum();
     return 1000
-        * divideCeiling(wattSum * daySeconds, 1000L * SECONDS_PER_HOUR * defaultPlanWatts.length);
+        * divideCeiling(
+            wattSum * daySeconds + 1, 1000L * SECONDS_PER_HOUR * defaultPlanWatts.length);
   }
 
   /** Rounds up the prefix sums, not the values, so that rounding errors do not accumulate. */

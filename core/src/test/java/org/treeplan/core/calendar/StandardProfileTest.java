@@ -53,11 +53,12 @@ class StandardProfileTest {
 
   @Test
   void roundsTheEstimatedEnergyUp() {
-    assertThat(StandardProfile.estimateDailyWattHours(new int[] {1000, 1000})).isEqualTo(24_000);
+    assertThat(StandardProfile.estimateDailyWattHours(new int[] {1000, 1000})).isEqualTo(25_000);
+    assertThat(StandardProfile.estimateDailyWattHours(new int[] {0, 0})).isEqualTo(1000);
     assertThat(StandardProfile.estimateDailyWattHours(new int[] {1000, 1001})).isEqualTo(25_000);
     assertThat(StandardProfile.estimateDailyWattHours(new int[] {-1000, -1001})).isEqualTo(-24_000);
     assertThat(StandardProfile.estimateDailyWattHours(new int[] {1000}, 25 * 3600))
-        .isEqualTo(25_000);
+        .isEqualTo(26_000);
   }
 
   @Test
