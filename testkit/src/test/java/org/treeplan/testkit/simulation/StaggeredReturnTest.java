@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
@@ -34,6 +35,10 @@ class StaggeredReturnTest {
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
 
-    assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
+    // Every join is recorded. Whether a round admits the batch depends on its cost.
+    RunStatus status =
+        cluster.getSimulation().getLog().getCommittedState().getRun(cluster.getLatestRun().getId());
+    assertThat(status.health().maskedJoinerCount()).isZero();
+    assertThat(status.joinedCount() + status.waitingCount()).isEqualTo(600);
   }
 }
