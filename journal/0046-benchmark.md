@@ -17,7 +17,8 @@ with BFGS. We compared it once with a smoothed L-BFGS-B solution in SciPy, on 40
 
 Both are valid bounds, so the higher one is tighter. That version started from equal prices and had no stall criterion.
 A three-slot unit test then returned 467 instead of 700: equal prices tie all plans that only shift energy, so the first
-subgradient was no ascent direction. The start is now perturbed.
+subgradient was no ascent direction. The start is now perturbed. With that and the stall criterion, it gives
+47,242,000 (duplicates), 101,540,630 (measured) and 34,024,484 (mixed).
 
 ## Warm runs need new dates
 
