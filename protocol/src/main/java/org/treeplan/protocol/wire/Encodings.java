@@ -30,7 +30,8 @@ final class Encodings {
             return deriveEnum(type);
           }
           if (type.isRecord()) {
-            return deriveRecord(type);
+            Encoding direct = DirectEncodings.findEncoding(type);
+            return direct != null ? direct : deriveRecord(type);
           }
           if (type.isSealed()) {
             return deriveSealed(type);
@@ -60,7 +61,7 @@ final class Encodings {
   private static Encoding deriveEnum(Class<?> type) {
     List<?> constants = List.of(type.getEnumConstants());
     return new Encoding(
-        (output, value) -> output.writeVarint(constants.indexOf(value)),
+        (output, value) -> output.writeEnum((Enum<?>) value),
         input -> constants.get(PrimitiveEncodings.readIndex(input, constants.size())));
   }
 
@@ -100,16 +101,17 @@ final class Encodings {
   private static Encoding deriveSealed(Class<?> type) {
     record Variant(int tag, Encoding encoding) {}
     Map<Class<?>, Variant> byClass = new HashMap<>();
-    Map<Integer, Variant> byTag = new HashMap<>();
+    Encoding[] byTag = new Encoding[TAG_COUNT];
     for (Class<?> subtype : streamRecordTypes(type).toList()) {
       Variant variant =
           new Variant(
               Math.floorMod(subtype.getSimpleName().hashCode(), TAG_COUNT), getEncoding(subtype));
       byClass.put(subtype, variant);
-      if (byTag.put(variant.tag(), variant) != null) {
+      if (byTag[variant.tag()] != null) {
         throw new IllegalArgumentException(
             "the tag of " + subtype + " collides in " + type + "; rename it");
       }
+      byTag[variant.tag()] = variant.encoding();
     }
     return new Encoding(
         (output, value) -> {
@@ -119,11 +121,11 @@ final class Encodings {
         },
         input -> {
           int tag = PrimitiveEncodings.readIndex(input, TAG_COUNT);
-          Variant variant = byTag.get(tag);
+          Encoding variant = byTag[tag];
           if (variant == null) {
             throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
           }
-          return variant.encoding().read(input);
+          return variant.read(input);
         });
   }
 
@@ -133,7 +135,7 @@ final class Encodings {
         : Stream.of(type);
   }
 
-  private static Encoding deriveRecord(Class<?> type) {
+  static Encoding deriveRecord(Class<?> type) {
     RecordComponent[] components = type.getRecordComponents();
     Field[] fields = new Field[components.length];
     Encoding[] encodings = new Encoding[components.length];

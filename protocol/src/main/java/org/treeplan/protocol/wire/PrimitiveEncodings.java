@@ -20,8 +20,8 @@ final class PrimitiveEncodings {
               in -> readIndex(in, 2) == 1),
           define(
               byte.class,
-              (out, value) -> out.writeVarint(0x100 | (0xFF & (Byte) value)),
-              in -> (byte) readVarint(in)),
+              (out, value) -> out.writeByte((Byte) value),
+              PrimitiveEncodings::readByte),
           define(
               int.class,
               (out, value) -> out.writeVarint((Integer) value),
@@ -40,46 +40,32 @@ final class PrimitiveEncodings {
               PrimitiveEncodings::readVarint),
           define(
               float.class,
-              (out, value) -> out.writeVarint(Float.floatToIntBits((Float) value)),
-              in -> Float.intBitsToFloat(readInt(in))),
+              (out, value) -> out.writeFloat((Float) value),
+              PrimitiveEncodings::readFloat),
           define(
               double.class,
               (out, value) -> out.writeVarint(Double.doubleToLongBits((Double) value)),
               in -> Double.longBitsToDouble(readVarint(in))),
           define(
               byte[].class,
-              (out, value) -> writeBytes(out, (byte[]) value),
+              (out, value) -> out.writeBytes((byte[]) value),
               PrimitiveEncodings::readBytes),
           define(
               String.class,
-              (out, value) -> writeBytes(out, ((String) value).getBytes(StandardCharsets.UTF_8)),
+              (out, value) -> out.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8)),
               in -> new String(readBytes(in), StandardCharsets.UTF_8)),
           define(
               BitSet.class,
-              (out, value) -> writeBytes(out, ((BitSet) value).toByteArray()),
+              (out, value) -> out.writeBytes(((BitSet) value).toByteArray()),
               in -> BitSet.valueOf(readBytes(in))),
           define(
               int[].class,
-              (out, value) ->
-                  out.reserveArray(((int[]) value).length, Integer.BYTES)
-                      .asIntBuffer()
-                      .put((int[]) value),
-              in -> {
-                int[] values = new int[readCount(in, Integer.BYTES)];
-                readSlice(in, values.length * Integer.BYTES).asIntBuffer().get(values);
-                return values;
-              }),
+              (out, value) -> out.writeInts((int[]) value),
+              PrimitiveEncodings::readInts),
           define(
               long[].class,
-              (out, value) ->
-                  out.reserveArray(((long[]) value).length, Long.BYTES)
-                      .asLongBuffer()
-                      .put((long[]) value),
-              in -> {
-                long[] values = new long[readCount(in, Long.BYTES)];
-                readSlice(in, values.length * Long.BYTES).asLongBuffer().get(values);
-                return values;
-              }),
+              (out, value) -> out.writeLongs((long[]) value),
+              PrimitiveEncodings::readLongs),
           define(
               float[].class,
               (out, value) ->
@@ -133,7 +119,7 @@ final class PrimitiveEncodings {
     return Map.entry(type, new Encoding(writer, reader));
   }
 
-  private static long readVarint(ByteBuffer input) {
+  static long readVarint(ByteBuffer input) {
     long bits = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = input.get();
@@ -145,7 +131,7 @@ final class PrimitiveEncodings {
     throw new MalformedDataException("varint is longer than 10 bytes");
   }
 
-  private static int readInt(ByteBuffer input) {
+  static int readInt(ByteBuffer input) {
     long value = readVarint(input);
     if (value != (int) value) {
       throw new MalformedDataException(value + " does not fit an int");
@@ -159,11 +145,27 @@ final class PrimitiveEncodings {
     return slice;
   }
 
-  private static void writeBytes(WireWriter output, byte[] bytes) {
-    output.reserveArray(bytes.length, 1).put(bytes);
+  static byte readByte(ByteBuffer input) {
+    return (byte) readVarint(input);
   }
 
-  private static byte[] readBytes(ByteBuffer input) {
+  static float readFloat(ByteBuffer input) {
+    return Float.intBitsToFloat(readInt(input));
+  }
+
+  static int[] readInts(ByteBuffer input) {
+    int[] values = new int[readCount(input, Integer.BYTES)];
+    readSlice(input, values.length * Integer.BYTES).asIntBuffer().get(values);
+    return values;
+  }
+
+  static long[] readLongs(ByteBuffer input) {
+    long[] values = new long[readCount(input, Long.BYTES)];
+    readSlice(input, values.length * Long.BYTES).asLongBuffer().get(values);
+    return values;
+  }
+
+  static byte[] readBytes(ByteBuffer input) {
     byte[] bytes = new byte[readCount(input, 1)];
     input.get(bytes);
     return bytes;

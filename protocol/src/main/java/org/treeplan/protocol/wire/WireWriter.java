@@ -33,6 +33,32 @@ public final class WireWriter {
     array[length++] = (byte) bits;
   }
 
+  /** Writes two bytes for any value, so the length of a message does not depend on a ciphertext. */
+  void writeByte(byte value) {
+    writeVarint(0x100 | (0xFF & value));
+  }
+
+  void writeFloat(float value) {
+    writeVarint(Float.floatToIntBits(value));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the versioned format.
+  void writeEnum(Enum<?> value) {
+    writeVarint(value.ordinal());
+  }
+
+  void writeBytes(byte[] values) {
+    reserveArray(values.length, 1).put(values);
+  }
+
+  void writeInts(int[] values) {
+    reserveArray(values.length, Integer.BYTES).asIntBuffer().put(values);
+  }
+
+  void writeLongs(long[] values) {
+    reserveArray(values.length, Long.BYTES).asLongBuffer().put(values);
+  }
+
   /** Writes {@code elementCount} and returns a little-endian view to put the elements in. */
   ByteBuffer reserveArray(int elementCount, int elementBytes) {
     writeVarint(elementCount);

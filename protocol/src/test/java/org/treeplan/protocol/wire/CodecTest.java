@@ -11,6 +11,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Message;
 
 class CodecTest {
@@ -24,6 +25,23 @@ class CodecTest {
   void decodesEveryMessageToAnEqualOne(@ForAll long seed) {
     Message message = RandomValues.createValid(Message.class, new Random(seed));
     assertThat(CODEC.decode(CODEC.encode(message))).usingRecursiveComparison().isEqualTo(message);
+  }
+
+  @Property(seed = "4", tries = 300)
+  void encodesDirectlyWithTheDerivedBytes(@ForAll long seed) {
+    for (Class<?> type :
+        List.of(
+            Message.Envelope.class,
+            AgentMessage.MemberPoll.class,
+            AgentMessage.MemberReply.class)) {
+      Object value = RandomValues.createValid(type, new Random(seed));
+      WireWriter direct = new WireWriter();
+      WireWriter derived = new WireWriter();
+      DirectEncodings.findEncoding(type).write(direct, value);
+      Encodings.deriveRecord(type).write(derived, value);
+      assertThat(Arrays.copyOf(direct.getArray(), direct.getLength()))
+          .isEqualTo(Arrays.copyOf(derived.getArray(), derived.getLength()));
+    }
   }
 
   @Test

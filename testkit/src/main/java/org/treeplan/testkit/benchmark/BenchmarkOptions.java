@@ -17,6 +17,7 @@ final class BenchmarkOptions {
     TRAFFIC,
     FAILOVER,
     FAULTS,
+    FETCH,
     RUNS
   }
 
@@ -30,7 +31,8 @@ final class BenchmarkOptions {
         "traffic: bytes sent per agent",
         "failover: the root's host, or the ledger leader, is killed",
         "faults: runs under the standard faults",
-        "runs: fault-free runs and the fetch of all final selections"
+        "fetch: every home fetches its final selection at once",
+        "runs: fault-free runs"
       })
   List<Scenario> scenarios = List.of(Scenario.values());
 

@@ -58,6 +58,7 @@ final class WorkloadBenchmark {
       }
       case TRAFFIC -> repeatTask(this::measureTraffic);
       case FAULTS -> repeatTask(this::measureStandardFaults);
+      case FETCH -> repeatTask(this::measureFetch);
       case RUNS -> repeatTask(this::measureWarmRun);
     }
   }
@@ -97,10 +98,15 @@ final class WorkloadBenchmark {
 
   private void measureWarmRun(LocalCluster cluster, LocalDate date)
       throws IOException, InterruptedException {
+    figures.addRun("warm", measureRun(cluster, date, FaultSchedule.NONE).computeFaultFreeFigures());
+  }
+
+  private void measureFetch(LocalCluster cluster, LocalDate date)
+      throws IOException, InterruptedException {
     RunMeasurement run = measureRun(cluster, date, FaultSchedule.NONE);
-    Map<String, Double> values = run.computeFaultFreeFigures();
-    values.put(SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult()));
-    figures.addRun("warm", values);
+    figures.addRun(
+        "fetch",
+        Map.of(SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult())));
   }
 
   private void measureTraffic(LocalCluster cluster, LocalDate date)
