@@ -5,15 +5,19 @@ package org.treeplan.protocol.message;
  *
  * @param memberTimeoutNanos how long a relay waits for its members
  * @param hopTimeoutNanos the allowance for one round trip between two roles
- * @param closeFraction the share of replies that closes a step before its timeout
+ * @param closeFraction the share of replies after which a step waits only for a grace period
  */
 public record Timing(long memberTimeoutNanos, long hopTimeoutNanos, double closeFraction) {
   /**
-   * Returns whether a step can close with {@code missingCount} of {@code expectedCount} replies
-   * missing.
+   * Returns whether reply number {@code replyCount} is the one that reaches {@code closeFraction}.
    */
-  public boolean canClose(int missingCount, int expectedCount) {
-    return expectedCount - missingCount >= closeFraction * expectedCount;
+  public boolean reachesFraction(int replyCount, int expectedCount) {
+    return replyCount == (int) Math.ceil(closeFraction * expectedCount);
+  }
+
+  /** Returns how long a step stays open after {@code closeFraction} of its replies have arrived. */
+  public long getGraceNanos() {
+    return hopTimeoutNanos / 2;
   }
 
   /** Returns how long a collector may take to poll its members and open their sum. */

@@ -78,7 +78,7 @@ final class AbsenceMonitor {
   }
 
   private void evaluateProbe(IterationResult result) {
-    BitSet returned = result.computeAttendance();
+    BitSet returned = (BitSet) result.attendance().clone();
     absent.andNot(returned);
     returned.andNot(wokeRoot);
     double toleratedCount = probeCount == 0 ? STRAGGLER_SHARE * everReplied.cardinality() : 0;

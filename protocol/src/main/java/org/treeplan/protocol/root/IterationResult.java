@@ -7,11 +7,23 @@ import org.treeplan.protocol.message.AgentMessage.Batch;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Topology;
 
-/** The report of the whole tree on one iteration. */
+/**
+ * The report of the whole tree on one iteration.
+ *
+ * @param attendance the roster indexes of the members that replied; not to be modified
+ */
 record IterationResult(
-    long iteration, Topology topology, AgentMessage.Report report, List<long[]> offeredDeltas) {
-  /** Returns the roster indexes of the members that replied. */
-  BitSet computeAttendance() {
+    long iteration,
+    Topology topology,
+    AgentMessage.Report report,
+    List<long[]> offeredDeltas,
+    BitSet attendance) {
+  IterationResult(
+      long iteration, Topology topology, AgentMessage.Report report, List<long[]> offeredDeltas) {
+    this(iteration, topology, report, offeredDeltas, findAttendance(topology, report));
+  }
+
+  private static BitSet findAttendance(Topology topology, AgentMessage.Report report) {
     BitSet agents = new BitSet();
     for (Batch batch : report.batches()) {
       for (int offset = batch.members().nextSetBit(0);

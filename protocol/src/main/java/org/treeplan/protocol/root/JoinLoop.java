@@ -117,7 +117,7 @@ final class JoinLoop {
   }
 
   private void recordJoiners(IterationResult result) {
-    BitSet attendance = result.computeAttendance();
+    BitSet attendance = (BitSet) result.attendance().clone();
     boolean unchanged = attendance.equals(maskedJoiners) && result.getColdShare() == 0;
     maskedJoiners = attendance;
     intervalNanos =

@@ -3,6 +3,7 @@ package org.treeplan.protocol.root;
 import java.util.List;
 import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Timing;
+import org.treeplan.protocol.run.TreeSettings;
 
 /**
  * Derives the timeouts of an iteration from the latencies that the cohorts measured in earlier
@@ -37,9 +38,11 @@ final class LatencyEstimator {
   }
 
   /** Moves halfway to the median cohort's latency; doubles if no relay replied in time. */
-  void update(AgentMessage.Report report) {
+  void update(AgentMessage.Report report, Timing timing) {
     List<AgentMessage.Batch> batches = report.batches();
-    boolean tooTight = report.lateReplyCount() > TOLERATED_LATE_REPLIES_PER_COHORT * batches.size();
+    boolean tooTight =
+        timing.closeFraction() == 1
+            && report.lateReplyCount() > TOLERATED_LATE_REPLIES_PER_COHORT * batches.size();
     slack = Math.max(1, Math.min(slack * (tooTight ? 1.3 : 0.93), MAX_SLACK));
     long[] samples =
         batches.stream()
@@ -78,6 +81,6 @@ final class LatencyEstimator {
    */
   Timing createSetupTiming(long stepNanos) {
     long timeoutNanos = Math.max(stepNanos, 4 * latencyNanos);
-    return new Timing(timeoutNanos, timeoutNanos, 1);
+    return new Timing(timeoutNanos, timeoutNanos, TreeSettings.DEFAULT_CLOSE_FRACTION);
   }
 }

@@ -37,6 +37,12 @@ final class Root {
   /** Iterations with long timeouts after slow homes woke the root. */
   private static final int LONG_ITERATION_COUNT = 2;
 
+  /**
+   * Only these iterations close on a fraction of the replies. They gain the most and tolerate
+   * losses, whereas the certificate needs full attendance.
+   */
+  private static final int EARLY_ITERATION_COUNT = 16;
+
   /** A root that hears no member in this many iterations is probably cut off, and resigns. */
   private static final int MAX_SILENT_ITERATIONS = 6;
 
@@ -99,7 +105,7 @@ final class Root {
     if (progress.latestRound().isPresent()) {
       beginOptimizing(progress);
     } else {
-      epoch.schedule(epoch.getNanosUntilStart() / 2, joins::start);
+      epoch.schedule(epoch.getNanosUntilStart() / 3, joins::start);
       advance();
     }
   }
@@ -141,7 +147,6 @@ final class Root {
     iterationCount = progress.latestRound().orElseThrow().iteration();
     warmUp.skip();
     advance();
-    joins.start();
   }
 
   /** Takes the next step, unless a warm-up or move iteration is in progress. */
@@ -151,13 +156,15 @@ final class Root {
     }
     int recordedCount = joins.getRecordedBatches().size();
     admitJoins(recordedCount > rejectedBatchCount ? recordedCount : 0);
+    if (warmUp.hasKeys()) {
+      joins.start();
+    }
     if (!warmUp.isDone()) {
       long step = beginStep();
       warmUp.startIteration(
           createController(Optional.empty()).createSignal(state.copyTotal(), state.copyTotal()),
           () -> finishStep(step));
     } else if (committer == null) {
-      joins.start();
       if (joins.hasEveryoneJoined()) {
         requestPhase(
             RunPhase.OPTIMIZING,
@@ -200,7 +207,8 @@ final class Root {
     Timing timing =
         remainingLongIterations > 0
             ? latency.createLongTiming(epoch.getNanosUntilFinal() / 6)
-            : latency.createTiming(request.tree().closeFraction());
+            : latency.createTiming(
+                iterationCount < EARLY_ITERATION_COUNT ? request.tree().closeFraction() : 1);
     Signal signal = controller.createSignal(state.copyTotal(), rounds.getProposedTotal());
     tree.startIteration(
         new TreeDriver.Order(
@@ -230,7 +238,7 @@ final class Root {
     iterationCount++;
     remainingLongIterations = Math.max(0, remainingLongIterations - 1);
     tree.recordMoves(result.iteration(), state.applyMoves(result));
-    absences.recordIteration(state.copyJoinedAgents(), result.computeAttendance());
+    absences.recordIteration(state.copyJoinedAgents(), result.attendance());
     long[] header = result.report().header();
     controller.update(
         new IterationOutcome(

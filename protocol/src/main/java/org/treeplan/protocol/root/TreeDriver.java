@@ -1,11 +1,14 @@
 package org.treeplan.protocol.root;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -22,6 +25,7 @@ import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.protocol.topology.Team;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.protocol.tree.Collector;
 import org.treeplan.protocol.tree.Failover;
@@ -37,6 +41,7 @@ final class TreeDriver {
   private static final double ITERATIONS_PER_MEMBER = 0.4;
 
   private static final int MAX_LAYOUT_ATTEMPTS = 64;
+  private static final int RECENT_ITERATION_COUNT = 4;
 
   /**
    * What an iteration asks for.
@@ -56,6 +61,7 @@ final class TreeDriver {
   private final AgentContext context;
   private final IntFunction<Collector> rootCollectors;
   private final LatencyEstimator latency;
+  private final Deque<BitSet> recentAttendance = new ArrayDeque<>();
   private int layout;
   private int layoutIterationCount;
   private Topology topology;
@@ -127,6 +133,14 @@ final class TreeDriver {
               if (epoch.isEnded()) {
                 return;
               }
+              IterationResult result =
+                  new IterationResult(scope.iteration(), iterationTopology, report, offeredDeltas);
+              if (order.polled().isEmpty()) {
+                recentAttendance.addFirst(result.attendance());
+                if (recentAttendance.size() > RECENT_ITERATION_COUNT) {
+                  recentAttendance.removeLast();
+                }
+              }
               BitSet failed = report.failedCohorts();
               report.batches().stream()
                   .filter(batch -> batch.latencyNanos() > 0)
@@ -136,18 +150,22 @@ final class TreeDriver {
               failed.stream()
                   .forEach(
                       cohort -> {
+                        IntUnaryOperator health =
+                            team ->
+                                countResponsive(
+                                    iterationTopology.getTeam(cohort, team, scope.root()));
                         if (order.onStandby()) {
-                          iterationTeams.get(cohort).replaceStandby();
+                          iterationTeams.get(cohort).replaceStandby(health);
                         } else {
                           iterationTeams
                               .get(cohort)
-                              .recordFailure(orders.get(cohort).team(), context.getNanoTime());
+                              .recordFailure(
+                                  orders.get(cohort).team(), context.getNanoTime(), health);
                         }
                       });
-              IterationResult result =
-                  new IterationResult(scope.iteration(), iterationTopology, report, offeredDeltas);
+
               if (order.polled().isEmpty()) {
-                latency.update(report);
+                latency.update(report, order.timing());
                 failedCohortCount =
                     teams.size()
                         - (int)
@@ -262,6 +280,15 @@ final class TreeDriver {
                         .collect(BitSet::new, BitSet::set, BitSet::or));
     return new AgentMessage.CohortOrder(
         order.onStandby() ? team.getStandby() : team.getActive(), tokenVersions[cohort], polled);
+  }
+
+  /** Returns how many of a team's agents have recently replied as members of their own cohorts. */
+  private int countResponsive(Team team) {
+    return (int)
+        IntStream.of(team.collector(), team.firstHolder(), team.secondHolder())
+            .filter(
+                agent -> recentAttendance.stream().anyMatch(attendance -> attendance.get(agent)))
+            .count();
   }
 
   private void resetCohorts() {

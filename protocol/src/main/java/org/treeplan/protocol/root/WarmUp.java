@@ -30,7 +30,7 @@ final class WarmUp {
   private final TreeDriver tree;
   private Stage stage = Stage.ACTIVE_KEYS;
   private int coldIterationCount;
-  private int remainingRehearsals = REHEARSAL_COUNT;
+  private int remainingRehearsals;
 
   WarmUp(Epoch epoch, TreeDriver tree) {
     this.epoch = epoch;

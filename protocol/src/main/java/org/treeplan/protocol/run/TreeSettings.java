@@ -22,6 +22,7 @@ public record TreeSettings(
   public static final int DEFAULT_FANOUT = 12;
   public static final int DEFAULT_COHORT_SIZE = 512;
   public static final int DEFAULT_MIN_MOVERS = 32;
+  public static final double DEFAULT_CLOSE_FRACTION = 0.75;
 
   public TreeSettings {
     requirePositive("fanout", fanout);
@@ -35,7 +36,8 @@ public record TreeSettings(
 
   /** Returns the given shape with the default timing. */
   public static TreeSettings create(int fanout, int cohortSize, int minMovers, long seed) {
-    return new TreeSettings(fanout, cohortSize, minMovers, seed, false, true, 1);
+    return new TreeSettings(
+        fanout, cohortSize, minMovers, seed, false, true, DEFAULT_CLOSE_FRACTION);
   }
 
   /** Returns whether a sum of {@code addendCount} private values may be opened. */

@@ -92,8 +92,10 @@ final class CohortPoll {
     sum.add(reply);
     latencies[replyCount++] = context.getNanoTime() - startNanos - reply.idleNanos();
     int missingCount = missingGroups.cardinality();
-    if (timing.canClose(missingCount, replyCount + missingCount)) {
+    if (missingCount == 0) {
       close();
+    } else if (timing.reachesFraction(replyCount, replyCount + missingCount)) {
+      context.schedule(timing.getGraceNanos(), this::close);
     }
   }
 
@@ -110,7 +112,10 @@ final class CohortPoll {
       missingGroups.stream()
           .filter(group -> failures.recordTimeout(getRelay(group), context.getNanoTime()))
           .forEach(
-              group -> relays.get(group).recordFailure(candidates[group], context.getNanoTime()));
+              group ->
+                  relays
+                      .get(group)
+                      .recordFailure(candidates[group], context.getNanoTime(), candidate -> 0));
       onClosed.run();
     }
   }

@@ -135,8 +135,11 @@ final class CollectorIteration {
         && from == getCollector(child.cohort())) {
       missingChildren.clear(child.cohort());
       report.addChild(child);
-      if (down.timing().canClose(missingChildren.cardinality(), childCount)) {
+      if (missingChildren.isEmpty()) {
         continueAfterChildren();
+      } else if (down.timing()
+          .reachesFraction(childCount - missingChildren.cardinality(), childCount)) {
+        context.schedule(down.timing().getGraceNanos(), this::closeChildren);
       }
     }
   }

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.tree;
 
 import java.util.OptionalLong;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Chooses which of a role's numbered candidates is active and which is on standby. */
 public final class Failover {
@@ -34,15 +36,20 @@ public final class Failover {
   }
 
   /**
-   * Replaces {@code candidate}: by the standby unless that has just failed too, since it is warm.
+   * Replaces {@code candidate}: by the standby, since it is warm, unless that has just failed too
+   * or another candidate has a higher {@code healthScore}.
    */
-  public void recordFailure(int candidate, long nowNanos) {
+  public void recordFailure(int candidate, long nowNanos, IntUnaryOperator healthScore) {
     if (candidate != active) {
       return;
     }
-    if (standbyFailedNanos.isPresent()
-        && (!activeHasReplied || nowNanos - standbyFailedNanos.getAsLong() < RECOVERY_NANOS)) {
-      active = drawCandidate();
+    int fresh = findHealthiest(healthScore);
+    boolean standbySuspected =
+        standbyFailedNanos.isPresent()
+            && (!activeHasReplied || nowNanos - standbyFailedNanos.getAsLong() < RECOVERY_NANOS);
+    if (standbySuspected || healthScore.applyAsInt(standby) < healthScore.applyAsInt(fresh)) {
+      active = fresh;
+      lastDrawn = fresh;
     } else {
       active = standby;
       standby = candidate;
@@ -51,15 +58,20 @@ public final class Failover {
     activeHasReplied = false;
   }
 
-  public void replaceStandby() {
-    standby = drawCandidate();
+  public void replaceStandby(IntUnaryOperator healthScore) {
+    standby = findHealthiest(healthScore);
+    lastDrawn = standby;
     standbyFailedNanos = OptionalLong.empty();
   }
 
-  private int drawCandidate() {
-    do {
-      lastDrawn = (lastDrawn + 1) % candidateCount;
-    } while (lastDrawn == active || lastDrawn == standby);
-    return lastDrawn;
+  /** Returns the unused candidate with the highest score; ties go to the next in rotation. */
+  private int findHealthiest(IntUnaryOperator healthScore) {
+    return IntStream.rangeClosed(1, candidateCount)
+        .map(step -> (lastDrawn + step) % candidateCount)
+        .filter(candidate -> candidate != active && candidate != standby)
+        .reduce(
+            (best, next) ->
+                healthScore.applyAsInt(next) > healthScore.applyAsInt(best) ? next : best)
+        .orElseThrow();
   }
 }

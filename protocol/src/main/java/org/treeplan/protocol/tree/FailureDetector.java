@@ -15,6 +15,7 @@ final class FailureDetector {
   /** Shorter silences, such as garbage collection pauses, are no failure. */
   private static final long MIN_SILENCE_NANOS = 150_000_000;
 
+  private static final long SINGLE_REQUEST_SILENCE_NANOS = 3_000_000_000L;
   private static final int MIN_UNANSWERED_COUNT = 2;
   private static final int MAX_UNANSWERED_COUNT = 64;
 
@@ -41,8 +42,11 @@ final class FailureDetector {
   boolean recordTimeout(int agent, long nowNanos) {
     Deque<PendingRequest> unanswered = getUnanswered(agent);
     boolean failed =
-        unanswered.size() >= MIN_UNANSWERED_COUNT
-            && nowNanos - unanswered.getFirst().sentNanos() >= MIN_SILENCE_NANOS;
+        !unanswered.isEmpty()
+            && nowNanos - unanswered.getFirst().sentNanos()
+                >= (unanswered.size() >= MIN_UNANSWERED_COUNT
+                    ? MIN_SILENCE_NANOS
+                    : SINGLE_REQUEST_SILENCE_NANOS);
     if (failed) {
       timedOutAgents.remove(agent);
     } else if (!unanswered.isEmpty()) {

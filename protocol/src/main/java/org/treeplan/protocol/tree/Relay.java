@@ -66,8 +66,10 @@ final class Relay {
     } else if (message instanceof AgentMessage.Abstention abstention && abstention.cold()) {
       sum.markCold();
     }
-    if (poll.timing().canClose(arrivalNanos.length - arrivalCount, arrivalNanos.length)) {
+    if (arrivalCount == arrivalNanos.length) {
       close();
+    } else if (poll.timing().reachesFraction(arrivalCount, arrivalNanos.length)) {
+      context.schedule(poll.timing().getGraceNanos(), this::close);
     }
   }
 

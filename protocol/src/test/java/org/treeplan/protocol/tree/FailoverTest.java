@@ -11,18 +11,24 @@ class FailoverTest {
 
   @Test
   void drawsNewCandidateWhenStandbyNeverReplies() {
-    failover.recordFailure(0, 0);
-    failover.recordFailure(0, SECOND_NANOS);
+    failover.recordFailure(0, 0, candidate -> 0);
+    failover.recordFailure(0, SECOND_NANOS, candidate -> 0);
     assertThat(failover.getActive()).isEqualTo(1);
-    failover.recordFailure(1, 60 * SECOND_NANOS);
+    failover.recordFailure(1, 60 * SECOND_NANOS, candidate -> 0);
     assertThat(failover.getActive()).isEqualTo(2);
   }
 
   @Test
   void returnsToWarmCandidateAfterRecoveryTime() {
-    failover.recordFailure(0, 0);
+    failover.recordFailure(0, 0, candidate -> 0);
     failover.recordReply(1);
-    failover.recordFailure(1, 60 * SECOND_NANOS);
+    failover.recordFailure(1, 60 * SECOND_NANOS, candidate -> 0);
     assertThat(failover.getActive()).isZero();
+  }
+
+  @Test
+  void skipsCandidatesThatAreKnownToBeDown() {
+    failover.recordFailure(0, 0, candidate -> candidate >= 5 ? 3 : 2);
+    assertThat(failover.getActive()).isEqualTo(5);
   }
 }
