@@ -7,6 +7,7 @@ import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.search.SearchCommand;
+import org.treeplan.testkit.simulation.command.SimulateCommand;
 
 /** The CLI with the development commands, which are not shipped. */
 public final class TestkitMain {
@@ -16,6 +17,7 @@ public final class TestkitMain {
     System.exit(
         Main.createCommandLine(
                 new BenchmarkCommand(),
+                new SimulateCommand(),
                 new SearchCommand(),
                 new CheckCommand(),
                 new RosterCommand(),

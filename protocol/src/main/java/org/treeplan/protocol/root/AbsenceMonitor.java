@@ -21,16 +21,30 @@ final class AbsenceMonitor {
    */
   private static final double STRAGGLER_SHARE = 0.05;
 
+  /**
+   * A search that has not converged takes a long iteration each time the remaining time falls to
+   * this share.
+   */
+  private static final double OVERDUE_SHARE = 0.75;
+
+  /** How often homes that woke the root, and then missed their turn, may wake it again. */
+  private static final int MAX_RETRY_COUNT = 3;
+
   private final Epoch epoch;
   private final TreeDriver tree;
   private final Consumer<Boolean> onProbed;
   private final BitSet everReplied = new BitSet();
 
-  /** Each home wakes the root at most once, so one that is always slow cannot keep a run going. */
+  /** Homes that may not wake the root again, so one that is always slow cannot keep a run going. */
   private final BitSet wokeRoot = new BitSet();
 
   private BitSet absent = new BitSet();
   private int probeCount;
+  private int retryCount;
+
+  /** The time until the final entry at which a long iteration is next overdue. */
+  private long overdueAtRemainingNanos;
+
   private boolean probing;
   private boolean converged;
 
@@ -42,6 +56,7 @@ final class AbsenceMonitor {
     this.epoch = epoch;
     this.tree = tree;
     this.onProbed = onProbed;
+    overdueAtRemainingNanos = (long) (OVERDUE_SHARE * epoch.getNanosUntilFinal());
   }
 
   void recordIteration(BitSet joined, BitSet attendance) {
@@ -50,6 +65,16 @@ final class AbsenceMonitor {
     absent.andNot(attendance);
     probeCount = 0;
     converged = false;
+  }
+
+  /** Returns whether the next iteration should wait for homes that have had no turn yet. */
+  boolean claimOverdueTurn() {
+    long remainingNanos = epoch.getNanosUntilFinal();
+    if (remainingNanos >= overdueAtRemainingNanos || absent.stream().allMatch(everReplied::get)) {
+      return false;
+    }
+    overdueAtRemainingNanos = (long) (OVERDUE_SHARE * remainingNanos);
+    return true;
   }
 
   /** Starts probing, and returns whether every absent home has failed to answer a probe. */
@@ -80,6 +105,11 @@ final class AbsenceMonitor {
   private void evaluateProbe(IterationResult result) {
     BitSet returned = (BitSet) result.attendance().clone();
     absent.andNot(returned);
+    if (retryCount < MAX_RETRY_COUNT
+        && returned.stream().anyMatch(agent -> wokeRoot.get(agent) && !everReplied.get(agent))) {
+      retryCount++;
+      wokeRoot.and(everReplied);
+    }
     returned.andNot(wokeRoot);
     double toleratedCount = probeCount == 0 ? STRAGGLER_SHARE * everReplied.cardinality() : 0;
     boolean resume =

@@ -141,6 +141,11 @@ final class Root {
   }
 
   private void beginOptimizing(Reply.Progress progress) {
+    if (progress.admittedBatchCount() > joins.getRecordedBatches().size()) {
+      // Round 0 has a batch whose acknowledgment is still in flight. The next heartbeat retries.
+      fetchingStart = false;
+      return;
+    }
     activeStep = 0;
     admitJoins(progress.admittedBatchCount());
     committer = new Committer(epoch, progress, this::advance);
@@ -205,7 +210,7 @@ final class Root {
     long step = beginStep();
     LatencyEstimator latency = tree.getLatency();
     Timing timing =
-        remainingLongIterations > 0
+        remainingLongIterations > 0 || absences.claimOverdueTurn()
             ? latency.createLongTiming(epoch.getNanosUntilFinal() / 6)
             : latency.createTiming(
                 iterationCount < EARLY_ITERATION_COUNT ? request.tree().closeFraction() : 1);

@@ -318,6 +318,13 @@ final class CollectorIteration {
       return;
     }
 
+    if (stage == Stage.POOLING
+        && scope.kind().isJoin()
+        && unmasking != null
+        && !unmasking.isAnswered()) {
+      // A holder that is always this late would block every join of the subtree.
+      report.markFailed(scope.cohort());
+    }
     cancel();
     AgentMessage.Batch batch = holdersTimedOut ? poll.finish().withoutLatency() : poll.finish();
     if (scope.kind() == IterationKind.MOVE) {

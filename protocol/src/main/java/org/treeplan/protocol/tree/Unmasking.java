@@ -24,6 +24,10 @@ final class Unmasking {
     this.onOpened = onOpened;
   }
 
+  boolean isAnswered() {
+    return answeredSides.cardinality() == Team.SIDE_COUNT;
+  }
+
   void receive(int from, AgentMessage.MaskSum masks) {
     int side = team.findSide(from);
     if (side < 0
@@ -36,7 +40,7 @@ final class Unmasking {
     for (int i = 0; i < words.length; i++) {
       words[i] -= masks.words()[i];
     }
-    if (answeredSides.cardinality() == Team.SIDE_COUNT && ReplyLayout.isOpened(words)) {
+    if (isAnswered() && ReplyLayout.isOpened(words)) {
       onOpened.accept(words);
     }
   }

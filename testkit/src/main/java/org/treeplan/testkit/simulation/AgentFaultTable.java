@@ -4,6 +4,9 @@ import org.treeplan.protocol.runtime.AgentFaults;
 
 /** The current faults of single agents, whose hosts keep running. */
 public final class AgentFaultTable implements AgentFaults {
+  /** A duration that outlasts every simulation. */
+  public static final long PERMANENT_NANOS = Long.MAX_VALUE / 2;
+
   private final EventQueue events;
   private final long[] offlineUntilNanos;
   private final long[] pausedUntilNanos;

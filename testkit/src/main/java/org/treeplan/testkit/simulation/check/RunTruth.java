@@ -96,7 +96,7 @@ public final class RunTruth {
   }
 
   /** Returns the load at which {@code agent} is counted in round {@code roundNumber}. */
-  int[] getWatts(int roundNumber, int agent) {
+  public int[] getWatts(int roundNumber, int agent) {
     int planIndex = rounds.get(roundNumber).planIndexes()[agent];
     return planIndex < 0
         ? resolveToken(agent, Token.STANDARD_PROFILE).watts()

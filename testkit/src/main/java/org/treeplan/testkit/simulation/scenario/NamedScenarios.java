@@ -1,0 +1,208 @@
+package org.treeplan.testkit.simulation.scenario;
+
+import static org.treeplan.testkit.simulation.AgentFaultTable.PERMANENT_NANOS;
+import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+/** Builds the scenarios that docs/testing.md describes. */
+public final class NamedScenarios {
+  /** The available scenarios. A random one draws its own agent count. */
+  public enum Name {
+    RANDOM,
+    RANDOM_LONG,
+    FAULT_FREE,
+    STRAGGLERS,
+    SUBTREE_LOSS,
+    CHURN,
+    OUTAGE,
+    ROOT_AND_LEDGER,
+    STANDARD,
+    DEEP_TREE,
+    HOME_LINKS;
+
+    public boolean isRandom() {
+      return this == RANDOM || this == RANDOM_LONG;
+    }
+  }
+
+  private static final long START_NANOS = 60 * SECOND;
+  private static final long CUTOFF_NANOS = 300 * SECOND;
+  private static final int MAX_HOST_COUNT = 100;
+
+  /** The messages that a collector sends or receives in a move iteration, in order. */
+  private static final List<Class<?>> COLLECTOR_STEPS =
+      List.of(
+          AgentMessage.Down.class,
+          AgentMessage.RelayPoll.class,
+          AgentMessage.RelayReply.class,
+          AgentMessage.ReplyList.class,
+          AgentMessage.MaskSum.class,
+          AgentMessage.OpenParts.class,
+          AgentMessage.Report.class);
+
+  private final CheckedCluster cluster;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final int agentCount;
+  private final RunRequest request;
+
+  private NamedScenarios(Name name, long seed, int agentCount) {
+    this.agentCount = agentCount;
+    boolean atHome = name == Name.HOME_LINKS;
+    cluster =
+        new CheckedCluster(
+            seed,
+            new ClusterShape(
+                agentCount,
+                atHome ? agentCount : Math.min(agentCount, MAX_HOST_COUNT),
+                0,
+                3,
+                HomeGenerator.SLOT_COUNT,
+                atHome ? LinkModel.HOME : LinkModel.DATA_CENTER));
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom().split();
+    // A small roster keeps two levels below the root, and the default ratio of movers to members.
+    int cohortSize =
+        name == Name.DEEP_TREE
+            ? 1
+            : agentCount < 4_000 ? Math.max(1, agentCount / 14) : TreeSettings.DEFAULT_COHORT_SIZE;
+    int minMovers =
+        Math.max(
+            1, cohortSize * TreeSettings.DEFAULT_MIN_MOVERS / TreeSettings.DEFAULT_COHORT_SIZE);
+    int fanout =
+        name == Name.DEEP_TREE || name == Name.SUBTREE_LOSS ? 4 : TreeSettings.DEFAULT_FANOUT;
+    request =
+        cluster.createRequest(
+            TreeSettings.create(fanout, cohortSize, minMovers, seed),
+            SearchSettings.create(Objective.of("peak")),
+            START_NANOS,
+            CUTOFF_NANOS,
+            atHome || name == Name.FAULT_FREE);
+    cluster.submitPlans(request, IntStream.range(0, agentCount), 0);
+    cluster.openRun(request, 0);
+  }
+
+  public static Scenario createScenario(Name name, long seed, int agentCount) {
+    if (name.isRandom()) {
+      return new RandomScenario(seed, name == Name.RANDOM ? 30 * SECOND : CUTOFF_NANOS)
+          .createScenario();
+    }
+    NamedScenarios builder = new NamedScenarios(name, seed, agentCount);
+    builder.addFaults(name, COLLECTOR_STEPS.get(Math.floorMod(seed, COLLECTOR_STEPS.size())));
+    return new Scenario(builder.cluster, 0);
+  }
+
+  private void addFaults(Name name, Class<?> step) {
+    switch (name) {
+      case RANDOM, RANDOM_LONG, FAULT_FREE, HOME_LINKS -> {}
+      case STRAGGLERS -> {
+        rotateStragglers();
+        drawAgents(0.005).forEach(agent -> delayAgent(agent, PERMANENT_NANOS));
+      }
+      case SUBTREE_LOSS, DEEP_TREE -> {
+        failRootChild(step, 1, Fault.AGENT_CRASH, 300 * MILLISECOND);
+        // It resumes after its replacement, so the old and the new collector both speak.
+        failRootChild(step, 3, Fault.AGENT_PAUSE, 300 * MILLISECOND);
+      }
+      case CHURN -> addChurn();
+      case OUTAGE -> {
+        simulation
+            .getEvents()
+            .schedule(0, () -> injectFault(Fault.CORRELATED_OUTAGE, 0, START_NANOS + 30 * SECOND));
+        runAfterRounds(2, envelope -> injectFault(Fault.CORRELATED_OUTAGE, 0, 20 * SECOND));
+      }
+      case ROOT_AND_LEDGER -> {
+        runAfterRounds(
+            1, envelope -> injectFault(Fault.HOST_PAUSE, envelope.scope().root(), 65 * SECOND));
+        runAfterRounds(
+            2, envelope -> simulation.getLog().findLeader().orElseThrow().pauseFor(65 * SECOND));
+        runAfterRounds(
+            3,
+            envelope -> injectFault(Fault.HOST_INBOUND_LOSS, envelope.scope().root(), 20 * SECOND));
+        runAfterRounds(5, envelope -> injectFault(Fault.POWER_LOSS, 0, 10 * SECOND));
+      }
+      case STANDARD -> {
+        rotateStragglers();
+        addChurn();
+        failRootChild(step, 2, Fault.AGENT_CRASH, 5 * SECOND);
+        runAfterRounds(
+            4, envelope -> injectFault(Fault.AGENT_PAUSE, envelope.scope().root(), 5 * SECOND));
+      }
+    }
+  }
+
+  private void rotateStragglers() {
+    drawAgents(0.01).forEach(agent -> delayAgent(agent, SECOND));
+    simulation.getEvents().schedule(SECOND, this::rotateStragglers);
+  }
+
+  private void delayAgent(int agent, long durationNanos) {
+    simulation
+        .getAgentFaults()
+        .delayAgent(agent, random.nextLong(SECOND / 5, 5 * SECOND), durationNanos);
+  }
+
+  private void addChurn() {
+    Runnable crashAgents =
+        () ->
+            drawAgents(0.01)
+                .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, PERMANENT_NANOS));
+    crashAgents.run();
+    runAfterRounds(3, envelope -> simulation.getEvents().schedule(2 * MILLISECOND, crashAgents));
+  }
+
+  /** Fails the collector of cohort 1 when it sends or is sent a {@code step} message. */
+  private void failRootChild(Class<?> step, int roundCount, Fault fault, long durationNanos) {
+    simulation.addObserver(
+        new MessageTrigger(
+            1,
+            envelope ->
+                isMoveAfter(roundCount, envelope)
+                    && envelope.scope().cohort() == 1
+                    && step.isInstance(envelope.body()),
+            envelope ->
+                injectFault(
+                    fault,
+                    cluster
+                        .getRounds()
+                        .getTopology(envelope)
+                        .getTeam(1, envelope.scope().team(), envelope.scope().root())
+                        .collector(),
+                    durationNanos)));
+  }
+
+  private void runAfterRounds(int roundCount, Consumer<Message.Envelope> action) {
+    simulation.addObserver(
+        new MessageTrigger(1, envelope -> isMoveAfter(roundCount, envelope), action));
+  }
+
+  private boolean isMoveAfter(int roundCount, Message.Envelope envelope) {
+    return envelope.scope().kind() == IterationKind.MOVE
+        && cluster.getLatestRun().getRounds().size() >= roundCount;
+  }
+
+  private void injectFault(Fault fault, int agent, long durationNanos) {
+    fault.inject(simulation, request.date(), agent, durationNanos);
+  }
+
+  private IntStream drawAgents(double share) {
+    return random.ints((long) Math.ceil(share * agentCount), 0, agentCount);
+  }
+}

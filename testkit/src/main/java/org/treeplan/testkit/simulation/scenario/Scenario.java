@@ -1,0 +1,19 @@
+package org.treeplan.testkit.simulation.scenario;
+
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+/**
+ * A cluster with runs and faults scheduled. Observers and a mutation can be added before {@link
+ * #execute}.
+ *
+ * @param healNanos the final state is checked no earlier than this, when all machines are up again
+ */
+public record Scenario(CheckedCluster cluster, long healNanos) {
+  /** Runs until all runs are final, or throws the first {@link Violation}. */
+  public void execute() {
+    cluster.getSimulation().startMachines();
+    cluster.awaitFinalRuns();
+    cluster.getSimulation().getEvents().runUntil(() -> false, healNanos);
+    cluster.checkFinalState();
+  }
+}
