@@ -4,6 +4,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -370,7 +371,7 @@ final class RunRecord {
             spec.repeat(),
             spec.openedAtMillis(),
             spec.request(),
-            new Roster(List.of()));
+            new Roster(List.of(), new BitSet()));
   }
 
   private long getStartAtMillis() {

@@ -102,19 +102,19 @@ public final class Registry {
   /** Returns all agents that are not removed. */
   public Roster createRoster() {
     List<Roster.Range> ranges = new ArrayList<>();
+    BitSet unreachableHosts = new BitSet();
     for (HostEntry entry : hosts) {
+      unreachableHosts.set(entry.host().number(), entry.host().address().isEmpty());
       int start = removedAgents.nextClearBit(entry.firstAgent());
       while (start < entry.getEndAgent()) {
         int nextRemoved = removedAgents.nextSetBit(start);
         int end =
             nextRemoved < 0 ? entry.getEndAgent() : Math.min(nextRemoved, entry.getEndAgent());
-        ranges.add(
-            new Roster.Range(
-                start, end - start, entry.host().number(), entry.host().address().isPresent()));
+        Roster.appendAgents(ranges, start, end - start, entry.host().number());
         start = removedAgents.nextClearBit(end);
       }
     }
-    return new Roster(ranges);
+    return new Roster(ranges, unreachableHosts);
   }
 
   /** Returns the agent with {@code number}, even if it is removed. */

@@ -1,19 +1,43 @@
 package org.treeplan.protocol.topology;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * The frozen set of agents in a run, as ranges of agent numbers in ascending order. An agent's
- * roster index is its rank in that order.
+ * roster index is its rank in that order. Every host downloads it, so its size must not follow the
+ * host count.
+ *
+ * @param unreachableHosts hosts that accept no connections, which every tree role but member needs
  */
-public record Roster(List<Range> ranges) {
+public record Roster(List<Range> ranges, BitSet unreachableHosts) {
+  /** Consecutively numbered agents that fill consecutively numbered hosts. */
+  public record Range(int firstAgent, int agentCount, int firstHost, int agentsPerHost) {
+    int getHost(int offset) {
+      return firstHost + offset / agentsPerHost;
+    }
+  }
+
   /**
-   * Consecutively numbered agents on one host.
-   *
-   * @param reachable whether the host accepts connections, which every tree role but member needs
+   * Appends the consecutive agents of one host to {@code ranges}, extending the last range if
+   * possible.
    */
-  public record Range(int firstAgent, int agentCount, int host, boolean reachable) {}
+  public static void appendAgents(List<Range> ranges, int firstAgent, int agentCount, int host) {
+    if (!ranges.isEmpty()) {
+      Range last = ranges.get(ranges.size() - 1);
+      if (last.agentsPerHost() == agentCount
+          && last.firstAgent() + last.agentCount() == firstAgent
+          && last.getHost(last.agentCount()) == host) {
+        ranges.set(
+            ranges.size() - 1,
+            new Range(
+                last.firstAgent(), last.agentCount() + agentCount, last.firstHost(), agentCount));
+        return;
+      }
+    }
+    ranges.add(new Range(firstAgent, agentCount, host, agentCount));
+  }
 
   public int getAgentCount() {
     return ranges.stream().mapToInt(Range::agentCount).sum();

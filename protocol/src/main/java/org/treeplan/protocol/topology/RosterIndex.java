@@ -14,9 +14,10 @@ public final class RosterIndex {
     hosts = new int[agentNumbers.length];
     int index = 0;
     for (Roster.Range range : roster.ranges()) {
-      Arrays.fill(hosts, index, index + range.agentCount(), range.host());
-      reachable.set(index, index + range.agentCount(), range.reachable());
-      index += range.agentCount();
+      for (int offset = 0; offset < range.agentCount(); offset++, index++) {
+        hosts[index] = range.getHost(offset);
+        reachable.set(index, !roster.unreachableHosts().get(hosts[index]));
+      }
     }
   }
 

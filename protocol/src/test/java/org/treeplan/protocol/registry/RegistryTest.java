@@ -41,8 +41,7 @@ class RegistryTest {
         new RemoveAgent(4));
 
     assertThat(registry.createRoster().ranges())
-        .containsExactly(
-            new Range(0, 1, 0, true), new Range(2, 2, 0, true), new Range(5, 1, 1, true));
+        .containsExactly(new Range(0, 1, 0, 1), new Range(2, 2, 0, 2), new Range(5, 1, 1, 1));
     assertThat(registry.findAgent("b")).isEmpty();
     assertThat(registry.getAgent(1).id()).isEqualTo("b");
     assertThat(registry.listAgents(1, 3))
@@ -67,7 +66,7 @@ class RegistryTest {
 
     applyCommands(createRedeem("first", "key", 1));
 
-    assertThat(registry.createRoster().ranges()).containsExactly(new Range(0, 1, 0, false));
+    assertThat(registry.createRoster().ranges()).containsExactly(new Range(0, 1, 0, 1));
     assertRefused(createRedeem("first", "other-key", 2), "already used");
     assertRefused(createRedeem("second", "other-key", 2), "already used");
   }
@@ -83,7 +82,7 @@ class RegistryTest {
     assertThat(registry.findHostByKey("key-1")).isEmpty();
 
     applyCommands(createInvite("lost", "a", true), createRedeem("lost", "key-3", 2));
-    assertThat(registry.createRoster().ranges()).containsExactly(new Range(1, 1, 1, false));
+    assertThat(registry.createRoster().ranges()).containsExactly(new Range(1, 1, 1, 1));
     assertThat(registry.findHostByKey("key-2")).isEmpty();
   }
 
@@ -92,7 +91,7 @@ class RegistryTest {
     applyCommands(
         createHost("key-1", "a"), new RotateKey("key-1", "key-2"), new RevokeKey("key-2"));
 
-    assertThat(registry.createRoster().ranges()).containsExactly(new Range(0, 1, 0, false));
+    assertThat(registry.createRoster().ranges()).containsExactly(new Range(0, 1, 0, 1));
     assertRefused(new RotateKey("key-1", "key-3"), "revoked");
     assertRefused(new RotateKey("key-2", "key-3"), "revoked");
   }

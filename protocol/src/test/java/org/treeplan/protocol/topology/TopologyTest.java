@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,12 +21,10 @@ class TopologyTest {
       int hostCount, int agentsPerHost, IntPredicate reachable) {
     return new RosterIndex(
         new Roster(
+            List.of(new Roster.Range(0, hostCount * agentsPerHost, 0, agentsPerHost)),
             IntStream.range(0, hostCount)
-                .mapToObj(
-                    host ->
-                        new Roster.Range(
-                            host * agentsPerHost, agentsPerHost, host, reachable.test(host)))
-                .toList()));
+                .filter(reachable.negate())
+                .collect(BitSet::new, BitSet::set, BitSet::or)));
   }
 
   @Property(seed = "1", tries = 100)

@@ -28,6 +28,7 @@ import org.treeplan.testkit.simulation.check.CheckedCluster;
 final class RandomScenario {
   private static final long START_NANOS = 4 * SECOND;
   private static final long LONG_FAULT_NANOS = 65 * SECOND;
+  private static final List<Fault> FAULTS = List.of(Fault.values());
   private static final Class<?>[] MESSAGE_TYPES = AgentMessage.class.getPermittedSubclasses();
 
   private final RandomGenerator random;
@@ -158,7 +159,7 @@ final class RandomScenario {
 
   /** Adds a fault at a random time, or at the sender or receiver of a random protocol step. */
   private void addFault(String date, long maxDurationNanos) {
-    Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+    Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
     IntConsumer injector =
         agent -> {
           long durationNanos =
