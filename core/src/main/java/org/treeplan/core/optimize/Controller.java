@@ -14,7 +14,6 @@ public final class Controller {
   private static final double INITIAL_PEAK_DAMPING = 0.19;
   private static final double INITIAL_SMOOTH_DAMPING = 1;
   private static final double MIN_DAMPING = 1e-7;
-  private static final double MAX_DAMPING_RATIO = 3;
   private static final int MAX_FORECAST_COUNT = 128;
 
   /** How fast the damping and the smoothing fall when the root approves more than its target. */
@@ -172,6 +171,6 @@ public final class Controller {
     double ratio =
         Math.min(
             StrictMath.exp(-DAMPING_GAIN * approvalExcess), outcome.moverCount() / moverTarget);
-    damping = Math.max(MIN_DAMPING, damping * Math.max(ratio, 1 / MAX_DAMPING_RATIO));
+    damping = Math.max(MIN_DAMPING, damping * Math.max(ratio, gains.minDampingRatio()));
   }
 }

@@ -15,6 +15,7 @@ package org.treeplan.core.optimize;
  * @param approvalSmoothingShare approval uses this share of the smoothing, to be closer to the cost
  * @param amplitudeGain a member's damping doubles at an amplitude of the smoothing divided by this
  * @param amplitudeRampExponent a higher value applies the amplitude gain later
+ * @param minDampingRatio the smallest factor by which one iteration may multiply the damping
  */
 record Gains(
     double residualRate,
@@ -26,7 +27,8 @@ record Gains(
     double approvalShare,
     double approvalSmoothingShare,
     double amplitudeGain,
-    double amplitudeRampExponent) {
+    double amplitudeRampExponent,
+    double minDampingRatio) {
 
   static Gains create(int cohortCount) {
     double weight =
@@ -41,7 +43,8 @@ record Gains(
         interpolateGain(0.7, 0.45, weight),
         interpolateGain(0.95, 0.35, weight),
         interpolateGain(500, 100, weight),
-        8 * weight);
+        8 * weight,
+        interpolateGain(0.75, 1.0 / 3, weight));
   }
 
   private static double interpolateGain(double fewCohorts, double manyCohorts, double weight) {

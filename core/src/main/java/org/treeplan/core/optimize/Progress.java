@@ -138,7 +138,7 @@ final class Progress {
     }
     boolean converged =
         state.iteration() + 1 >= settings.maxIterations()
-            || stallCount >= MAX_STALL_COUNT
+            || (stallCount >= MAX_STALL_COUNT && !mayAdmitJoiners)
             || (isCertified
                 && (!hasComfort
                     || (comfortIteration > MIN_COMFORT_ITERATIONS && cost <= bestCost)));

@@ -11,7 +11,8 @@ import org.treeplan.core.cost.Objective;
 class ControllerTest {
   private static final int AGENT_COUNT = 1000;
   private static final long PEAK_WATTS = 100_000;
-  private final Controller controller =
+  private long[] committedTotal = createTotal(2 * PEAK_WATTS);
+  private Controller controller =
       new Controller(
           new SearchSettings(Objective.of("peak"), 30, false),
           2,
@@ -73,10 +74,34 @@ class ControllerTest {
     assertThat(controller.isConverged()).isTrue();
   }
 
+  @Test
+  void continuesOnlyWhileLateJoinersCanStillReachTheCommittedPeak() {
+    assertThat(countIterationsUntilConverged(PEAK_WATTS - 100))
+        .isEqualTo(SearchSettings.DEFAULT_MAX_ITERATIONS);
+    assertThat(countIterationsUntilConverged(PEAK_WATTS - 101)).isLessThan(40);
+  }
+
+  private int countIterationsUntilConverged(long committedPeakWatts) {
+    controller =
+        new Controller(
+            SearchSettings.create(Objective.of("peak")),
+            2,
+            32,
+            createTotal(2 * PEAK_WATTS),
+            Optional.empty());
+    committedTotal = createTotal(committedPeakWatts);
+    int count = 0;
+    for (; !controller.isConverged(); count++) {
+      runIterations(1, PEAK_WATTS, AGENT_COUNT, 100);
+    }
+    return count;
+  }
+
   private void runIterations(int count, long peakWatts, int replyCount, long regretWatts) {
     long[] total = createTotal(peakWatts);
     for (int i = 0; i < count; i++) {
-      int weightSum = Arrays.stream(controller.createSignal(total, total).boundWeights()).sum();
+      int weightSum =
+          Arrays.stream(controller.createSignal(total, committedTotal).boundWeights()).sum();
       long[] statistics = {Certifier.encodeRegret(regretWatts * weightSum)};
       controller.update(
           new IterationOutcome(total, List.of(), 0, replyCount, 0, statistics, AGENT_COUNT));
