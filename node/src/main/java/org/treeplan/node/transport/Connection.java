@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.slf4j.Logger;
@@ -117,7 +118,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       if (++idleIntervalCount > MAX_IDLE_INTERVALS) {
         sendGoAway();
       } else {
-        writeControlFrame(Frames.KEEPALIVE);
+        // On one core, 1,000 keepalives in one loop turn would block the agents for too long.
+        context
+            .scheduler()
+            .schedule(
+                ThreadLocalRandom.current()
+                    .nextLong(context.settings().keepaliveInterval().toNanos()),
+                this::sendKeepalive);
         checkAuthorization();
       }
     }
@@ -229,6 +236,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             length,
             peer,
             context.inputBudget().getFreeBytes());
+  }
+
+  private void sendKeepalive() {
+    if (!isOutputShutDown) {
+      writeControlFrame(Frames.KEEPALIVE);
+    }
   }
 
   private void checkAuthorization() {

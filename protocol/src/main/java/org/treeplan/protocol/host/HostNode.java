@@ -162,7 +162,7 @@ public final class HostNode implements HostQueries {
     for (Message.RunSummary summary : list.runs()) {
       if (summary.phase() != RunPhase.FINAL) {
         unfinished.add(summary.run());
-        withRun(summary.run(), run -> run.connectToPollers(summary.layout()));
+        withRun(summary.run(), run -> run.openConnections(summary.layout()));
       } else if (!backedUpRuns.containsKey(summary.run())) {
         backedUpRuns.computeIfAbsent(summary.run(), unused -> true);
         scheduleBackup(summary);

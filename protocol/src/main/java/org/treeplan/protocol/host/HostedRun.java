@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.agent.AgentContext;
@@ -13,10 +14,14 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.topology.Topology;
 
 /** A host's agents in one unfinished run. */
 final class HostedRun {
   private static final Logger LOG = LoggerFactory.getLogger(HostedRun.class);
+
+  private static final int STANDBY_ROOT_COUNT = 8;
+  private static final int MAX_STANDBY_ROOT_PEERS = 128;
 
   private final RunContext run;
   private final Map<Integer, AgentRoles> agentsByIndex = new HashMap<>();
@@ -62,12 +67,23 @@ final class HostedRun {
     invitedAgents.forEach(agent -> deliver(agent, reply));
   }
 
-  /** If this host cannot be dialed, dials every host that may poll its agents in {@code layout}. */
-  void connectToPollers(int layout) {
-    agentsByIndex.keySet().stream()
-        .filter(agent -> !run.roster().isReachable(agent))
-        .flatMapToInt(
-            agent -> run.topologies().getTopology(run.spec(), layout).streamPollers(agent))
+  /**
+   * Opens the connections of {@code layout} that cannot be opened on demand: from agents that
+   * cannot be dialed to their pollers, and from the first root candidates to their peers, since 100
+   * handshakes would delay a takeover.
+   */
+  void openConnections(int layout) {
+    Topology topology = run.topologies().getTopology(run.spec(), layout);
+    IntStream pollers =
+        agentsByIndex.keySet().stream()
+            .filter(agent -> !run.roster().isReachable(agent))
+            .flatMapToInt(topology::streamPollers);
+    IntStream rootPeers =
+        IntStream.range(0, layout == 0 ? STANDBY_ROOT_COUNT : 0)
+            .map(topology::getRootCandidate)
+            .filter(agentsByIndex::containsKey)
+            .flatMap(root -> topology.streamRootPeers(root).limit(MAX_STANDBY_ROOT_PEERS));
+    IntStream.concat(pollers, rootPeers)
         .map(run.roster()::getHost)
         .distinct()
         .forEach(host -> run.network().send(host, new Message.KeepAlive()));

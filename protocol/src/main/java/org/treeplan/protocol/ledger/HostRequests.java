@@ -114,7 +114,8 @@ final class HostRequests {
             return runs.getByKey(progress.run()).getProgress(wallClockMillis.getAsLong());
           }
           if (query instanceof Query.GetRootState root) {
-            return runs.getByKey(root.run()).getRootState(wallClockMillis.getAsLong());
+            RunRecord run = runs.getByKey(root.run());
+            return run.getRootState(wallClockMillis.getAsLong(), state.getStatus(run).health());
           }
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());

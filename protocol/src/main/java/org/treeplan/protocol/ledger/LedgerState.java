@@ -111,7 +111,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return Optional.ofNullable(heartbeats.get(run.getSpec().key()));
   }
 
-  private RunStatus getStatus(RunRecord run) {
+  synchronized RunStatus getStatus(RunRecord run) {
     return run.getStatus(
         findHeartbeat(run).map(Message.Heartbeat::health).orElse(TreeHealth.UNKNOWN));
   }

@@ -296,7 +296,7 @@ final class RunRecord {
         spec.getFinalizeAtMillis() - nowMillis);
   }
 
-  Reply.RootState getRootState(long nowMillis) {
+  Reply.RootState getRootState(long nowMillis, TreeHealth lastHealth) {
     requireUnfinished();
     return new Reply.RootState(
         claim.epoch(),
@@ -304,7 +304,8 @@ final class RunRecord {
         findLatestRound().map(Round::total).orElse(standardTotal),
         tokens,
         List.copyOf(history.joinBatches()),
-        checkpoint);
+        checkpoint,
+        lastHealth);
   }
 
   Optional<Long> findJoinDigest(int rosterIndex) {

@@ -8,6 +8,7 @@ import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -47,7 +48,8 @@ public sealed interface Reply {
       long[] total,
       TokenTable tokens,
       List<JoinBatch> joinBatches,
-      Optional<RootCheckpoint> checkpoint)
+      Optional<RootCheckpoint> checkpoint,
+      TreeHealth lastHealth)
       implements Reply {}
 
   /** The tokens of those queried agents that are on the run's roster. */

@@ -91,7 +91,7 @@ final class Root {
     this.restart = restart;
     request = context.getRequest();
     epoch = new Epoch(context, saved.epoch(), saved.progress());
-    tree = new TreeDriver(epoch, rootCollectors, saved.checkpoint());
+    tree = new TreeDriver(epoch, rootCollectors, saved.checkpoint(), saved.lastHealth());
     state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
     warmUp = new WarmUp(epoch, tree);
     joins = new JoinLoop(epoch, tree, saved.joinBatches(), this::advance);

@@ -74,7 +74,10 @@ final class TreeDriver {
    * Creates a driver. {@code rootCollectors} gives this agent's collector of cohort 0 in a layout.
    */
   TreeDriver(
-      Epoch epoch, IntFunction<Collector> rootCollectors, Optional<RootCheckpoint> checkpoint) {
+      Epoch epoch,
+      IntFunction<Collector> rootCollectors,
+      Optional<RootCheckpoint> checkpoint,
+      TreeHealth lastHealth) {
     this.epoch = epoch;
     this.context = epoch.getContext();
     this.rootCollectors = rootCollectors;
@@ -82,7 +85,10 @@ final class TreeDriver {
         new LatencyEstimator(
             checkpoint
                 .map(RootCheckpoint::latencyNanos)
-                .orElse(LatencyEstimator.INITIAL_LATENCY_NANOS));
+                .orElse(
+                    lastHealth.latencyMicros() > 0
+                        ? lastHealth.latencyMicros() * 1000
+                        : LatencyEstimator.INITIAL_LATENCY_NANOS));
     layout = findLayout(checkpoint.map(RootCheckpoint::layout).orElse(0));
     topology = context.getTopology(layout);
     resetCohorts();

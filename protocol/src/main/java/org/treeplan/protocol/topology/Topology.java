@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -160,6 +161,18 @@ public final class Topology {
         ? IntStream.range(0, RELAY_COUNT)
             .map(candidate -> getRelay(cohort, getGroup(agent), candidate))
         : IntStream.range(0, TEAM_COUNT).map(team -> drawTeam(cohort, team).collector());
+  }
+
+  /** Returns the agents that {@code root} exchanges messages with while the first teams serve. */
+  public IntStream streamRootPeers(int root) {
+    Team team = getTeam(0, 0, root);
+    return Stream.of(
+            IntStream.of(team.firstHolder(), team.secondHolder()),
+            IntStream.range(0, groupCount).map(group -> getRelay(0, group, 0)),
+            IntStream.concat(
+                    tree.getChildren(0).stream(), IntStream.range(1, tree.getCohortCount()))
+                .map(cohort -> getTeam(cohort, 0, root).collector()))
+        .flatMapToInt(agents -> agents);
   }
 
   public int getRootCandidate(int candidate) {
