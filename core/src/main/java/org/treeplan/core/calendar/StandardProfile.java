@@ -16,6 +16,9 @@ public final class StandardProfile {
   private static final int SECONDS_PER_HOUR = 3600;
   private static final int SECONDS_PER_DAY = 86_400;
 
+  /** A late joiner's plan must usually lower the cost. See journal/0056-late-joins.md. */
+  private static final int MARGIN_PERCENT = 5;
+
   /** Relative load by local hour: a synthetic curve with a morning and an evening peak. */
   private static final int[] HOURLY_WEIGHTS = {
     78, 68, 63, 62, 63, 70, 88, 108, 108, 100, 96, 98, 100, 96, 94, 98, 112, 132, 144, 142, 132,
@@ -51,9 +54,14 @@ public final class StandardProfile {
         (long) daySeconds * Arrays.stream(weights).sum());
   }
 
-  /** Scales {@code shape} to {@code dailyWattHours}, which is negative for a net producer. */
+  /**
+   * Scales {@code shape} to {@code dailyWattHours}, negative for a net producer, plus the margin.
+   */
   public static int[] computeWatts(int[] shape, long dailyWattHours) {
-    return scaleValues(shape, dailyWattHours, MICROWATTS_PER_WATT);
+    return scaleValues(
+        shape,
+        dailyWattHours + Math.abs(dailyWattHours) * MARGIN_PERCENT / 100,
+        MICROWATTS_PER_WATT);
   }
 
   /**

@@ -30,7 +30,7 @@ class StandardProfileTest {
     int[] watts = StandardProfile.computeWatts(StandardProfile.createShape(day), 9000);
     assertThat(day.getStart()).isEqualTo(start);
     assertThat(watts).hasSize(slotCount);
-    assertThat(Arrays.stream(watts).sum()).isEqualTo(4 * 9000);
+    assertThat(Arrays.stream(watts).sum()).isEqualTo(4 * 9450);
   }
 
   @Test
@@ -47,7 +47,9 @@ class StandardProfileTest {
       @ForAll @IntRange(min = 1, max = 1440) int slotCount,
       @ForAll @LongRange(min = -40_000, max = 1_000_000) long wattHours) {
     int[] watts = StandardProfile.computeWatts(StandardProfile.createShape(slotCount), wattHours);
-    assertThat(24 * Arrays.stream(watts).asLongStream().sum() - wattHours * slotCount)
+    assertThat(
+            24 * Arrays.stream(watts).asLongStream().sum()
+                - (wattHours + Math.abs(wattHours) / 20) * slotCount)
         .isBetween(0L, 48L);
   }
 

@@ -1,6 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
@@ -13,6 +14,7 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
 
 /**
  * Stores the daily schedule in the ledger and opens its runs. It has no state of its own: a run's
@@ -21,6 +23,8 @@ import org.treeplan.protocol.run.RunRequest;
 final class RunScheduler {
   /** The suffix is the version of the stored JSON. */
   private static final String SETTING_KEY = "schedule.v1";
+
+  private static final Duration MIN_REPEAT_DURATION = Duration.ofMinutes(5);
 
   private final Ledger ledger;
   private final ClusterConfig cluster;
@@ -36,7 +40,7 @@ final class RunScheduler {
   CompletableFuture<DailySchedule.View> storeSchedule(DailySchedule schedule) {
     Instant now = clock.instant();
     RunRequest unused =
-        createRequest(schedule, schedule.findNextOccurrence(now, cluster.timeZone()), now);
+        createRequest(schedule, schedule.findNextOccurrence(now, cluster.timeZone()), now, false);
     return storeSetting(Json.format(schedule));
   }
 
@@ -76,20 +80,40 @@ final class RunScheduler {
     if (view.schedule() == null || next == null || now.isBefore(next.openAt().toInstant())) {
       return Optional.empty();
     }
-    return Optional.of(createRequest(view.schedule(), next, now))
-        .filter(
-            request ->
-                state.listRuns().stream()
-                    .noneMatch(run -> run.request().nonce() == request.nonce()));
+    RunRequest request = createRequest(view.schedule(), next, now, false);
+    Optional<RunStatus> run = findRun(state, request);
+    if (run.isEmpty()) {
+      return Optional.of(request);
+    }
+    if (!needsRepeat(run.get(), now)) {
+      return Optional.empty();
+    }
+    return Optional.of(createRequest(view.schedule(), next, now, true))
+        .filter(repeat -> findRun(state, repeat).isEmpty());
+  }
+
+  /** A repeat run gains the waiting homes, but loses the joined homes that are now offline. */
+  private static boolean needsRepeat(RunStatus run, Instant now) {
+    return run.health().hasRejectedJoins()
+        && run.waitingCount() > run.joinedCount() - run.health().replyCount()
+        && now.plus(MIN_REPEAT_DURATION).toEpochMilli() <= run.request().cutoffMillis();
+  }
+
+  private static Optional<RunStatus> findRun(LedgerState state, RunRequest request) {
+    return state.listRuns().stream()
+        .filter(run -> run.request().nonce() == request.nonce())
+        .findAny();
   }
 
   private RunRequest createRequest(
-      DailySchedule schedule, DailySchedule.Occurrence occurrence, Instant now) {
+      DailySchedule schedule, DailySchedule.Occurrence occurrence, Instant now, boolean isRepeat) {
     OpenRunBody body =
         Json.MAPPER.convertValue(
             Objects.requireNonNullElseGet(schedule.options(), RunOptions::new), OpenRunBody.class);
     body.date = occurrence.date();
-    body.cutoff = occurrence.cutoff();
+    // A repeat run becomes final before the first run, so that a home sees only one final
+    // selection.
+    body.cutoff = occurrence.cutoff().minusMinutes(isRepeat ? 1 : 0);
     // A run that opens late, after an outage, still lets homes join before round 0.
     body.startAt =
         RunRequests.selectLater(
@@ -97,7 +121,10 @@ final class RunScheduler {
                 RunRequests.computeJoinDeadline(now, body.cutoff.toInstant()))
             .atOffset(ZoneOffset.UTC);
     return RunRequests.createRequest(
-        body, RunRequests.deriveNonce("schedule " + body.date), cluster, now);
+        body,
+        RunRequests.deriveNonce((isRepeat ? "repeat " : "schedule ") + body.date),
+        cluster,
+        now);
   }
 
   private CompletableFuture<DailySchedule.View> storeSetting(String value) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.protocol.run.TreeHealth;
 
 class DailyScheduleTest {
   private static final String SCHEDULE =
@@ -72,6 +73,22 @@ class DailyScheduleTest {
         .isEqualTo("2027-01-11T14:50:30+01:00");
     assertThat(replica.sendRequest("GET", "/metrics", "").body())
         .contains("treeplan_schedule_overdue 0.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14:40,true,14:59 15:00", "14:40,false,15:00", "14:56,true,15:00"})
+  void opensOneRepeatRunAfterRejectedJoins(
+      String time, boolean hasRejectedJoins, String expectedCutoffs) {
+    replica.advanceClock("2027-01-11T12:00:00+01:00");
+    replica.advanceClock("2027-01-11T14:30:00+01:00");
+    replica.reportHealth(new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, hasRejectedJoins));
+
+    replica.advanceClock("2027-01-11T" + time + ":00+01:00");
+    replica.advanceClock("2027-01-11T" + time + ":10+01:00");
+
+    assertThat(replica.getJson("/v1/runs").findValuesAsText("cutoff"))
+        .map(cutoff -> cutoff.substring(11, 16))
+        .containsExactly(expectedCutoffs.split(" "));
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.runtime.Scheduler;
@@ -101,6 +102,17 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     api.runPeriodicTasks();
   }
 
+  /** Makes agent 0 the root of the oldest unfinished run, and delivers its heartbeat. */
+  void reportHealth(TreeHealth health) {
+    var network = new DisconnectedNetwork();
+    var node = new LedgerNode(ledger, new ImmediateScheduler(), network, now::toEpochMilli);
+    node.start();
+    node.receive(0, new Message.Watch());
+    long run = ((Message.RunList) network.lastMessage).runs().get(0).run();
+    ledger.execute(new Command.ClaimEpoch(run, 0, 0, 1)).join();
+    node.receive(0, new Message.Heartbeat(run, 1, 0, health));
+  }
+
   void restartFromSnapshot() throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     ledger.getLocalState().writeSnapshot(snapshot);
@@ -164,8 +176,12 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   }
 
   private static final class DisconnectedNetwork implements Network<Message> {
+    Message lastMessage;
+
     @Override
-    public void send(int peer, Message message) {}
+    public void send(int peer, Message message) {
+      lastMessage = message;
+    }
 
     @Override
     public List<Integer> getReplicas() {

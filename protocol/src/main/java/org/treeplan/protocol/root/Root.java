@@ -49,6 +49,8 @@ final class Root {
   /** A root that can send but not receive would keep its lease, so it resigns after 3 s. */
   private static final int MAX_UNANSWERED_HEARTBEATS = 60;
 
+  private static final long MIN_ADMISSION_RETRY_NANOS = 5_000_000_000L;
+
   private final Epoch epoch;
   private final RunRequest request;
   private final TreeDriver tree;
@@ -57,7 +59,7 @@ final class Root {
   private final JoinLoop joins;
   private final AbsenceMonitor absences;
   private final IntConsumer restart;
-  private final int rejectedBatchCount;
+  private int rejectedBatchCount;
   private Controller controller;
 
   /** Null until round 0 is known. */
@@ -104,6 +106,7 @@ final class Root {
     sendHeartbeats();
     if (progress.latestRound().isPresent()) {
       beginOptimizing(progress);
+      scheduleAdmissionRetry();
     } else {
       epoch.schedule(epoch.getNanosUntilStart() / 3, joins::start);
       advance();
@@ -181,6 +184,19 @@ final class Root {
       startMoves(committer);
     } else if (committer.isIdle()) {
       handleConvergence(committer);
+    }
+  }
+
+  /** Each retry halves the remaining time, which bounds the number of retries. */
+  private void scheduleAdmissionRetry() {
+    long delayNanos = epoch.getNanosUntilFinal() / 2;
+    if (rejectedBatchCount > 0 && delayNanos >= MIN_ADMISSION_RETRY_NANOS) {
+      epoch.schedule(
+          delayNanos,
+          () -> {
+            rejectedBatchCount = 0;
+            advance();
+          });
     }
   }
 
@@ -322,7 +338,10 @@ final class Root {
     epoch.schedule(Message.Heartbeat.INTERVAL_NANOS, this::sendHeartbeats);
     TreeHealth health =
         tree.getHealth(
-            joins.getMaskedJoinerCount(), iterationCount, committer != null && activeStep == 0);
+            joins.getMaskedJoinerCount(),
+            iterationCount,
+            committer != null && activeStep == 0,
+            rejectedBatchCount > state.getAdmittedBatchCount());
     epoch
         .getContext()
         .sendToReplicas(

@@ -251,7 +251,8 @@ final class TreeDriver {
         search, layout, layoutIterationCount, active, standby, latency.getLatencyNanos());
   }
 
-  TreeHealth getHealth(int maskedJoinerCount, int iterationCount, boolean converged) {
+  TreeHealth getHealth(
+      int maskedJoinerCount, int iterationCount, boolean converged, boolean hasRejectedJoins) {
     RosterIndex roster = context.getRoster();
     int[] children =
         topology.getTree().getChildren(0).stream()
@@ -271,7 +272,8 @@ final class TreeDriver {
         maskedJoinerCount,
         latency.getLatencyNanos() / 1000,
         iterationCount,
-        converged);
+        converged,
+        hasRejectedJoins);
   }
 
   private AgentMessage.CohortOrder createCohortOrder(Order order, int cohort) {

@@ -8,6 +8,7 @@ package org.treeplan.protocol.run;
  * @param replyCount members that replied in the last iteration
  * @param maskedJoinerCount joiners whose sum has not been opened yet
  * @param latencyMicros typical time from a collector's poll to its members' replies
+ * @param hasRejectedJoins whether a search with the late joiners converged above the committed cost
  */
 public record TreeHealth(
     int rootAgent,
@@ -18,6 +19,8 @@ public record TreeHealth(
     int maskedJoinerCount,
     long latencyMicros,
     int iterationCount,
-    boolean converged) {
-  public static final TreeHealth UNKNOWN = new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false);
+    boolean converged,
+    boolean hasRejectedJoins) {
+  public static final TreeHealth UNKNOWN =
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, false);
 }

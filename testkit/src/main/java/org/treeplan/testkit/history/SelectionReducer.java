@@ -57,7 +57,7 @@ final class SelectionReducer {
       Integer index = entry.planIndex;
       if (index == null) {
         profileCount++;
-        if (!isStandardProfile(response.run, actual, plans.get(0))) {
+        if (!isStandardProfile(response.run, actual, plans.get(0), entry.watts.length)) {
           errors.add("agent " + entry.agentId + " differs from its standard profile");
         }
       } else if (index < 0 || index >= plans.size() || plans.get(index).hash() != actual.hash()) {
@@ -89,13 +89,14 @@ final class SelectionReducer {
   }
 
   /**
-   * A standard profile has the declared energy, which is the default plan's rounded up to whole
-   * kWh, and depends on nothing else about the agent.
+   * A standard profile has 5% more than the declared energy, which is the default plan's rounded up
+   * to whole kWh, and depends on nothing else about the agent.
    */
-  private boolean isStandardProfile(String run, Plan profile, Plan defaultPlan) {
-    long declaredWattHours = 1000 * (long) Math.ceil(defaultPlan.wattHours() / 1000);
-    return Math.abs(profile.wattHours() - declaredWattHours)
-            <= 1 + 1e-6 * Math.abs(declaredWattHours)
+  private boolean isStandardProfile(String run, Plan profile, Plan defaultPlan, int slotCount) {
+    long declaredWattHours = 1000 * (long) Math.floor(defaultPlan.wattHours() / 1000 + 1);
+    double expectedWattHours = declaredWattHours + 0.05 * Math.abs(declaredWattHours);
+    return Math.abs(profile.wattHours() - expectedWattHours)
+            <= 1 + 24.0 / slotCount + 1e-6 * Math.abs(declaredWattHours)
         && profileHashes.computeIfAbsent(
                 new ProfileKey(run, declaredWattHours), key -> profile.hash())
             == profile.hash();

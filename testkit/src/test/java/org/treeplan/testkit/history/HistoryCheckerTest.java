@@ -173,15 +173,15 @@ class HistoryCheckerTest {
 
   @Test
   void detectsAJoinedAgentAtItsStandardProfile() {
-    readSelections(2, A_MOVED, new Entry("b", null, new long[] {1000, 1500}));
+    readSelections(2, A_MOVED, new Entry("b", null, new long[] {1000, 1713}));
     assertViolation(Property.VALID_SELECTION);
   }
 
   @Test
   void requiresOneStandardProfileWithTheDeclaredEnergy() {
     assertThat(findProfileErrors(1000, 1600)).hasSize(1);
-    assertThat(findProfileErrors(1000, 1500)).isEmpty();
-    assertThat(findProfileErrors(1500, 1000)).hasSize(1);
+    assertThat(findProfileErrors(1000, 1713)).isEmpty();
+    assertThat(findProfileErrors(1713, 1000)).hasSize(1);
   }
 
   @Test

@@ -1,0 +1,80 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+class LateAdmissionTest {
+  private static final int AGENT_COUNT = 600;
+  private static final int LATE_COUNT = 150;
+
+  private final CheckedCluster cluster =
+      new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, 96, LinkModel.DATA_CENTER));
+  private final Simulation simulation = cluster.getSimulation();
+  private final RunRequest request =
+      cluster.createRequest(
+          TreeSettings.create(4, 256, 32, 1),
+          SearchSettings.create(Objective.of("peak")),
+          20 * SECOND,
+          120 * SECOND,
+          false);
+
+  @Test
+  void admitsAllLateAgentsWhenASmallRemainderReturnsLast() {
+    IntStream.range(0, 20)
+        .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 45 * SECOND));
+    startRun(() -> cluster.submitPlans(request, IntStream.range(0, LATE_COUNT), 0));
+
+    cluster.awaitFinalRuns();
+    cluster.checkFinalState();
+
+    assertThat(getStatus().joinedCount()).isEqualTo(AGENT_COUNT);
+  }
+
+  @Test
+  void reportsAndRetriesABatchThatRaisesTheCost() {
+    int[] watts = new int[request.getSlotCount()];
+    Arrays.fill(watts, 5000);
+    PlanSet plans = new PlanSet(new int[][] {watts}, new long[1], 0);
+    startRun(
+        () ->
+            IntStream.range(0, LATE_COUNT)
+                .forEach(agent -> simulation.submitPlans(agent, request.date(), plans)));
+
+    simulation.getEvents().runFor(65 * SECOND);
+    RunStatus afterRejection = getStatus();
+    cluster.awaitFinalRuns();
+    cluster.checkFinalState();
+
+    assertThat(afterRejection.health().hasRejectedJoins()).isTrue();
+    // Each rejection starts a new epoch.
+    assertThat(getStatus().epoch()).isGreaterThan(afterRejection.epoch());
+    assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
+  }
+
+  private void startRun(Runnable submitLatePlans) {
+    cluster.submitPlans(request, IntStream.range(LATE_COUNT, AGENT_COUNT), 0);
+    simulation.getEvents().schedule(30 * SECOND, submitLatePlans);
+    cluster.openRun(request, 0);
+    simulation.startMachines();
+  }
+
+  private RunStatus getStatus() {
+    return simulation
+        .getReplicas()
+        .get(0)
+        .getLedger()
+        .getLocalState()
+        .getRun(cluster.getLatestRun().getId());
+  }
+}
