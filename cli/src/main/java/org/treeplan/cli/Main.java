@@ -16,6 +16,7 @@ import org.treeplan.cli.client.ApiException;
 import org.treeplan.cli.command.BackupCommand;
 import org.treeplan.cli.command.ClusterCommand;
 import org.treeplan.cli.command.DemoCommand;
+import org.treeplan.cli.command.EposCommand;
 import org.treeplan.cli.command.ExportCommand;
 import org.treeplan.cli.command.GenerateCommand;
 import org.treeplan.cli.command.HostCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       SolveCommand.class,
+      EposCommand.class,
       ClusterCommand.class,
       RunCommand.class,
       ScheduleCommand.class,

@@ -108,6 +108,7 @@ class ArchitectureTest {
             "org.treeplan.core.plan..",
             "org.treeplan.protocol.member..",
             "org.treeplan.protocol.host..",
+            "org.treeplan.protocol.model..",
             "org.treeplan.node.plans..",
             "org.treeplan.node.hostapi..",
             "org.treeplan.cli..",

@@ -69,7 +69,7 @@ public final class RunCommand implements Callable<Integer> {
     body.cutoff = parseTime("--cutoff", cutoff, now);
     body.startAt = startAt == null ? null : parseTime("--start-at", startAt, now);
     body.finalize = finalization;
-    settings.applyTo(body);
+    settings.applyTo(body, null);
 
     RunClient runs = new RunClient(api);
     String id = runs.openRun(body);

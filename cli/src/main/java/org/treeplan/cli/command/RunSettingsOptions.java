@@ -1,18 +1,16 @@
 package org.treeplan.cli.command;
 
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.protocol.run.TreeSettings;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The picocli mixin for {@link RunOptions}. The ledger validates the values. */
 public final class RunSettingsOptions {
-  @Option(
-      names = "--cost",
-      paramLabel = "NAME",
-      description = "Global cost to minimize (default: peak).")
-  private @Nullable String cost;
+  @Mixin private CostOptions costOptions = new CostOptions();
 
   @Option(
       names = "--fanout",
@@ -47,8 +45,9 @@ public final class RunSettingsOptions {
       description = "Seed for cohorts and tree roles (default: random).")
   private @Nullable Long seed;
 
-  public void applyTo(RunOptions options) {
-    options.cost = cost;
+  /** Sets {@code options}; {@code planUnitWatts} is null if the command reads no plan files. */
+  public void applyTo(RunOptions options, @Nullable Double planUnitWatts) throws IOException {
+    costOptions.applyTo(options, planUnitWatts);
     options.fanout = fanout;
     options.cohortSize = cohortSize;
     options.minMovers = minMovers;

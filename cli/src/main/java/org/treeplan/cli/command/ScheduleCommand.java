@@ -42,7 +42,7 @@ public final class ScheduleCommand {
       @Mixin ClientOptions client)
       throws IOException, InterruptedException {
     RunOptions options = new RunOptions();
-    settings.applyTo(options);
+    settings.applyTo(options, null);
     printResponse(client, "PUT", new DailySchedule(openAt, startAt, cutoff, options));
   }
 

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.epos.EposTables;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
@@ -24,6 +27,18 @@ import picocli.CommandLine.Option;
 final class SolveOptions {
   @Mixin private LocalClusterOptions clusterOptions = new LocalClusterOptions();
   @Mixin private RunSettingsOptions runOptions = new RunSettingsOptions();
+
+  @Option(
+      names = "--classic",
+      description =
+          "Run plain I-EPOS, which reveals plans to other agents, and also write its three CSV files.")
+  private boolean classic;
+
+  @Option(
+      names = "--reshuffle",
+      description =
+          "With --classic: continue on a new tree after each stall, up to --max-iterations.")
+  private boolean reshuffle;
 
   @Option(
       names = "--timeout",
@@ -48,14 +63,11 @@ final class SolveOptions {
           "--data-dir " + dataDirectory + " exists, expected a new directory");
     }
     OpenRunBody settings = new OpenRunBody();
-    runOptions.applyTo(settings);
-    TreeSettings tree = settings.createTreeSettings(0);
+    runOptions.applyTo(settings, wattsPerUnit);
+    settings.classic = classic;
+    settings.reshuffle = reshuffle;
     SearchSettings search = settings.createSearchSettings();
-    ProgressLog.printStep("Validating the plan files");
-    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, wattsPerUnit);
-    search.objective().validate(plans.slotCount());
-    ClusterSpec spec =
-        clusterOptions.createSpec(plans, ClusterSpec.createNominalDay(), tree, false);
+    ClusterSpec spec = createSpec(planDirectory, wattsPerUnit, settings, clusterOptions);
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
     }
@@ -67,9 +79,37 @@ final class SolveOptions {
             cleanup);
     SolveResult result = Solver.solvePlans(cluster, settings, Duration.ofSeconds(timeoutSeconds));
     if (outputDirectory != null) {
-      ResultFiles.writeResult(outputDirectory, result);
+      Map<String, String> files = new HashMap<>(ResultFiles.formatFiles(result));
+      if (classic) {
+        EposTables tables = new EposTables();
+        tables.addRun(result, search, wattsPerUnit);
+        files.putAll(tables.formatFiles());
+      }
+      ResultFiles.writeFiles(outputDirectory, files);
       ProgressLog.printStep("Wrote the result and report.html to " + outputDirectory);
     }
     System.out.print(ResultSummary.describeResult(result));
+    if (!search.objective().isPlainPeak()) {
+      System.out.print(ResultSummary.describeCost(result, search.objective()));
+    }
+  }
+
+  /** Validates the plan files and the settings, and returns the cluster that solves them. */
+  static ClusterSpec createSpec(
+      Path planDirectory,
+      double wattsPerUnit,
+      OpenRunBody settings,
+      LocalClusterOptions clusterOptions) {
+    TreeSettings tree = settings.createTreeSettings(0);
+    SearchSettings search = settings.createSearchSettings();
+    tree.requireSupport(search);
+    ProgressLog.printStep("Validating the plan files");
+    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, wattsPerUnit);
+    search.objective().validate(plans.slotCount());
+    return clusterOptions.createSpec(
+        search.isClassic() ? plans.withZeroProfiles() : plans,
+        ClusterSpec.createNominalDay(),
+        tree,
+        false);
   }
 }

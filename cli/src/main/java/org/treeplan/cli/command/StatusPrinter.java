@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.treeplan.cli.solve.ResultSummary;
 import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.ledgerapi.RunView;
@@ -70,6 +71,9 @@ final class StatusPrinter {
           "Peak",
           String.format(
               Locale.ROOT, "%,d W (%,d W in round 0)", run.peakWatts(), run.baselinePeakWatts()));
+    }
+    if (!run.limitViolations().isEmpty()) {
+      printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
     }
     if (run.certifiedGap() != null) {
       printRow(

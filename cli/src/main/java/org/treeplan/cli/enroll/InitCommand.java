@@ -121,7 +121,7 @@ public final class InitCommand implements Callable<Integer> {
           "--slot-minutes is " + slotMinutes + ", expected a divisor of 60 above 1");
     }
     ConfigFiles.requirePositive("--power-limit-watts", powerLimitWatts);
-    ConfigFiles.requirePositive("--min-movers", minMoversFloor);
+    JoinCommand.validateFloor(minMoversFloor);
     List<ClusterConfig.Replica> replicas = new ArrayList<>();
     for (String address : replicaAddresses) {
       List<Endpoint> endpoints = reservePorts(address, DEFAULT_REPLICA_PORT, 3);

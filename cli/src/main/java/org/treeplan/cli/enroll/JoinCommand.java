@@ -108,7 +108,7 @@ final class JoinCommand implements Callable<Integer> {
             minMoversFloor,
             backup.map(AgentConfig::minMoversFloor).orElse(TreeSettings.DEFAULT_MIN_MOVERS));
     ConfigFiles.requirePositive("--power-limit-watts", powerLimit);
-    ConfigFiles.requirePositive("--min-movers", floor);
+    validateFloor(floor);
 
     PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
     byte[] secret = backup.map(AgentConfig::secret).orElse(keys.agentSecret());
@@ -160,5 +160,13 @@ final class JoinCommand implements Callable<Integer> {
           directory + " has " + agents.size() + " agents, expected 1");
     }
     return agents.get(0);
+  }
+
+  static void validateFloor(int floor) {
+    if (floor < TreeSettings.MIN_ENROLLED_FLOOR) {
+      throw new IllegalArgumentException(
+          "--min-movers is %s, expected at least %s"
+              .formatted(floor, TreeSettings.MIN_ENROLLED_FLOOR));
+    }
   }
 }

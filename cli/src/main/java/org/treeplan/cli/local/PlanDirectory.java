@@ -43,6 +43,18 @@ public record PlanDirectory(
         summaries.stream().map(FileSummary::agent).toList());
   }
 
+  /** Returns the same agents with a daily energy of 0, so that a run starts from an empty total. */
+  public PlanDirectory withZeroProfiles() {
+    return new PlanDirectory(
+        path,
+        wattsPerUnit,
+        slotCount,
+        valueCount,
+        agents.stream()
+            .map(agent -> new HostSpec.Agent(agent.id(), 0, agent.powerLimitWatts()))
+            .toList());
+  }
+
   private static FileSummary summarizeFile(String agentId, Path file, double wattsPerUnit) {
     PlanSet plans = PlanFiles.readPlans(file, wattsPerUnit);
     int powerLimitWatts = MIN_POWER_LIMIT_WATTS;

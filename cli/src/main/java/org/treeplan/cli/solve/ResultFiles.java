@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.treeplan.cli.enroll.AgentCsv;
+import org.treeplan.cli.epos.EposTables;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.http.Json;
@@ -20,7 +22,7 @@ public final class ResultFiles {
 
   private ResultFiles() {}
 
-  public static void writeResult(Path directory, SolveResult result) throws IOException {
+  public static Map<String, String> formatFiles(SolveResult result) throws IOException {
     StringBuilder total = new StringBuilder("slot,watts\n");
     long[] totalWatts = result.getFinalRound().totalWatts();
     for (int slot = 0; slot < totalWatts.length; slot++) {
@@ -31,17 +33,21 @@ public final class ResultFiles {
       CSV_FORMAT.printRecord(
           selections, AgentCsv.escapeText(selection.agentId()), selection.planIndex());
     }
-    Map<String, String> contentByName =
-        Map.of(
-            "total.csv", total.toString(),
-            "selections.csv", selections.toString(),
-            "rounds.jsonl",
-                result.rounds().stream()
-                    .map(round -> Json.format(round) + "\n")
-                    .collect(Collectors.joining()),
-            "report.html", Pages.renderReport(result.run(), result.rounds()));
+    return Map.of(
+        "total.csv", total.toString(),
+        "selections.csv", selections.toString(),
+        "rounds.jsonl",
+            result.rounds().stream()
+                .map(round -> Json.format(round) + "\n")
+                .collect(Collectors.joining()),
+        "report.html", Pages.renderReport(result.run(), result.rounds()));
+  }
+
+  public static void writeFiles(Path directory, Map<String, String> contentByName)
+      throws IOException {
     // An interrupted write must not leave files of two different runs side by side.
-    for (String name : contentByName.keySet()) {
+    for (String name :
+        Stream.concat(contentByName.keySet().stream(), EposTables.FILE_NAMES.stream()).toList()) {
       Files.deleteIfExists(directory.resolve(name));
     }
     for (var file : contentByName.entrySet()) {

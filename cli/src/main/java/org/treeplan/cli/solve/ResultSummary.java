@@ -3,8 +3,12 @@ package org.treeplan.cli.solve;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.node.ledgerapi.RoundView;
 
 /** Describes a result as text. */
@@ -29,6 +33,32 @@ public final class ResultSummary {
             round.agentCount(),
             result.run().cost(),
             round.iteration());
+  }
+
+  /** Returns the unweighted global cost, the local cost, and the limits that are not met. */
+  public static String describeCost(SolveResult result, Objective objective) {
+    RoundView round = result.getFinalRound();
+    return String.format(
+            Locale.ROOT,
+            "Cost (%s): %.6g, from %.6g in round 0; mean local cost: %.6g%n",
+            objective.name(),
+            objective.computeGlobalCost(round.totalWatts()),
+            objective.computeGlobalCost(result.rounds().get(0).totalWatts()),
+            round.meanLocalCost())
+        + (objective.limits().isEmpty()
+            ? ""
+            : "Limits: " + describeViolations(round.limitViolations()) + "\n");
+  }
+
+  public static String describeViolations(List<Limits.Violation> violations) {
+    return violations.stream()
+        .max(Comparator.comparingLong(Limits.Violation::computeDistanceWatts))
+        .map(
+            worst ->
+                "NOT MET in %s slots; the worst is slot %s, with a total of %s W and a limit of %s W"
+                    .formatted(
+                        violations.size(), worst.slot(), worst.totalWatts(), worst.limitWatts()))
+        .orElse("met in every slot");
   }
 
   static String describePeak(long peakWatts, @Nullable Long lowerBoundWatts) {

@@ -42,7 +42,7 @@ public final class Solver {
     }
     ProgressLog.printStep(
         "Round " + finalRound.round() + " is final; summing the agents' selections");
-    return new SolveResult(status, rounds, run.fetchVerifiedSelections(finalRound));
+    return new SolveResult(run, status, rounds, run.fetchVerifiedSelections(finalRound));
   }
 
   private static String describeProgress(RunView status) {

@@ -75,6 +75,9 @@ class LocalCommandsTest {
     "--min-movers=36,min_movers is 36",
     "--fanout=0,fanout is 0",
     "--cost=height,height",
+    "--cost=target,requires one target value",
+    "--beta=2,beta is 2.0",
+    "--reshuffle,reshuffle requires classic",
     "--scale=2,exactly one of --unit and --scale"
   })
   void solveRefusesAnInvalidSettingBeforeAnyProcessStarts(String option, String message) {

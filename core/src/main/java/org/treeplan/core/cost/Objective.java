@@ -1,39 +1,69 @@
 package org.treeplan.core.cost;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 
-/** What a run minimizes: a named global cost, then the sum of local costs. */
-public record Objective(String name) {
-  private static final Map<String, CostFunction> COST_FUNCTIONS =
-      new TreeMap<>(Map.of("peak", new PeakCost(), "variance", new VarianceCost()));
+/**
+ * What a run minimizes, in this order: the violation of its limits, if it has any; the named global
+ * cost, or with weights the weighted sum; the sum of local costs.
+ *
+ * @param curve the cost function's parameter per slot: a target in watts, prices in millionths, or
+ *     empty
+ */
+public record Objective(String name, long[] curve, Weights weights, Limits limits) {
+  /** Integer units per unit of price. */
+  public static final long PRICE_SCALE = 1_000_000;
+
+  /** The largest magnitude in a curve or limit. Its product with a slot count fits a long. */
+  public static final long MAX_CURVE_VALUE = 1_000_000_000_000_000L;
 
   public Objective {
-    if (!COST_FUNCTIONS.containsKey(name)) {
-      throw new IllegalArgumentException(
-          "cost is \"" + name + "\", expected one of " + COST_FUNCTIONS.keySet());
-    }
+    CostFunctions.createFunction(name, curve);
   }
 
-  public static Objective of(String name) {
-    return new Objective(name);
+  public static Objective of(String name, long... curve) {
+    return new Objective(name, curve, Weights.NONE, Limits.NONE);
+  }
+
+  public Objective withWeights(Weights newWeights) {
+    return new Objective(name, curve, newWeights, limits);
+  }
+
+  public Objective withLimits(Limits newLimits) {
+    return new Objective(name, curve, weights, newLimits);
   }
 
   public CostFunction getCostFunction() {
-    return Objects.requireNonNull(COST_FUNCTIONS.get(name));
+    return CostFunctions.createFunction(name, curve);
+  }
+
+  /** Returns whether this is the peak without weights or limits. */
+  public boolean isPlainPeak() {
+    return getCostFunction().isPeak() && weights.isZero() && limits.isEmpty();
   }
 
   /** Returns the exact cost of a total in the {@link Aggregate} layout. */
   public Cost computeCost(long[] aggregate) {
-    return new Cost(
-        List.of(
-            getCostFunction().computeExact(Aggregate.getWatts(aggregate)),
-            BigInteger.valueOf(Aggregate.getLocalCost(aggregate))));
+    CostFunction function = getCostFunction();
+    BigInteger globalCost = function.computeExact(Aggregate.getWatts(aggregate));
+    double scale = function.getScale(Aggregate.getSlotCount(aggregate), weights.unitWatts());
+    List<BigInteger> terms = new ArrayList<>();
+    if (!limits.isEmpty()) {
+      terms.add(BigInteger.valueOf(limits.computeViolationWatts(aggregate)));
+    }
+    terms.add(weights.isZero() ? globalCost : weights.computeExact(globalCost, scale, aggregate));
+    terms.add(BigInteger.valueOf(Aggregate.getLocalCost(aggregate)));
+    return new Cost(terms);
+  }
+
+  /** Returns the unweighted global cost for reports, with power in {@link Weights#unitWatts}. */
+  public double computeGlobalCost(long[] watts) {
+    CostFunction function = getCostFunction();
+    return function.computeExact(watts).doubleValue()
+        / function.getScale(watts.length, weights.unitWatts());
   }
 
   /** Throws {@link IllegalArgumentException} unless this applies to {@code slotCount} slots. */
@@ -41,6 +71,24 @@ public record Objective(String name) {
     if (slotCount < 1 || slotCount > PlanSet.MAX_SLOT_COUNT) {
       throw new IllegalArgumentException(
           "slot count is " + slotCount + ", expected 1 to " + PlanSet.MAX_SLOT_COUNT);
+    }
+    validateCurve(name.equals("price") ? "the price vector" : "the target", curve, slotCount);
+    validateCurve("the lower limit", limits.lowerWatts(), slotCount);
+    validateCurve("the upper limit", limits.upperWatts(), slotCount);
+  }
+
+  private static void validateCurve(String description, long[] values, int slotCount) {
+    if (values.length != 0 && values.length != slotCount) {
+      throw new IllegalArgumentException(
+          "%s has %s values, expected %s, one per slot"
+              .formatted(description, values.length, slotCount));
+    }
+    for (int slot = 0; slot < values.length; slot++) {
+      if (values[slot] < -MAX_CURVE_VALUE || values[slot] > MAX_CURVE_VALUE) {
+        throw new IllegalArgumentException(
+            "%s is %s in slot %s, expected a magnitude of at most %s"
+                .formatted(description, values[slot], slot, MAX_CURVE_VALUE));
+      }
     }
   }
 }

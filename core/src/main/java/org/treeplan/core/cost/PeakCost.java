@@ -32,6 +32,16 @@ final class PeakCost implements CostFunction {
   }
 
   @Override
+  public double computeValue(double[] watts) {
+    return Arrays.stream(watts).max().orElseThrow();
+  }
+
+  @Override
+  public double getScale(int slotCount, double unitWatts) {
+    return unitWatts;
+  }
+
+  @Override
   public boolean isPeak() {
     return true;
   }

@@ -24,9 +24,15 @@ final class VarianceCost implements CostFunction {
     double mean = sum / watts.length;
     double squareSum = 0;
     for (int slot = 0; slot < watts.length; slot++) {
-      prices[slot] = watts[slot] - mean;
-      squareSum += prices[slot] * prices[slot];
+      double deviation = watts[slot] - mean;
+      prices[slot] = 2.0 * watts.length * deviation;
+      squareSum += deviation * deviation;
     }
-    return squareSum / 2;
+    return squareSum * watts.length;
+  }
+
+  @Override
+  public double getScale(int slotCount, double unitWatts) {
+    return unitWatts * unitWatts * slotCount * slotCount;
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.CostFunction;
+import org.treeplan.core.plan.Aggregate;
 
 /** The decisions of a collector. Stateless and thread-safe. */
 public final class Approver {
@@ -21,10 +22,12 @@ public final class Approver {
   /** Keeps the price of a plan of 1,440 slots of 10^9 W below 2^61. */
   private static final int MAX_PRICE = 1 << 20;
 
-  private final CostFunction function;
+  private final ApproximateCost cost;
+  private final boolean isClassic;
 
   public Approver(SearchSettings settings) {
-    function = settings.objective().getCostFunction();
+    cost = ApproximateCost.of(settings.objective());
+    isClassic = settings.isClassic();
   }
 
   /**
@@ -36,6 +39,11 @@ public final class Approver {
    */
   public MemberSignal createMemberSignal(
       Signal signal, long[] subtreeDelta, int cohort, long randomSeed) {
+    long[] total = signal.total();
+    if (isClassic) {
+      return new MemberSignal(
+          new int[0], 0, 0, 0, new int[0], 0, Aggregate.sum(List.of(total, subtreeDelta)));
+    }
     SplittableRandom random =
         new SplittableRandom(
             new SplittableRandom(randomSeed).nextLong() + cohort / signal.cohortsPerForecast());
@@ -47,7 +55,7 @@ public final class Approver {
                 signal.forecast()[slot]
                     + SUBTREE_GAIN * subtreeDelta[slot]
                     + noiseRange * (random.nextDouble() - 0.5));
-    double[] prices = computePrices(function, forecast, signal.smoothing());
+    double[] prices = computePrices(getSurrogate(signal), forecast, signal.smoothing());
     DoubleSummaryStatistics magnitudes = Arrays.stream(prices).map(Math::abs).summaryStatistics();
     double scale = magnitudes.getMax() > 0 ? MAX_PRICE / magnitudes.getMax() : 1;
     double damping = scale * signal.damping() * magnitudes.getAverage();
@@ -56,21 +64,29 @@ public final class Approver {
         (float) damping,
         (float) (damping * signal.amplitudeGain()),
         (float) (scale * signal.localCostPrice()),
-        signal.boundWeights());
+        signal.boundWeights(),
+        (float) (scale * cost.getScale(total)),
+        Arrays.copyOfRange(
+            total, cost.weights().alpha() > 0 ? prices.length : total.length, total.length));
   }
 
   /**
    * Returns disjoint groups of indexes into {@code deltas}. Each group is summed and goes up as one
    * proposal; the root applies all of them. Only the root rejects deltas, because only it sees
    * which of them compensate each other, and it returns one group per approved delta. Other
-   * collectors merge adjacent deltas, which answer the same prices, if there are too many.
+   * collectors merge adjacent deltas, which answer the same prices, if there are too many. In a
+   * classic run, every collector returns its best subset as one group.
    *
    * @param deltas in ascending order of cohort
    * @param rosterShare the share of the roster in this collector's subtree; 1 at the root
    */
   public List<int[]> approve(Signal signal, List<long[]> deltas, double rosterShare) {
+    if (isClassic) {
+      int[] subset = ExactSubsetSearch.findSubset(cost, signal.total(), deltas);
+      return subset.length == 0 ? List.of() : List.of(subset);
+    }
     if (rosterShare >= 1) {
-      return new SubsetSearch(function, signal, deltas)
+      return new SubsetSearch(getSurrogate(signal), cost.weights(), signal, deltas)
           .findSubset().stream().mapToObj(index -> new int[] {index}).toList();
     }
     int maxGroupCount =
@@ -100,5 +116,12 @@ public final class Approver {
       Arrays.setAll(prices, slot -> Math.max(prices[slot] - minPrice, 0));
     }
     return prices;
+  }
+
+  private CostFunction getSurrogate(Signal signal) {
+    return signal
+        .limitPenalty()
+        .map(penalty -> penalty.addTo(cost.function(), cost.limits()))
+        .orElse(cost.function());
   }
 }

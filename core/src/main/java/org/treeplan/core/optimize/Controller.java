@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.CostFunction;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
 
 /**
@@ -35,21 +36,27 @@ public final class Controller {
 
   private static final double AVERAGE_RATE = 0.4;
 
+  private static final int ITERATIONS_WITHOUT_UNFAIRNESS = 5;
+
   /** The state from which a new root resumes. */
   public record Checkpoint(
       PriceEstimator.State prices,
       Progress.State progress,
       double[] averagePrices,
       double damping,
-      int maxMoverCount) {}
+      int maxMoverCount,
+      Optional<LimitPenalty> limitPenalty) {}
 
+  private final SearchSettings settings;
   private final CostFunction function;
+  private final Reshuffler reshuffler;
   private final int cohortCount;
   private final int minMovers;
   private final Gains gains;
   private final PriceEstimator estimator;
   private final Progress progress;
   private final double[] averagePrices;
+  private Optional<LimitPenalty> limitPenalty;
   private double damping;
   private int maxMoverCount;
   private boolean resumed;
@@ -64,15 +71,27 @@ public final class Controller {
       Optional<Checkpoint> checkpoint) {
     this.cohortCount = cohortCount;
     this.minMovers = minMovers;
-    function = settings.objective().getCostFunction();
+    this.settings = settings;
+    Objective objective = settings.objective();
+    int slotCount = Aggregate.getSlotCount(total);
+    limitPenalty =
+        objective.limits().isEmpty()
+            ? Optional.empty()
+            : Optional.of(
+                checkpoint
+                    .flatMap(Checkpoint::limitPenalty)
+                    .orElse(LimitPenalty.create(slotCount)));
+    function =
+        limitPenalty
+            .map(penalty -> penalty.addTo(objective.getCostFunction(), objective.limits()))
+            .orElse(objective.getCostFunction());
+    reshuffler = new Reshuffler(function, slotCount);
     committedTotal = total.clone();
     gains = Gains.create(cohortCount);
     estimator = new PriceEstimator(function, gains, total, checkpoint.map(Checkpoint::prices));
     progress = new Progress(settings, total, checkpoint.map(Checkpoint::progress));
     averagePrices =
-        checkpoint
-            .map(saved -> saved.averagePrices().clone())
-            .orElse(new double[Aggregate.getSlotCount(total)]);
+        checkpoint.map(saved -> saved.averagePrices().clone()).orElse(new double[slotCount]);
     damping =
         checkpoint
             .map(Checkpoint::damping)
@@ -80,12 +99,28 @@ public final class Controller {
     maxMoverCount = checkpoint.map(Checkpoint::maxMoverCount).orElse(0);
   }
 
+  /**
+   * Returns, for a classic run, the signal of its join: the first iteration, from an empty total.
+   */
+  public static Optional<Signal> createJoinSignal(SearchSettings settings, int slotCount) {
+    long[] empty = new long[Aggregate.getWidth(slotCount)];
+    return settings.isClassic()
+        ? Optional.of(
+            new Controller(settings, 1, 1, empty, Optional.empty()).createSignal(empty, empty))
+        : Optional.empty();
+  }
+
   public Signal createSignal(long[] total, long[] committedTotal) {
     this.committedTotal = committedTotal.clone();
     PriceEstimator.State prices = estimator.getState();
+    limitPenalty =
+        limitPenalty.map(
+            penalty ->
+                penalty.computeNext(
+                    ApproximateCost.of(settings.objective()), total, prices.smoothing()));
     signal =
         new Signal(
-            total.clone(),
+            computeAnnouncedTotal(total),
             estimator.computeApprovalOffset(),
             gains.approvalSmoothingShare() * prices.smoothing(),
             Vectors.toFloats(prices.forecast()),
@@ -95,9 +130,12 @@ public final class Controller {
             damping,
             estimator.computeAmplitudeGain(),
             progress.getLocalCostPrice(),
-            function.isPeak() && (resumed || progress.needsCertificate())
+            settings.objective().isPlainPeak()
+                    && !settings.isClassic()
+                    && (resumed || progress.needsCertificate())
                 ? Certifier.createWeights(computeAveragePrices())
-                : new int[0]);
+                : new int[0],
+            limitPenalty);
     return signal;
   }
 
@@ -125,11 +163,24 @@ public final class Controller {
         DECAY_GAIN * Math.max(approvalExcess, 0),
         SMOOTHING_PER_REGRET_WATT * Certifier.computeRegretWatts(outcome));
     progress.update(outcome, certificate, committedTotal);
+    if (settings.method() == SearchSettings.Method.CLASSIC_RESHUFFLED) {
+      reshuffler.updateOffset(outcome, sent.smoothing());
+    }
+  }
+
+  /** Returns whether the next iteration should run on a newly drawn tree. */
+  public boolean needsReshuffle() {
+    return reshuffler.isStalled() && !isConverged();
   }
 
   public Checkpoint getCheckpoint() {
     return new Checkpoint(
-        estimator.getState(), progress.getState(), averagePrices.clone(), damping, maxMoverCount);
+        estimator.getState(),
+        progress.getState(),
+        averagePrices.clone(),
+        damping,
+        maxMoverCount,
+        limitPenalty);
   }
 
   public boolean isConverged() {
@@ -145,6 +196,20 @@ public final class Controller {
   /** Returns the best lower bound since the last {@link #resume}. Only the peak has one. */
   public Optional<Certificate> getCertificate() {
     return progress.getState().certificate();
+  }
+
+  /**
+   * The slope of the unfairness is infinite where all local costs are equal, as at most default
+   * plans, so nobody would move. The first iterations announce a large variance, where it is flat.
+   */
+  private long[] computeAnnouncedTotal(long[] total) {
+    long[] announced = reshuffler.addOffset(total);
+    if (!settings.isClassic()
+        && settings.objective().weights().alpha() > 0
+        && progress.getState().iteration() < ITERATIONS_WITHOUT_UNFAIRNESS) {
+      Aggregate.addSquaredLocalCost(announced, Long.MAX_VALUE / 8);
+    }
+    return announced;
   }
 
   /** Returns the moving average of the estimated prices, including the current estimate. */

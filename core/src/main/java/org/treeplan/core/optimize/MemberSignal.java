@@ -8,6 +8,15 @@ package org.treeplan.core.optimize;
  * @param dampingPerWatt additional damping per watt of the member's amplitude
  * @param localCostPrice per millionth of local cost
  * @param boundWeights see {@link Signal}
+ * @param localTermPrice per unit of {@link org.treeplan.core.cost.Weights#computeLocalTerms}
+ * @param total in a classic run the working total plus the subtree's change; with an alpha the
+ *     working total without its slots; otherwise empty
  */
 public record MemberSignal(
-    int[] prices, float damping, float dampingPerWatt, float localCostPrice, int[] boundWeights) {}
+    int[] prices,
+    float damping,
+    float dampingPerWatt,
+    float localCostPrice,
+    int[] boundWeights,
+    float localTermPrice,
+    long[] total) {}

@@ -2,6 +2,8 @@ package org.treeplan.core.optimize;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.treeplan.core.cost.Weights;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 
 /**
@@ -22,6 +24,8 @@ public final class PlanChooser {
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
 
   private final PlanSet plans;
+  private final SearchSettings settings;
+  private final Weights ownWeights;
 
   /** The largest difference, in watts, between a plan and the first plan in one slot. */
   private final int amplitude;
@@ -36,7 +40,9 @@ public final class PlanChooser {
   /** The lower triangle of the squared distances between plans; empty if {@link #entries} is. */
   private final float[] squaredDistances;
 
-  public PlanChooser(PlanSet plans) {
+  public PlanChooser(PlanSet plans, SearchSettings settings) {
+    this.settings = settings;
+    ownWeights = settings.objective().weights().applyOwnBeta(plans.getBeta());
     this.plans = plans;
     int planCount = plans.getPlanCount();
     int[] first = plans.getWatts(0);
@@ -75,6 +81,12 @@ public final class PlanChooser {
    */
   public int choosePlan(
       MemberSignal signal, int workingIndex, long privateRandomSeed, long[] statistics) {
+    if (settings.isClassic()) {
+      long[] otherTotal = signal.total().clone();
+      plans.addTo(otherTotal, workingIndex, -1);
+      statistics[0] = 0;
+      return ClassicChooser.choosePlan(settings.objective(), plans, otherTotal);
+    }
     double damping =
         (MIN_DAMPING_FACTOR + new SplittableRandom(privateRandomSeed).nextDouble())
             * ((double) signal.damping() / amplitude + signal.dampingPerWatt());
@@ -113,6 +125,10 @@ public final class PlanChooser {
           (double) (price - workingPrice)
               + (double) signal.localCostPrice()
                   * (plans.getLocalCost(plan) - plans.getLocalCost(workingIndex));
+      if (!ownWeights.isZero()) {
+        score +=
+            signal.localTermPrice() * computeLocalTermChange(signal.total(), workingIndex, plan);
+      }
       if (score < bestScore) {
         float distance =
             entries.length > 0
@@ -130,6 +146,15 @@ public final class PlanChooser {
     } while (plan != workingIndex);
     statistics[0] = needsRegret ? Certifier.encodeRegret(regret) : 0;
     return bestIndex;
+  }
+
+  private double computeLocalTermChange(long[] total, int workingIndex, int plan) {
+    long sum = total.length == 0 ? 0 : Aggregate.getLocalCost(total);
+    long squareSum = total.length == 0 ? 0 : Aggregate.getSquaredLocalCost(total);
+    return ownWeights.computeLocalTerms(
+            sum + plans.getLocalCost(plan) - plans.getLocalCost(workingIndex),
+            squareSum + plans.getSquaredLocalCost(plan) - plans.getSquaredLocalCost(workingIndex))
+        - ownWeights.computeLocalTerms(sum, squareSum);
   }
 
   private float computeSquaredDistance(int plan, int other) {

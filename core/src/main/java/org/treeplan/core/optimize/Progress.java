@@ -3,7 +3,6 @@ package org.treeplan.core.optimize;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.treeplan.core.cost.CostFunction;
 import org.treeplan.core.plan.Aggregate;
 
 /**
@@ -61,13 +60,13 @@ final class Progress {
       boolean converged) {}
 
   private final SearchSettings settings;
-  private final CostFunction function;
+  private final ApproximateCost objective;
   private State state;
 
   Progress(SearchSettings settings, long[] total, Optional<State> saved) {
     this.settings = settings;
-    function = settings.objective().getCostFunction();
-    state = saved.orElseGet(() -> createState(computeCost(total)));
+    objective = ApproximateCost.of(settings.objective());
+    state = saved.orElseGet(() -> createState(objective.computeCost(total)));
   }
 
   State getState() {
@@ -91,7 +90,7 @@ final class Progress {
   }
 
   void update(IterationOutcome outcome, Optional<Certificate> latest, long[] committedTotal) {
-    double cost = computeCost(outcome.total());
+    double cost = objective.computeCost(outcome.total());
     double bestCost = Math.min(state.bestCost(), cost);
     int stallCount =
         state.bestCost() - cost > MIN_RELATIVE_IMPROVEMENT * Math.abs(cost)
@@ -116,14 +115,15 @@ final class Progress {
             .orElse(Double.NaN);
     double reducible = Math.max(state.initialCost() - bound, 0);
     // Late joiners are committed only once the search is back at the committed cost.
-    double committedCost = computeCost(committedTotal);
+    double committedCost = objective.computeCost(committedTotal);
     boolean mayAdmitJoiners = bestCost > committedCost && bound <= committedCost;
     boolean isCertified =
         !mayAdmitJoiners
             && bestCost - bound <= Math.min(FINAL_EXCESS * Math.abs(bound), FINAL_GAP * reducible);
     int comfortIteration = state.comfortIteration();
     double localCostPrice = state.localCostPrice() * COMFORT_DECAY;
-    boolean hasComfort = settings.comfortPhase() && function.isPeak();
+    boolean hasComfort =
+        settings.comfortPhase() && settings.objective().isPlainPeak() && !settings.isClassic();
     if (comfortIteration > 0) {
       comfortIteration++;
     } else if (hasComfort
@@ -138,7 +138,7 @@ final class Progress {
     }
     boolean converged =
         state.iteration() + 1 >= settings.maxIterations()
-            || (stallCount >= MAX_STALL_COUNT && !mayAdmitJoiners)
+            || (isExhausted(stallCount, outcome) && !mayAdmitJoiners)
             || (isCertified
                 && (!hasComfort
                     || (comfortIteration > MIN_COMFORT_ITERATIONS && cost <= bestCost)));
@@ -165,8 +165,13 @@ final class Progress {
     return variance > 0 ? Math.sqrt(variance) : Math.max(Math.abs(sum), count);
   }
 
-  private double computeCost(long[] total) {
-    return function.computeExact(Aggregate.getWatts(total)).doubleValue();
+  /** A classic iteration is deterministic, so its first stall is final unless the tree changes. */
+  private boolean isExhausted(int stallCount, IterationOutcome outcome) {
+    return switch (settings.method()) {
+      case PRIVATE -> stallCount >= MAX_STALL_COUNT;
+      case CLASSIC -> outcome.approvedCount() == 0;
+      case CLASSIC_RESHUFFLED -> false;
+    };
   }
 
   private static State createState(double initialCost) {

@@ -1,15 +1,33 @@
 package org.treeplan.core.optimize;
 
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
 
 /**
- * What a run minimizes, and for how long.
+ * What a run minimizes, how, and for how long.
  *
  * @param maxIterations the iteration limit, counted from the start or the last resumption
  * @param comfortPhase whether to lower the local costs once the global cost has converged
  */
-public record SearchSettings(Objective objective, int maxIterations, boolean comfortPhase) {
+public record SearchSettings(
+    Objective objective, int maxIterations, boolean comfortPhase, Method method) {
   public static final int DEFAULT_MAX_ITERATIONS = 200;
+
+  /** How members choose and collectors approve. */
+  public enum Method {
+    /** Members respond to prices, and only sums of many changes are opened. */
+    PRIVATE,
+    /**
+     * Plain I-EPOS, which reaches a lower cost on a few hundred agents. Off by default because it
+     * reveals plans; use it for public data (journal/0060-classic-mode.md).
+     */
+    CLASSIC,
+    /**
+     * Classic, with a new tree after each stall, which lowers the cost further. Off by default so
+     * that classic reproduces I-EPOS; use it for the best result (journal/0061-reshuffling.md).
+     */
+    CLASSIC_RESHUFFLED
+  }
 
   public SearchSettings {
     if (maxIterations < 1) {
@@ -18,7 +36,24 @@ public record SearchSettings(Objective objective, int maxIterations, boolean com
     }
   }
 
+  public SearchSettings(Objective objective, int maxIterations, boolean comfortPhase) {
+    this(objective, maxIterations, comfortPhase, Method.PRIVATE);
+  }
+
   public static SearchSettings create(Objective objective) {
     return new SearchSettings(objective, DEFAULT_MAX_ITERATIONS, true);
+  }
+
+  public boolean isClassic() {
+    return method != Method.PRIVATE;
+  }
+
+  public SearchSettings withAgentCount(int agentCount) {
+    Weights old = objective.weights();
+    return new SearchSettings(
+        objective.withWeights(new Weights(old.alpha(), old.beta(), old.unitWatts(), agentCount)),
+        maxIterations,
+        comfortPhase,
+        method);
   }
 }

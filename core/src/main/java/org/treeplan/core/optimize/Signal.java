@@ -1,5 +1,7 @@
 package org.treeplan.core.optimize;
 
+import java.util.Optional;
+
 /**
  * What the root sends to every collector in one iteration. Vectors have one value per slot.
  *
@@ -14,6 +16,7 @@ package org.treeplan.core.optimize;
  * @param amplitudeGain the relative increase of the damping per watt of a member's amplitude
  * @param localCostPrice surrogate units per millionth of local cost
  * @param boundWeights the prices of the certificate; empty if this iteration computes none
+ * @param limitPenalty present if the objective has limits
  */
 public record Signal(
     long[] total,
@@ -26,4 +29,5 @@ public record Signal(
     double damping,
     double amplitudeGain,
     double localCostPrice,
-    int[] boundWeights) {}
+    int[] boundWeights,
+    Optional<LimitPenalty> limitPenalty) {}

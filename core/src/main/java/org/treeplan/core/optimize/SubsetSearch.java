@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.CostFunction;
+import org.treeplan.core.cost.Weights;
 import org.treeplan.core.plan.Aggregate;
 
 /** A local search for the subset of deltas that minimizes the surrogate. Used once. */
@@ -26,11 +27,16 @@ final class SubsetSearch {
   /** The change of {@link #point} if an index is flipped; negated by every flip. */
   private final double[][] changes;
 
-  private final double[] localCostChanges;
+  private final List<long[]> deltas;
+  private final Weights weights;
+  private final double localCostPrice;
+  private final double localTermPrice;
+  private long localCost;
+  private long squaredLocalCost;
   private final BitSet selected = new BitSet();
   private double value;
 
-  SubsetSearch(CostFunction function, Signal signal, List<long[]> deltas) {
+  SubsetSearch(CostFunction function, Weights weights, Signal signal, List<long[]> deltas) {
     this.function = function;
     smoothing = signal.approvalSmoothing();
     int slotCount = signal.approvalOffset().length;
@@ -40,10 +46,12 @@ final class SubsetSearch {
     trialPoint = new double[slotCount];
     prices = new double[slotCount];
     changes = deltas.stream().map(Vectors::convertWatts).toArray(double[][]::new);
-    localCostChanges =
-        deltas.stream()
-            .mapToDouble(delta -> signal.localCostPrice() * Aggregate.getLocalCost(delta))
-            .toArray();
+    this.deltas = deltas;
+    this.weights = weights;
+    localCostPrice = signal.localCostPrice();
+    localTermPrice = function.getScale(slotCount, weights.unitWatts());
+    localCost = Aggregate.getLocalCost(signal.total());
+    squaredLocalCost = Aggregate.getSquaredLocalCost(signal.total());
     value = function.computeSurrogate(point, smoothing, prices);
   }
 
@@ -102,19 +110,31 @@ final class SubsetSearch {
 
   private double computeGain(int... indexes) {
     System.arraycopy(point, 0, trialPoint, 0, point.length);
-    double localCostChange = 0;
+    long trialCost = localCost;
+    long trialSquaredCost = squaredLocalCost;
     for (int index : indexes) {
       Vectors.addScaled(trialPoint, 1, changes[index]);
-      localCostChange += localCostChanges[index];
+      trialCost += getFlipSign(index) * Aggregate.getLocalCost(deltas.get(index));
+      trialSquaredCost += getFlipSign(index) * Aggregate.getSquaredLocalCost(deltas.get(index));
     }
+    double localCostChange =
+        localCostPrice * (trialCost - localCost)
+            + localTermPrice
+                * (weights.computeLocalTerms(trialCost, trialSquaredCost)
+                    - weights.computeLocalTerms(localCost, squaredLocalCost));
     return value - function.computeSurrogate(trialPoint, smoothing, prices) - localCostChange;
   }
 
   private void flipIndex(int index) {
     Vectors.addScaled(point, 1, changes[index]);
     Vectors.addScaled(changes[index], -2, changes[index]);
-    localCostChanges[index] = -localCostChanges[index];
+    localCost += getFlipSign(index) * Aggregate.getLocalCost(deltas.get(index));
+    squaredLocalCost += getFlipSign(index) * Aggregate.getSquaredLocalCost(deltas.get(index));
     selected.flip(index);
     value = function.computeSurrogate(point, smoothing, prices);
+  }
+
+  private int getFlipSign(int index) {
+    return selected.get(index) ? -1 : 1;
   }
 }

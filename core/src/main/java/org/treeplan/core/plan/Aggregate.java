@@ -45,6 +45,10 @@ public final class Aggregate {
     return aggregate[aggregate.length - 2];
   }
 
+  public static void addSquaredLocalCost(long[] aggregate, long addend) {
+    aggregate[aggregate.length - 2] += addend;
+  }
+
   /** Returns the number of agents that are counted at a plan other than their default plan. */
   public static long getMovedCount(long[] aggregate) {
     return aggregate[aggregate.length - 1];

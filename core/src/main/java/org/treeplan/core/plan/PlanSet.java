@@ -1,5 +1,7 @@
 package org.treeplan.core.plan;
 
+import java.util.Optional;
+
 /**
  * One agent's candidate plans for one day. Immutable and private to that agent: it is not a record,
  * so the wire codec cannot encode it.
@@ -17,6 +19,7 @@ public final class PlanSet {
   private final int[][] watts;
   private final long[] localCosts;
   private final int defaultIndex;
+  private final Optional<Double> beta;
 
   /**
    * Takes ownership of the arrays.
@@ -25,6 +28,14 @@ public final class PlanSet {
    * @param localCosts one per plan, in millionths
    */
   public PlanSet(int[][] watts, long[] localCosts, int defaultIndex) {
+    this(watts, localCosts, defaultIndex, Optional.empty());
+  }
+
+  /** Creates a plan set whose agent weights its local cost by {@code beta} instead of the run's. */
+  public PlanSet(int[][] watts, long[] localCosts, int defaultIndex, Optional<Double> beta) {
+    if (beta.isPresent() && !(beta.get() >= 0 && beta.get() <= 1)) {
+      throw new IllegalArgumentException("beta is " + beta.get() + ", expected 0 to 1");
+    }
     requireRange("plan count", watts.length, 1, MAX_PLAN_COUNT);
     requireRange("slot count", watts[0].length, 1, MAX_SLOT_COUNT);
     requireRange("local cost count", localCosts.length, watts.length, watts.length);
@@ -39,6 +50,11 @@ public final class PlanSet {
     this.watts = watts;
     this.localCosts = localCosts;
     this.defaultIndex = defaultIndex;
+    this.beta = beta;
+  }
+
+  public Optional<Double> getBeta() {
+    return beta;
   }
 
   public int getPlanCount() {
@@ -62,6 +78,11 @@ public final class PlanSet {
     return localCosts[planIndex];
   }
 
+  public long getSquaredLocalCost(int planIndex) {
+    double cost = (double) localCosts[planIndex];
+    return Math.round(cost * cost / Aggregate.LOCAL_COST_SCALE);
+  }
+
   /**
    * Adds {@code sign} (1 or -1) times a plan to the {@link Aggregate} at the start of {@code sum}.
    */
@@ -70,9 +91,8 @@ public final class PlanSet {
     for (int slot = 0; slot < plan.length; slot++) {
       sum[slot] += (long) sign * plan[slot];
     }
-    long cost = localCosts[planIndex];
-    sum[plan.length] += sign * cost;
-    sum[plan.length + 1] += sign * Math.round((double) cost * cost / Aggregate.LOCAL_COST_SCALE);
+    sum[plan.length] += sign * localCosts[planIndex];
+    sum[plan.length + 1] += sign * getSquaredLocalCost(planIndex);
     sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
   }
 

@@ -10,9 +10,12 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 
 class PlanChooserTest {
+  private static final SearchSettings PEAK = SearchSettings.create(Objective.of("peak"));
+
   private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
 
   /** The ranges include plan sets on both sides of every limit of the cache. */
@@ -32,8 +35,12 @@ class PlanChooserTest {
     int working = random.nextInt(planCount);
 
     int choice =
-        new PlanChooser(new PlanSet(watts, new long[planCount], 0))
-            .choosePlan(new MemberSignal(prices, 0, 0, 0, weights), working, seed, statistics);
+        new PlanChooser(new PlanSet(watts, new long[planCount], 0), PEAK)
+            .choosePlan(
+                new MemberSignal(prices, 0, 0, 0, weights, 0, new long[0]),
+                working,
+                seed,
+                statistics);
 
     assertThat(computeMinPrice(prices, watts[choice])).isEqualTo(computeMinPrice(prices, watts));
     long regret = computeMinPrice(weights, watts[working]) - computeMinPrice(weights, watts);
@@ -43,14 +50,19 @@ class PlanChooserTest {
   @Test
   void dampingAndLocalCostCanOutweighAPriceGain() {
     PlanChooser chooser =
-        new PlanChooser(new PlanSet(new int[][] {{10, 0}, {0, 10}}, new long[] {0, 100}, 0));
+        new PlanChooser(new PlanSet(new int[][] {{10, 0}, {0, 10}}, new long[] {0, 100}, 0), PEAK);
     int[] prices = {2, 1};
     assertThat(
-            chooser.choosePlan(new MemberSignal(prices, 0.1f, 0, 0, new int[0]), 0, 1, statistics))
+            chooser.choosePlan(
+                new MemberSignal(prices, 0.1f, 0, 0, new int[0], 0, new long[0]), 0, 1, statistics))
         .isOne();
-    assertThat(chooser.choosePlan(new MemberSignal(prices, 10, 0, 0, new int[0]), 0, 1, statistics))
+    assertThat(
+            chooser.choosePlan(
+                new MemberSignal(prices, 10, 0, 0, new int[0], 0, new long[0]), 0, 1, statistics))
         .isZero();
-    assertThat(chooser.choosePlan(new MemberSignal(prices, 0, 0, 1, new int[0]), 1, 1, statistics))
+    assertThat(
+            chooser.choosePlan(
+                new MemberSignal(prices, 0, 0, 1, new int[0], 0, new long[0]), 1, 1, statistics))
         .isZero();
     assertThat(statistics).containsOnly(0);
   }
@@ -58,8 +70,9 @@ class PlanChooserTest {
   @Test
   void prefersTheDefaultAmongEqualPlansAndNeverMovesWithoutChangingWatts() {
     int[][] watts = {{0, 10}, {10, 0}, {0, 10}, {0, 10}};
-    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0));
-    MemberSignal signal = new MemberSignal(new int[] {2, 1}, 0.1f, 0, 1, new int[0]);
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0), PEAK);
+    MemberSignal signal =
+        new MemberSignal(new int[] {2, 1}, 0.1f, 0, 1, new int[0], 0, new long[0]);
     assertThat(chooser.choosePlan(signal, 1, 1, statistics)).isZero();
     assertThat(chooser.choosePlan(signal, 3, 1, statistics)).isEqualTo(3);
   }

@@ -3,6 +3,7 @@ package org.treeplan.node.ledgerapi;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Limits;
 
 /**
  * A committed round, as JSON.
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
  * @param meanLocalCost the mean over the agents that are counted at a plan
  * @param movedCount the agents that are counted at a plan other than their default plan
+ * @param limitViolations the slots in which the total is outside the run's limits
  */
 public record RoundView(
     String run,
@@ -25,7 +27,8 @@ public record RoundView(
     int agentCount,
     int standardProfileCount,
     double meanLocalCost,
-    long movedCount) {
+    long movedCount,
+    List<Limits.Violation> limitViolations) {
   /** The response of {@code GET /v1/runs/{id}/rounds}, oldest first. */
   public record Listing(List<RoundView> rounds) {}
 }

@@ -3,8 +3,13 @@ package org.treeplan.node.ledgerapi;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.run.TreeSettings;
 
@@ -12,6 +17,25 @@ import org.treeplan.protocol.run.TreeSettings;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public class RunOptions {
   public @Nullable String cost;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public long @Nullable [] targetWatts;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public double @Nullable [] prices;
+
+  public @Nullable Double alpha;
+  public @Nullable Double beta;
+  public @Nullable Double costUnitWatts;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public long @Nullable [] lowerLimitWatts;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public long @Nullable [] upperLimitWatts;
+
+  public @Nullable Boolean classic;
+  public @Nullable Boolean reshuffle;
   public @Nullable Integer fanout;
   public @Nullable Integer cohortSize;
   public @Nullable Integer minMovers;
@@ -27,26 +51,70 @@ public class RunOptions {
 
   public TreeSettings createTreeSettings(long defaultSeed) {
     TreeSettings shape =
-        TreeSettings.create(
-            requireNonNullElse(fanout, TreeSettings.DEFAULT_FANOUT),
-            requireNonNullElse(cohortSize, TreeSettings.DEFAULT_COHORT_SIZE),
-            requireNonNullElse(minMovers, TreeSettings.DEFAULT_MIN_MOVERS),
-            requireNonNullElse(seed, defaultSeed));
+        Boolean.TRUE.equals(classic)
+            ? TreeSettings.createClassic(TreeSettings.DEFAULT_CLASSIC_FANOUT, defaultSeed)
+            : TreeSettings.create(
+                TreeSettings.DEFAULT_FANOUT,
+                TreeSettings.DEFAULT_COHORT_SIZE,
+                TreeSettings.DEFAULT_MIN_MOVERS,
+                defaultSeed);
     return new TreeSettings(
-        shape.fanout(),
-        shape.cohortSize(),
-        shape.minMovers(),
-        shape.seed(),
+        requireNonNullElse(fanout, shape.fanout()),
+        requireNonNullElse(cohortSize, shape.cohortSize()),
+        requireNonNullElse(minMovers, shape.minMovers()),
+        requireNonNullElse(seed, shape.seed()),
         requireNonNullElse(subtreeFeedback, shape.subtreeFeedback()),
         requireNonNullElse(relays, shape.relays()),
         requireNonNullElse(closeFraction, shape.closeFraction()));
   }
 
   public SearchSettings createSearchSettings() {
-    SearchSettings defaults = SearchSettings.create(Objective.of(requireNonNullElse(cost, "peak")));
+    SearchSettings defaults = SearchSettings.create(createObjective());
     return new SearchSettings(
         defaults.objective(),
         requireNonNullElse(maxIterations, defaults.maxIterations()),
-        requireNonNullElse(comfortPhase, defaults.comfortPhase()));
+        requireNonNullElse(comfortPhase, defaults.comfortPhase()),
+        selectMethod());
+  }
+
+  private Objective createObjective() {
+    String name = requireNonNullElse(cost, "peak");
+    if (name.equals("price") ? targetWatts != null : prices != null) {
+      throw new IllegalArgumentException(
+          "cost \"" + name + "\" takes no " + (name.equals("price") ? "target" : "prices"));
+    }
+    long[] absent = new long[0];
+    return new Objective(
+        name,
+        prices == null
+            ? requireNonNullElse(targetWatts, absent)
+            : Arrays.stream(prices).mapToLong(RunOptions::convertPrice).toArray(),
+        new Weights(
+            requireNonNullElse(alpha, 0.0),
+            requireNonNullElse(beta, 0.0),
+            requireNonNullElse(costUnitWatts, Weights.NONE.unitWatts()),
+            Weights.NONE.agentCount()),
+        new Limits(
+            requireNonNullElse(lowerLimitWatts, absent),
+            requireNonNullElse(upperLimitWatts, absent)));
+  }
+
+  private static long convertPrice(double price) {
+    if (!Double.isFinite(price)) {
+      throw new IllegalArgumentException("prices contains " + price + ", expected finite numbers");
+    }
+    return Math.round(price * Objective.PRICE_SCALE);
+  }
+
+  private SearchSettings.Method selectMethod() {
+    boolean reshuffles = Boolean.TRUE.equals(reshuffle);
+    if (Boolean.TRUE.equals(classic)) {
+      return reshuffles ? SearchSettings.Method.CLASSIC_RESHUFFLED : SearchSettings.Method.CLASSIC;
+    }
+    if (reshuffles) {
+      throw new IllegalArgumentException(
+          "reshuffle requires classic; a private run redraws its cohorts by itself");
+    }
+    return SearchSettings.Method.PRIVATE;
   }
 }

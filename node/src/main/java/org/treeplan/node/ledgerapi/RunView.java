@@ -7,6 +7,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.protocol.run.TreeSettings;
 
 /**
@@ -39,6 +40,7 @@ public record RunView(
     @Nullable Long peakWatts,
     @Nullable Long lowerBoundWatts,
     @Nullable Double certifiedGap,
+    List<Limits.Violation> limitViolations,
     TreeSettings settings,
     Tree tree) {
   /** The response of {@code GET /v1/runs}, newest first. */

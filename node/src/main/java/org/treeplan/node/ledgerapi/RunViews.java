@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ final class RunViews {
         (double) Aggregate.getLocalCost(total)
             / Aggregate.LOCAL_COST_SCALE
             / Math.max(1, planCount),
-        Aggregate.getMovedCount(total));
+        Aggregate.getMovedCount(total),
+        run.request().search().objective().limits().findViolations(total));
   }
 
   static RunView createRunView(RunStatus run, LedgerState state) {
@@ -80,6 +82,9 @@ final class RunViews {
         peak,
         bound,
         computeGap(baselinePeak, peak, bound),
+        latest
+            .map(round -> request.search().objective().limits().findViolations(round.total()))
+            .orElse(List.of()),
         request.tree(),
         state.readRegistry(registry -> createTreeView(run, registry)));
   }

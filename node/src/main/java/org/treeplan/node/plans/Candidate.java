@@ -3,6 +3,7 @@ package org.treeplan.node.plans;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 
@@ -31,7 +32,7 @@ record Candidate(int[] watts, long localCost, boolean isDefault, Submission.Anno
   }
 
   /** Combines {@code candidates}. The default plan is the marked one, or else the first. */
-  static Submission createSubmission(List<Candidate> candidates) {
+  static Submission createSubmission(List<Candidate> candidates, Optional<Double> beta) {
     PlanValues.checkPlanCount(candidates.size());
     int[] defaults =
         IntStream.range(0, candidates.size())
@@ -45,7 +46,8 @@ record Candidate(int[] watts, long localCost, boolean isDefault, Submission.Anno
         new PlanSet(
             candidates.stream().map(Candidate::watts).toArray(int[][]::new),
             candidates.stream().mapToLong(Candidate::localCost).toArray(),
-            defaults.length == 0 ? 0 : defaults[0]),
+            defaults.length == 0 ? 0 : defaults[0],
+            beta),
         candidates.stream().map(Candidate::annotation).toList());
   }
 

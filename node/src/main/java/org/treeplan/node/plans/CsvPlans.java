@@ -79,7 +79,7 @@ public final class CsvPlans {
         addSpreadsheetPlans(table, candidates);
       }
     }
-    return Candidate.createSubmission(candidates);
+    return Candidate.createSubmission(candidates, Optional.empty());
   }
 
   private Candidate parseEmhassTable(CsvTable table) {

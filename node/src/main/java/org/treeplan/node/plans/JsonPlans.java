@@ -56,11 +56,12 @@ public final class JsonPlans {
     List<JsonNode> plans;
     if (document.has("plan") || document.has("values")) {
       plans = List.of(document);
-    } else if (document.path("plans").isArray() && document.size() == 1) {
+    } else if (document.path("plans").isArray()
+        && document.size() == (document.has("beta") ? 2 : 1)) {
       plans = document.path("plans").valueStream().toList();
     } else {
       throw InputErrors.createError(
-          "expected a JSON object whose only field is the array \"plans\"");
+          "expected a JSON object whose only field is the array \"plans\", besides an optional \"beta\"");
     }
     PlanValues.checkPlanCount(plans.size());
     var candidates = new ArrayList<Candidate>();
@@ -70,7 +71,8 @@ public final class JsonPlans {
               Candidate.describePlan(candidates.size(), plan.path("id").asText("")),
               () -> parsePlan(plan)));
     }
-    return Candidate.createSubmission(candidates);
+    return Candidate.createSubmission(
+        candidates, findText(document, "beta").map(PlanValues::parseBeta));
   }
 
   private static JsonNode readDocument(byte[] body) {

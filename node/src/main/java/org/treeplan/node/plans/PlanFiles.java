@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.treeplan.core.plan.PlanSet;
@@ -13,12 +14,14 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Reads I-EPOS plan files: {@code agent_<id>.plans}, with one {@code local_cost:v0,v1,...} per
- * line. The first plan is the default. Invalid input throws a {@link RefusedException} that names
- * the file, the line and the cause.
+ * line. The first plan is the default. A line {@code beta=X} sets the agent's own beta. Invalid
+ * input throws a {@link RefusedException} that names the file, the line and the cause.
  */
 public final class PlanFiles {
   /** The largest magnitude of a value: five times a large industrial site of 20 MW. */
   public static final int MAX_WATTS = 100_000_000;
+
+  public static final String BETA_PREFIX = "beta=";
 
   private static final String PREFIX = "agent_";
   private static final String SUFFIX = ".plans";
@@ -56,6 +59,7 @@ public final class PlanFiles {
   public static PlanSet readPlans(Path file, double wattsPerUnit) {
     var watts = new ArrayList<int[]>();
     var costs = LongStream.builder();
+    Optional<Double> beta = Optional.empty();
     int lineNumber = 0;
     for (String line : readText(file).lines().toList()) {
       lineNumber++;
@@ -63,6 +67,10 @@ public final class PlanFiles {
         continue;
       }
       try {
+        if (line.startsWith(BETA_PREFIX)) {
+          beta = Optional.of(PlanValues.parseBeta(line.substring(BETA_PREFIX.length())));
+          continue;
+        }
         PlanValues.checkPlanCount(watts.size() + 1);
         int colon = line.indexOf(':');
         if (colon < 0) {
@@ -87,7 +95,7 @@ public final class PlanFiles {
       throw InputErrors.createError(
           file + ", line 1: found no plans, expected local_cost:v0,v1,...");
     }
-    return new PlanSet(watts.toArray(int[][]::new), costs.build().toArray(), 0);
+    return new PlanSet(watts.toArray(int[][]::new), costs.build().toArray(), 0, beta);
   }
 
   private static String readText(Path file) {

@@ -16,7 +16,7 @@ public final class PlanValues {
     return new String(bytes, StandardCharsets.UTF_8).replace("\uFEFF", "");
   }
 
-  private static double parseNumber(String text) {
+  public static double parseNumber(String text) {
     return parseNumber(text.toCharArray(), 0, text.length());
   }
 
@@ -75,6 +75,14 @@ public final class PlanValues {
   /** Parses a local cost into millionths. */
   static long parseLocalCost(String text) {
     return InputErrors.parseAt("local cost", () -> scaleLocalCost(parseNumber(text)));
+  }
+
+  static double parseBeta(String text) {
+    double beta = InputErrors.parseAt("beta", () -> parseNumber(text));
+    if (beta < 0 || beta > 1) {
+      throw InputErrors.createError("beta is " + beta + ", expected 0 to 1");
+    }
+    return beta;
   }
 
   private static long scaleLocalCost(double cost) {

@@ -23,12 +23,12 @@ import org.treeplan.node.storage.DurableFiles;
  * <pre>
  * frame: | "TPS" (3) | format version (1) | entry length (4) | CRC-32C of entry (4) | entry |
  * entry: | entries in file (4) | agent (4) | plan count (4) | slot count (4) | default index (4) |
- *        | per plan: local cost (8), watts (4 each) | annotations, if any |
+ *        | beta (8; NaN if absent) | per plan: local cost (8), watts (4 each) | annotations, if any |
  * annotation: | id length (4; -1 if absent) | UTF-8 id | payload length (4) | UTF-8 payload |
  * </pre>
  */
 final class SegmentFile {
-  private static final int MAGIC_AND_VERSION = 0x54505301;
+  private static final int MAGIC_AND_VERSION = 0x54505302;
   private static final int HEADER_BYTES = 12;
 
   private SegmentFile() {}
@@ -82,6 +82,7 @@ final class SegmentFile {
         }) {
       output.writeInt(field);
     }
+    output.writeDouble(plans.getBeta().orElse(Double.NaN));
     byte[] row = new byte[Long.BYTES + Integer.BYTES * plans.getSlotCount()];
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       ByteBuffer.wrap(row)
@@ -100,6 +101,7 @@ final class SegmentFile {
   private static Submission decodeSubmission(ByteBuffer entry) {
     int[][] watts = new int[entry.getInt()][entry.getInt()];
     int defaultIndex = entry.getInt();
+    Optional<Double> beta = Optional.of(entry.getDouble()).filter(value -> !value.isNaN());
     long[] localCosts = new long[watts.length];
     for (int plan = 0; plan < watts.length; plan++) {
       localCosts[plan] = entry.getLong();
@@ -110,7 +112,8 @@ final class SegmentFile {
     while (entry.hasRemaining()) {
       annotations.add(new Submission.Annotation(readText(entry), readText(entry)));
     }
-    return new Submission(new PlanSet(watts, localCosts, defaultIndex), List.copyOf(annotations));
+    return new Submission(
+        new PlanSet(watts, localCosts, defaultIndex, beta), List.copyOf(annotations));
   }
 
   private static void writeText(DataOutputStream output, Optional<String> text) throws IOException {

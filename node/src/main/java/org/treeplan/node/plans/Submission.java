@@ -25,9 +25,10 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
     return annotations.isEmpty() ? Annotation.NONE : annotations.get(planIndex);
   }
 
-  /** Returns whether {@code other} has the same values, local costs and default plan. */
+  /** Returns whether {@code other} has the same values, local costs, beta and default plan. */
   boolean hasPlans(PlanSet other) {
     return plans.getPlanCount() == other.getPlanCount()
+        && plans.getBeta().equals(other.getBeta())
         && plans.getDefaultIndex() == other.getDefaultIndex()
         && IntStream.range(0, plans.getPlanCount())
             .allMatch(

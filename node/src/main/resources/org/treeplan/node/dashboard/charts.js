@@ -71,7 +71,7 @@ function drawLoadChart(run, first, latest) {
 
 function drawConvergenceChart(run, rounds) {
   const isPeak = run.cost === "peak";
-  const costs = rounds.map((round) => (isPeak ? round.peak_watts : Number(round.cost[0])));
+  const costs = rounds.map((round) => (isPeak ? round.peak_watts : Number(round.cost.at(-2))));
   const bound = { ...BOUND_STYLE, points: rounds.map((round) => round.lower_bound_watts) };
   drawChart("convergence-chart", run.id, {
     x: {

@@ -18,6 +18,12 @@ function describeTiming(run, latest, nowMillis) {
   return ["Time to cutoff", remaining, formatTime(run.cutoff, run.time_zone)];
 }
 
+function describeViolations(violations) {
+  const distances = violations.map((slot) => Math.abs(slot.total_watts - slot.limit_watts));
+  const detail = `by up to ${formatPower(Math.max(...distances))}`;
+  return ["Limits not met", `${violations.length} slots`, detail];
+}
+
 function listTiles(run, latest, nowMillis) {
   const pending = "available from round 0";
   const coverage = `bound covers ${formatNumber(latest?.lower_bound_agent_count)} homes`;
@@ -31,6 +37,7 @@ function listTiles(run, latest, nowMillis) {
       run.certified_gap === null ? "no lower bound" : coverage],
     ["Homes joined", formatNumber(run.joined_count), `of ${formatNumber(run.agent_count)}${moved}`],
     describeTiming(run, latest, nowMillis),
+    ...(run.limit_violations.length > 0 ? [describeViolations(run.limit_violations)] : []),
   ];
 }
 

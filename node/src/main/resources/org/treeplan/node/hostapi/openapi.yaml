@@ -42,6 +42,7 @@ paths:
                   required: [plans]
                   additionalProperties: false
                   properties:
+                    beta: {type: number, minimum: 0, maximum: 1, description: "Replaces the run's beta in this home's choice."}
                     plans:
                       type: array
                       minItems: 1

@@ -404,7 +404,19 @@ components:
     RunOptions:
       type: object
       properties:
-        cost: {type: string, default: peak, examples: [peak, variance]}
+        cost:
+          type: string
+          default: peak
+          examples: [peak, variance, target, price, rss, rss-unit-length, rss-min-max, rmse, xcorr]
+        target_watts: {$ref: "#/components/schemas/Watts", description: "For target, rss, rmse and xcorr."}
+        prices: {type: array, items: {type: number}, description: "For price: one per slot."}
+        alpha: {type: number, minimum: 0, maximum: 1, description: Weight of unfairness.}
+        beta: {type: number, minimum: 0, maximum: 1, description: Weight of the mean local cost.}
+        cost_unit_watts: {type: number, default: 1000, description: Unit of power in the weighted sum.}
+        lower_limit_watts: {$ref: "#/components/schemas/Watts"}
+        upper_limit_watts: {$ref: "#/components/schemas/Watts"}
+        classic: {type: boolean, description: "Plain I-EPOS. Reveals plans, so enrolled homes refuse it."}
+        reshuffle: {type: boolean, description: "With classic: continue on a new tree after a stall."}
         fanout: {type: integer, minimum: 1, description: Children per tree node.}
         cohort_size: {type: integer, minimum: 1, description: Agents per tree node.}
         min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum.}
@@ -419,6 +431,7 @@ components:
           minimum: 1
           maximum: 1440
           description: For plans that do not follow the calendar. The slots span 24 hours.
+    Watts: {type: array, items: {type: integer, format: int64}, description: One value per slot.}
     OpenRun:
       allOf: [{$ref: "#/components/schemas/RunOptions"}]
       type: object
@@ -465,6 +478,15 @@ components:
         standard_profile_count: {type: integer}
         mean_local_cost: {type: number, description: Over the agents that are counted at a plan.}
         moved_count: {type: integer, description: Agents at a plan other than their default plan.}
+        limit_violations:
+          type: array
+          description: The slots in which the total is outside the run's limits.
+          items:
+            type: object
+            properties:
+              slot: {type: integer}
+              total_watts: {type: integer, format: int64}
+              limit_watts: {type: integer, format: int64}
     Run:
       type: object
       properties:
@@ -491,6 +513,7 @@ components:
         certified_gap:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound).
+        limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}
     Tree:

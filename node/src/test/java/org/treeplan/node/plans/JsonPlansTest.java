@@ -7,10 +7,13 @@ import static org.treeplan.node.plans.TestDays.createDay;
 import static org.treeplan.node.plans.TestDays.createHourlyRamp;
 import static org.treeplan.node.plans.TestDays.joinItems;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -193,6 +196,17 @@ class JsonPlansTest {
             () -> parsePlans(EMHASS_RESPONSE, EMHASS_RESPONSE.replace(target, replacement)))
         .hasMessageStartingWith("plan 1: ")
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void storesTheHomesOwnBeta(@TempDir Path directory) throws IOException {
+    new PlanStore(directory)
+        .submitPlans(
+            1, "2027-01-12", parseDocument(WINTER, "{'beta':0.25,'plans':[" + PLAN + "]}"));
+    assertThat(new PlanStore(directory).getVersions(1, "2027-01-12").get(0).getBeta())
+        .contains(0.25);
+    assertThatThrownBy(() -> parseDocument(WINTER, "{'beta':2,'plans':[" + PLAN + "]}"))
+        .hasMessage("beta is 2.0, expected 0 to 1");
   }
 
   private static String addFields(String fields) {

@@ -107,7 +107,7 @@ final class RunCatalog {
                 request.date() + "-" + (earlierCount + 1),
                 earlierCount > 0,
                 nowMillis,
-                request,
+                request.withAgentCount((int) roster.streamAgents().count()),
                 roster),
             standardTotal);
     add(run);

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
@@ -71,11 +72,12 @@ public final class Member {
       return createMove(scope, poll, words);
     }
     return scope.kind().isJoin()
-        ? createJoin(scope, energy.get(0), words)
+        ? createJoin(scope, poll, energy.get(0), words)
         : createMaskedReply(words, 0, 0);
   }
 
-  private AgentMessage createJoin(Scope scope, long wattHours, long[] words) {
+  private AgentMessage createJoin(
+      Scope scope, AgentMessage.MemberPoll poll, long wattHours, long[] words) {
     RunRequest request = context.getRequest();
     List<PlanSet> versions = getVersions();
     if (versions.isEmpty() || versions.get(0).getSlotCount() != request.getSlotCount()) {
@@ -83,19 +85,30 @@ public final class Member {
     }
     PlanSet plans = versions.get(0);
     if (loaded == null || !loaded.plans().equals(plans)) {
-      loaded = new LoadedPlans(plans, key.computeDigest(plans), new PlanChooser(plans));
+      loaded =
+          new LoadedPlans(
+              plans,
+              key.computeDigest(plans),
+              new PlanChooser(plans, context.getRequest().search()));
     }
     SelectionKey.Randomness randomness = key.deriveRandomness(scope.iteration());
     SplittableRandom random = new SplittableRandom(randomness.seed());
     boolean randomized =
         scope.kind() == IterationKind.RANDOMIZED_JOIN && random.nextInt(RANDOMIZED_JOIN_ODDS) == 0;
     int planIndex = randomized ? random.nextInt(plans.getPlanCount()) : plans.getDefaultIndex();
+    boolean isClassic = request.search().isClassic();
+    if (isClassic) {
+      planIndex =
+          ClassicChooser.choosePlan(
+              request.search().objective(), plans, poll.signal().orElseThrow().total());
+    }
     int[] profile = StandardProfile.computeWatts(request.profileShape(), wattHours);
     plans.addTo(words, planIndex, 1);
     for (int slot = 0; slot < profile.length; slot++) {
       words[slot] -= profile[slot];
     }
-    ReplyLayout.setHeader(words, new long[0], !Arrays.equals(profile, plans.getWatts(planIndex)));
+    ReplyLayout.setHeader(
+        words, new long[0], isClassic || !Arrays.equals(profile, plans.getWatts(planIndex)));
     return createMaskedReply(words, planIndex ^ randomness.pad(), loaded.digest());
   }
 
@@ -104,7 +117,12 @@ public final class Member {
     if (loaded == null || loaded.digest() != token.digest()) {
       loaded =
           key.findPlans(getVersions(), token)
-              .map(plans -> new LoadedPlans(plans, token.digest(), new PlanChooser(plans)))
+              .map(
+                  plans ->
+                      new LoadedPlans(
+                          plans,
+                          token.digest(),
+                          new PlanChooser(plans, context.getRequest().search())))
               .orElse(null);
     }
     if (loaded == null) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.Command;
@@ -33,6 +34,7 @@ final class JoinLoop {
 
   private final Epoch epoch;
   private final TreeDriver tree;
+  private final Optional<Signal> signal;
   private final Runnable onProgress;
   private final List<JoinBatch> recordedBatches;
   private final BitSet unjoined = new BitSet();
@@ -46,8 +48,18 @@ final class JoinLoop {
   private boolean running;
   private boolean exhausted;
 
-  /** Creates a stopped loop. {@code onProgress} runs after each attempt. */
-  JoinLoop(Epoch epoch, TreeDriver tree, List<JoinBatch> recordedBatches, Runnable onProgress) {
+  /**
+   * Creates a stopped loop. {@code onProgress} runs after each attempt.
+   *
+   * @param signal present if members choose the plan at which they join
+   */
+  JoinLoop(
+      Epoch epoch,
+      TreeDriver tree,
+      List<JoinBatch> recordedBatches,
+      Optional<Signal> signal,
+      Runnable onProgress) {
+    this.signal = signal;
     this.epoch = epoch;
     this.tree = tree;
     this.onProgress = onProgress;
@@ -111,8 +123,7 @@ final class JoinLoop {
     Timing timing =
         tree.getLatency().createLongTiming(Math.min(timeoutLimitNanos, getRemainingNanos() / 5));
     tree.startIteration(
-        new TreeDriver.Order(
-            kind, Optional.empty(), timing, Optional.of(polled), deferredCounts, false),
+        new TreeDriver.Order(kind, signal, timing, Optional.of(polled), deferredCounts, false),
         this::recordJoiners);
   }
 

@@ -96,7 +96,13 @@ final class Root {
     tree = new TreeDriver(epoch, rootCollectors, saved.checkpoint(), saved.lastHealth());
     state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
     warmUp = new WarmUp(epoch, tree);
-    joins = new JoinLoop(epoch, tree, saved.joinBatches(), this::advance);
+    joins =
+        new JoinLoop(
+            epoch,
+            tree,
+            saved.joinBatches(),
+            Controller.createJoinSignal(request.search(), request.getSlotCount()),
+            this::advance);
     absences = new AbsenceMonitor(epoch, tree, this::finishProbe);
     absences.recordIteration(state.copyJoinedAgents(), new BitSet());
     controller = createController(saved.checkpoint());
@@ -247,7 +253,7 @@ final class Root {
           }
           applyMoves(result);
           propose(rounds);
-          if (tree.redrawIfExhausted()) {
+          if (tree.redrawIfNeeded(controller.needsReshuffle())) {
             warmUp.repeatKeyAgreement();
           }
           finishStep(step);

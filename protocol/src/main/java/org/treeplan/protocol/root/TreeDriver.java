@@ -215,19 +215,19 @@ final class TreeDriver {
   }
 
   /**
-   * Draws new cohorts if the current ones have been opened often enough, and returns whether it
-   * did.
+   * Draws new cohorts if the search has {@code stalled} or the current ones have been opened often
+   * enough, and returns whether it did.
    */
-  boolean redrawIfExhausted() {
+  boolean redrawIfNeeded(boolean stalled) {
     boolean exhausted =
         context.getRequest().tree().minMovers() > 1
             && layoutIterationCount >= ITERATIONS_PER_MEMBER * topology.getMemberCount(0);
-    if (exhausted) {
+    if (stalled || exhausted) {
       layout = findLayout(layout + 1);
       topology = context.getTopology(layout);
       resetCohorts();
     }
-    return exhausted;
+    return stalled || exhausted;
   }
 
   void sendTokens(Scope scope, int collector, TokenTable tokens) {

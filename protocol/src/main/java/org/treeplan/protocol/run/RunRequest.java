@@ -21,6 +21,25 @@ public record RunRequest(
     boolean finalizeWhenConverged,
     TreeSettings tree,
     SearchSettings search) {
+  public RunRequest {
+    tree.requireSupport(search);
+  }
+
+  public RunRequest withAgentCount(int agentCount) {
+    return new RunRequest(
+        nonce,
+        date,
+        timeZone,
+        dayStartMillis,
+        slotSeconds,
+        profileShape,
+        startAtMillis,
+        cutoffMillis,
+        finalizeWhenConverged,
+        tree,
+        search.withAgentCount(agentCount));
+  }
+
   public int getSlotCount() {
     return profileShape.length;
   }

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.run;
 
+import org.treeplan.core.optimize.SearchSettings;
+
 /**
  * The shape and timing of a run's tree.
  *
@@ -20,9 +22,13 @@ public record TreeSettings(
     boolean relays,
     double closeFraction) {
   public static final int DEFAULT_FANOUT = 12;
+  public static final int DEFAULT_CLASSIC_FANOUT = 4;
   public static final int DEFAULT_COHORT_SIZE = 512;
   public static final int DEFAULT_MIN_MOVERS = 32;
   public static final double DEFAULT_CLOSE_FRACTION = 0.75;
+
+  /** The lowest floor that a home can enroll with, so that it refuses every classic run. */
+  public static final int MIN_ENROLLED_FLOOR = 2;
 
   public TreeSettings {
     requirePositive("fanout", fanout);
@@ -38,6 +44,20 @@ public record TreeSettings(
   public static TreeSettings create(int fanout, int cohortSize, int minMovers, long seed) {
     return new TreeSettings(
         fanout, cohortSize, minMovers, seed, false, true, DEFAULT_CLOSE_FRACTION);
+  }
+
+  /** Returns the tree of plain I-EPOS: one agent per node, which decides after its subtree. */
+  public static TreeSettings createClassic(int fanout, long seed) {
+    return new TreeSettings(fanout, 1, 1, seed, true, false, 1);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code search} can run on this tree. */
+  public void requireSupport(SearchSettings search) {
+    if (search.isClassic() && (cohortSize != 1 || minMovers != 1 || !subtreeFeedback)) {
+      throw new IllegalArgumentException(
+          "cohort_size is %s, min_movers is %s and subtree_feedback is %s; classic requires 1, 1 and true"
+              .formatted(cohortSize, minMovers, subtreeFeedback));
+    }
   }
 
   /** Returns whether a sum of {@code addendCount} private values may be opened. */

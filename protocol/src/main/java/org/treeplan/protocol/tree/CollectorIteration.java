@@ -199,7 +199,7 @@ final class CollectorIteration {
             ReplyLayout.getBody(poll.getSum().getWords()),
             ReplyLayout.getMoverCount(header),
             ownCohort);
-    if (settings.canOpen(batch.moverCount()) && !scope.kind().isJoin()) {
+    if (settings.canOpen(batch.moverCount()) && !isMaskedJoin()) {
       stage = Stage.OPENING;
       openPool(ownCohort, batch, this::awaitChildren);
       return;
@@ -358,6 +358,11 @@ final class CollectorIteration {
       }
       context.send(scope, team.getHolder(side), message);
     }
+  }
+
+  /** A classic join carries a signal and is opened at every node, like a move. */
+  private boolean isMaskedJoin() {
+    return scope.kind().isJoin() && !context.getRequest().search().isClassic();
   }
 
   private boolean awaitsSubtree() {

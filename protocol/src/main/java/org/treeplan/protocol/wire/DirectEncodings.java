@@ -86,6 +86,8 @@ final class DirectEncodings {
       output.writeFloat(signal.dampingPerWatt());
       output.writeFloat(signal.localCostPrice());
       output.writeInts(signal.boundWeights());
+      output.writeFloat(signal.localTermPrice());
+      output.writeLongs(signal.total());
     }
     output.writeVarint(poll.token().iteration());
     output.writeByte(poll.token().ciphertext());
@@ -102,7 +104,9 @@ final class DirectEncodings {
                     readFloat(input),
                     readFloat(input),
                     readFloat(input),
-                    readInts(input))),
+                    readInts(input),
+                    readFloat(input),
+                    readLongs(input))),
         new Token(readVarint(input), readByte(input), readVarint(input)));
   }
 

@@ -71,7 +71,7 @@ final class RunMeasurement {
     List<AgentEntry> selections = run.fetchVerifiedSelections(rounds.get(rounds.size() - 1));
     hostFetchMillis = (System.nanoTime() - fetchStartNanos) / 1e6;
     workload.verifySelections(selections);
-    result = new SolveResult(status, rounds, selections);
+    result = new SolveResult(run, status, rounds, selections);
     cpuTime =
         cpu.getCpuTime(
             getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));

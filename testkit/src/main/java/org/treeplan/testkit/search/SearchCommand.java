@@ -16,6 +16,7 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.protocol.model.SearchModel;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;

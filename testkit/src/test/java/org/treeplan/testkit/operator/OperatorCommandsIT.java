@@ -2,7 +2,11 @@ package org.treeplan.testkit.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -13,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.ledgerapi.OpenRunBody;
 
 @Timeout(600)
 class OperatorCommandsIT {
@@ -64,6 +69,35 @@ class OperatorCommandsIT {
         .contains("Revision=\"2\"");
     assertThat(cluster.runCommand("export --run " + DATE + "-3").exitStatus()).isEqualTo(1);
     assertThat(cluster.readOutput("status")).contains("leader", DATE + "-3");
+  }
+
+  @Test
+  void reportsUnmetLimitsAndNoHomeJoinsAClassicRun(@TempDir Path directory) throws Exception {
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      OperatorCluster homes = new OperatorCluster(directory, 200, 1, cleanup);
+      Path limits = Files.writeString(directory.resolve("limits"), "-1000\n".repeat(96));
+      var result =
+          homes.runCommand(
+              "run --cutoff PT4M --finalize converged --max-iterations 5 --wait --beta 0.1 --cost-unit MW --date "
+                  + DATE,
+              "--upper-limit=" + limits);
+      assertThat(result.output())
+          .as(result.errorOutput())
+          .contains("200 of 200 joined", "NOT MET in 96 slots", "limit of -1000000000 W");
+
+      OpenRunBody classic = new OpenRunBody();
+      classic.date = LocalDate.parse(DATE);
+      classic.startAt = OffsetDateTime.now(ZoneId.of("UTC")).plusSeconds(5);
+      classic.cutoff = classic.startAt.plusMinutes(4);
+      classic.classic = true;
+      RunClient runs = new RunClient(homes.ledger);
+      String id = runs.openRun(classic);
+      while (runs.getRun(id).latestRound() == null) {
+        Thread.sleep(100);
+      }
+      assertThat(runs.getRun(id).joinedCount()).isZero();
+      assertThat(runs.getRun(id).tree().replyCount()).isZero();
+    }
   }
 
   @Test

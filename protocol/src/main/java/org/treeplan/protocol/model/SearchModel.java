@@ -1,4 +1,4 @@
-package org.treeplan.testkit.search;
+package org.treeplan.protocol.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.Controller;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.MemberSignal;
@@ -54,6 +55,7 @@ public final class SearchModel {
   private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
   private Controller controller;
   private long[] committedTotal;
+  private int[] committedSelections;
   private List<long[]> offeredDeltas = List.of();
   private IntPredicate isAbsent = agent -> false;
   private double dropRate;
@@ -64,20 +66,31 @@ public final class SearchModel {
   /** The first {@code joinedCount} agents start at their default plans; the others count as 0. */
   public SearchModel(
       List<PlanSet> plans, int joinedCount, SearchSettings search, TreeSettings settings) {
+    settings.requireSupport(search);
+    if (plans.stream().map(PlanSet::getSlotCount).distinct().count() != 1) {
+      throw new IllegalArgumentException("plans is empty or its slot counts differ");
+    }
+    search.objective().validate(plans.get(0).getSlotCount());
     this.plans = plans;
-    this.search = search;
+    this.search = search.withAgentCount(plans.size());
     this.settings = settings;
-    choosers = plans.stream().map(PlanChooser::new).toList();
+    choosers = plans.stream().map(planSet -> new PlanChooser(planSet, this.search)).toList();
     tree = new CohortTree(Topology.computeCohortCount(plans.size(), settings), settings.fanout());
-    approver = new Approver(search);
+    approver = new Approver(this.search);
     random = new SplittableRandom(settings.seed());
     shuffledAgents = new ArrayList<>(IntStream.range(0, plans.size()).boxed().toList());
     Collections.shuffle(shuffledAgents, new Random(settings.seed()));
     selections = plans.stream().mapToInt(PlanSet::getDefaultIndex).toArray();
     proposedSelections = selections.clone();
     total = new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
-    addDefaultPlans(joinedCount);
+    if (search.isClassic()) {
+      Aggregate.add(total, joinSubtree(0));
+      this.joinedCount = plans.size();
+    } else {
+      addDefaultPlans(joinedCount);
+    }
     committedTotal = total.clone();
+    committedSelections = selections.clone();
     controller = createController(Optional.empty());
   }
 
@@ -94,6 +107,7 @@ public final class SearchModel {
   public void joinRemainingAgents() {
     addDefaultPlans(plans.size());
     committedTotal = total.clone();
+    committedSelections = selections.clone();
     controller.resume();
   }
 
@@ -110,6 +124,11 @@ public final class SearchModel {
 
   public long[] getCommittedTotal() {
     return committedTotal.clone();
+  }
+
+  /** Returns the plan index of each agent in the committed total. */
+  public int[] getCommittedSelections() {
+    return committedSelections.clone();
   }
 
   /** Returns the committed total after each iteration. */
@@ -141,9 +160,13 @@ public final class SearchModel {
             moverCount,
             statistics.clone(),
             joinedCount));
+    if (controller.needsReshuffle()) {
+      Collections.shuffle(shuffledAgents, new Random(random.nextLong()));
+    }
     Objective objective = search.objective();
     if (objective.computeCost(total).compareTo(objective.computeCost(committedTotal)) <= 0) {
       committedTotal = total.clone();
+      committedSelections = selections.clone();
     }
   }
 
@@ -173,6 +196,16 @@ public final class SearchModel {
       pool = createBatch();
     }
     return new Report(approveBatches(cohort, signal, offered), pool);
+  }
+
+  /** Runs the first classic iteration, in which each agent sees only the sum of its subtree. */
+  private long[] joinSubtree(int cohort) {
+    long[] sum = new long[total.length];
+    tree.getChildren(cohort).stream().forEach(child -> Aggregate.add(sum, joinSubtree(child)));
+    int agent = shuffledAgents.get(cohort);
+    selections[agent] = ClassicChooser.choosePlan(search.objective(), plans.get(agent), sum);
+    plans.get(agent).addTo(sum, selections[agent], 1);
+    return sum;
   }
 
   private Batch pollMembers(int cohort, MemberSignal signal) {

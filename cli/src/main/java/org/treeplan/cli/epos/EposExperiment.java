@@ -1,0 +1,210 @@
+package org.treeplan.cli.epos;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.treeplan.cli.solve.ProgressLog;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.plans.PlanFiles;
+
+/** Translates an I-EPOS configuration and its data set into plan files and run options. */
+public final class EposExperiment {
+  private final EposProperties properties;
+  private final Path rootDirectory;
+  private final Path datasetDirectory;
+  private final List<Path> planFiles;
+  private final int slotCount;
+  private final double scale;
+
+  /** Reads the experiment; {@code rootDirectory} is I-EPOS's working directory. */
+  public EposExperiment(Path rootDirectory, Path configFile) throws IOException {
+    this.rootDirectory = rootDirectory;
+    properties = new EposProperties(configFile);
+    datasetDirectory = rootDirectory.resolve("datasets").resolve(properties.getText("dataset", ""));
+    planFiles =
+        PlanFiles.listFiles(datasetDirectory).values().stream()
+            .limit(properties.getInteger("numAgents", 100, 1))
+            .toList();
+    slotCount = PlanFiles.readPlans(planFiles.get(0), 1).getSlotCount();
+    if (properties.getInteger("planDim", slotCount, 1) != slotCount) {
+      throw properties.createError("planDim", slotCount + " as in " + planFiles.get(0));
+    }
+    int maxMagnitude =
+        planFiles.parallelStream()
+            .map(file -> PlanFiles.readPlans(file, 1))
+            .flatMapToInt(
+                plans ->
+                    IntStream.range(0, plans.getPlanCount())
+                        .flatMap(plan -> Arrays.stream(plans.getWatts(plan))))
+            .map(Math::abs)
+            .max()
+            .orElseThrow();
+    scale = Math.pow(10, Math.floor(Math.log10(PlanFiles.MAX_WATTS / (maxMagnitude + 1.0))));
+  }
+
+  /** Returns the largest power of ten by which the plans can be multiplied before rounding. */
+  public double getScale() {
+    return scale;
+  }
+
+  public int getSimulationCount() {
+    return properties.getInteger("numSimulations", 1, 1);
+  }
+
+  /** Writes the configured agents' plans, local costs and betas to {@code directory}. */
+  public void writePlanFiles(Path directory) throws IOException {
+    String localCostFunction = properties.getChoice("localCostFunction", "INDEX", "DISC", "PREF");
+    int planCount = properties.getInteger("numPlans", 16, 1);
+    Map<Path, Double> betasByFile = readBetas();
+    for (Path file : planFiles) {
+      List<String> lines = new ArrayList<>();
+      for (String line :
+          CurveFile.readText(file)
+              .lines()
+              .filter(text -> !text.isBlank())
+              .limit(planCount)
+              .toList()) {
+        int colon = Math.max(line.indexOf(':'), 0);
+        double score = CurveFile.parseRow(file + ", score", line.substring(0, colon))[0];
+        double localCost =
+            switch (localCostFunction) {
+              case "INDEX" -> lines.size();
+              case "DISC" -> score;
+              default -> 1 - score;
+            };
+        lines.add(localCost + line.substring(colon));
+      }
+      if (betasByFile.containsKey(file)) {
+        lines.add(PlanFiles.BETA_PREFIX + betasByFile.get(file));
+      }
+      Files.write(directory.resolve(file.getFileName()), lines);
+    }
+  }
+
+  /** Returns the settings of the simulation with index {@code simulation}. */
+  public OpenRunBody createSettings(int simulation) throws IOException {
+    OpenRunBody settings = new OpenRunBody();
+    settings.classic = true;
+    settings.reshuffle =
+        !properties
+            .getChoice("strategy", "never", "periodically", "convergence", "globalCostReduction")
+            .equals("never");
+    settings.fanout = properties.getInteger("numChildren", 2, 1);
+    // I-EPOS counts iteration 0, which here is the join.
+    settings.maxIterations = properties.getInteger("numIterations", 20, 2) - 1;
+    settings.seed = ((long) properties.getInteger("shuffle", 0, 0) << Integer.SIZE) + simulation;
+    settings.alpha = readWeights()[0];
+    settings.beta = readWeights()[1];
+    settings.costUnitWatts = scale;
+    String cost = properties.getChoice("globalCostFunction", "VAR", "RSS", "RMSE", "XCORR");
+    String scaling =
+        cost.equals("RSS")
+            ? properties.getChoice("scaling", "STD", "UNIT-LENGTH", "MIN-MAX")
+            : "STD";
+    if (cost.equals("VAR")) {
+      settings.cost = "variance";
+    } else {
+      settings.cost =
+          (scaling.equals("STD") ? cost : cost + "-" + scaling).toLowerCase(Locale.ROOT);
+      Path targetFile = findTargetFile();
+      ProgressLog.printStep("The target is " + targetFile);
+      settings.targetWatts =
+          CurveFile.convertToWatts(
+              Arrays.stream(CurveFile.readValues(targetFile)).limit(slotCount).toArray(), scale);
+    }
+    if (properties.getChoice("constraint", "SOFT", "HARD_PLANS").equals("HARD_PLANS")) {
+      applyLimits(settings);
+    }
+    return settings;
+  }
+
+  private double[] readWeights() {
+    double[] weights = properties.getNumbers("weightsString", "0,0");
+    if (weights.length != 2) {
+      throw properties.createError("weightsString", "alpha,beta");
+    }
+    return weights;
+  }
+
+  private Map<Path, Double> readBetas() throws IOException {
+    Map<Path, Double> betasByFile = new HashMap<>();
+    if (properties.getChoice("behaviours", "same", "different").equals("different")) {
+      Path file = resolveFile("agentsBehavioursPath", "behaviours.csv");
+      for (double[] row : CurveFile.readRows(file)) {
+        if (row.length != 3 || row[1] != readWeights()[0] || row[2] < 0 || row[2] > 1) {
+          throw new IllegalArgumentException(
+              "%s has the row %s, expected an agent index, the alpha of weightsString and a beta from 0 to 1"
+                  .formatted(file, Arrays.toString(row)));
+        }
+        betasByFile.put(PlanFiles.getFile(datasetDirectory, Long.toString((long) row[0])), row[2]);
+      }
+    }
+    return betasByFile;
+  }
+
+  private Path findTargetFile() throws IOException {
+    Path configured = rootDirectory.resolve(properties.getText("goalSignalPath", "default"));
+    if (Files.isRegularFile(configured)) {
+      return configured;
+    }
+    try (Stream<Path> files = Files.list(datasetDirectory)) {
+      return files
+          .filter(file -> file.toString().endsWith(".target"))
+          .min(Comparator.naturalOrder())
+          .orElseThrow(
+              () ->
+                  properties.createError(
+                      "goalSignalPath", "a file, or a .target file in " + datasetDirectory));
+    }
+  }
+
+  /** Reads pairs of rows: limits, then per slot 0 (none), 1 (upper), 2 (lower) or 3 (both). */
+  private void applyLimits(OpenRunBody settings) throws IOException {
+    Path file = resolveFile("constraintPlansPath", "hard-constraints-plans.csv");
+    List<double[]> rows = CurveFile.readRows(file);
+    if (rows.size() % 2 != 0 || rows.stream().anyMatch(row -> row.length != slotCount)) {
+      throw new IllegalArgumentException(
+          file
+              + ": expected pairs of rows with "
+              + slotCount
+              + " limits and "
+              + slotCount
+              + " comparison codes");
+    }
+    long[] upper = LongStream.generate(() -> Objective.MAX_CURVE_VALUE).limit(slotCount).toArray();
+    long[] lower = Arrays.stream(upper).map(Math::negateExact).toArray();
+    for (int row = 0; row < rows.size(); row += 2) {
+      long[] limits = CurveFile.convertToWatts(rows.get(row), scale);
+      for (int slot = 0; slot < slotCount; slot++) {
+        double code = rows.get(row + 1)[slot];
+        if (code != 0 && code != 1 && code != 2 && code != 3) {
+          throw new IllegalArgumentException(
+              "%s: the comparison code of slot %s is %s, expected 0, 1, 2 or 3"
+                  .formatted(file, slot, code));
+        }
+        upper[slot] = code == 1 || code == 3 ? Math.min(upper[slot], limits[slot]) : upper[slot];
+        lower[slot] = code >= 2 ? Math.max(lower[slot], limits[slot]) : lower[slot];
+      }
+    }
+    settings.lowerLimitWatts = lower;
+    settings.upperLimitWatts = upper;
+  }
+
+  private Path resolveFile(String key, String defaultName) {
+    String value = properties.getText(key, "default");
+    return value.equals("default")
+        ? datasetDirectory.resolve(defaultName)
+        : rootDirectory.resolve(value);
+  }
+}
