@@ -14,6 +14,16 @@ final class ProcessCommands {
   /** Plans exist in several copies while a host parses, encodes and stores them. */
   private static final int PLAN_HEAP_FACTOR = 6;
 
+  /**
+   * With the default limits, C2 takes a quarter of a first run's CPU
+   * (journal/0006-cpu-per-agent.md).
+   */
+  private static final List<String> HOST_JIT_OPTIONS =
+      List.of("-XX:FreqInlineSize=80", "-XX:InlineSmallCode=700");
+
+  /** A local replica stops before C2's code repays its compile time. */
+  private static final List<String> REPLICA_JIT_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+
   private final ClusterSpec spec;
 
   ProcessCommands(ClusterSpec spec) {
@@ -40,6 +50,7 @@ final class ProcessCommands {
   private List<String> createCommand(
       String subcommand, ProcessDirectory directory, long dataHeapBytes) {
     List<String> jvmOptions = computeJvmOptions(BASE_HEAP_BYTES + dataHeapBytes);
+    jvmOptions.addAll(subcommand.equals("host") ? HOST_JIT_OPTIONS : REPLICA_JIT_OPTIONS);
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);

@@ -7,7 +7,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 
 /**
- * A member's choice among its own plans. Immutable.
+ * A member's choice among its own plans. Thread-safe.
  *
  * <p>Reading the full plans is bound by memory latency, so a typical plan set is cached in about 1
  * KB: its differences from the first plan and its pairwise distances
@@ -20,6 +20,7 @@ public final class PlanChooser {
   private static final double MIN_DAMPING_FACTOR = 0.1;
   private static final int MAX_CACHED_PLAN_COUNT = 20;
   private static final int MAX_CACHED_ENTRY_COUNT = 640;
+  private static final int INTS_PER_CACHE_LINE = 16;
   private static final int SLOT_BITS = 11;
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
 
@@ -39,6 +40,12 @@ public final class PlanChooser {
 
   /** The lower triangle of the squared distances between plans; empty if {@link #entries} is. */
   private final float[] squaredDistances;
+
+  private final long[] localCosts;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchCache}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSink;
 
   public PlanChooser(PlanSet plans, SearchSettings settings) {
     this.settings = settings;
@@ -62,6 +69,8 @@ public final class PlanChooser {
       length++;
     }
     amplitude = maxDifference;
+    localCosts = new long[planCount];
+    Arrays.setAll(localCosts, plans::getLocalCost);
     boolean isCached =
         planCount <= MAX_CACHED_PLAN_COUNT
             && length < buffer.length
@@ -87,6 +96,7 @@ public final class PlanChooser {
       statistics[0] = 0;
       return ClassicChooser.choosePlan(settings.objective(), plans, otherTotal);
     }
+    prefetchCache();
     double damping =
         (MIN_DAMPING_FACTOR + new SplittableRandom(privateRandomSeed).nextDouble())
             * ((double) signal.damping() / amplitude + signal.dampingPerWatt());
@@ -123,8 +133,7 @@ public final class PlanChooser {
       regret = Math.max(regret, workingWeight - weight);
       double score =
           (double) (price - workingPrice)
-              + (double) signal.localCostPrice()
-                  * (plans.getLocalCost(plan) - plans.getLocalCost(workingIndex));
+              + (double) signal.localCostPrice() * (localCosts[plan] - localCosts[workingIndex]);
       if (!ownWeights.isZero()) {
         score +=
             signal.localTermPrice() * computeLocalTermChange(signal.total(), workingIndex, plan);
@@ -142,7 +151,7 @@ public final class PlanChooser {
           bestIndex = plan;
         }
       }
-      plan = plan + 1 == plans.getPlanCount() ? 0 : plan + 1;
+      plan = plan + 1 == localCosts.length ? 0 : plan + 1;
     } while (plan != workingIndex);
     statistics[0] = needsRegret ? Certifier.encodeRegret(regret) : 0;
     return bestIndex;
@@ -155,6 +164,18 @@ public final class PlanChooser {
             sum + plans.getLocalCost(plan) - plans.getLocalCost(workingIndex),
             squareSum + plans.getSquaredLocalCost(plan) - plans.getSquaredLocalCost(workingIndex))
         - ownWeights.computeLocalTerms(sum, squareSum);
+  }
+
+  /** Loads each cache line once, so that the misses overlap instead of following each other. */
+  private void prefetchCache() {
+    int sum = (int) (localCosts[0] + localCosts[localCosts.length - 1]);
+    for (int index = 0; index < entries.length; index += INTS_PER_CACHE_LINE) {
+      sum += entries[index];
+    }
+    for (int index = 0; index < squaredDistances.length; index += INTS_PER_CACHE_LINE) {
+      sum += Float.floatToRawIntBits(squaredDistances[index]);
+    }
+    prefetchSink = sum;
   }
 
   private float computeSquaredDistance(int plan, int other) {

@@ -1,11 +1,12 @@
 package org.treeplan.protocol.host;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.agent.AgentContext;
@@ -24,16 +25,25 @@ final class HostedRun {
   private static final int MAX_STANDBY_ROOT_PEERS = 128;
 
   private final RunContext run;
-  private final Map<Integer, AgentRoles> agentsByIndex = new HashMap<>();
+  private final int firstIndex;
+
+  /** By roster index minus {@link #firstIndex}; null for the agents of other hosts. */
+  private final @Nullable AgentRoles[] agents;
+
   private final Set<Integer> invitedAgents = new TreeSet<>();
 
   HostedRun(RunContext run, HostEnvironment environment, List<AgentIdentity> identities) {
     this.run = run;
-    for (AgentIdentity identity : identities) {
-      int index = run.roster().findIndex(identity.getNumber());
-      if (index >= 0) {
-        agentsByIndex.put(
-            index, new AgentRoles(new AgentContext(run, index), identity, environment));
+    int[] indexes =
+        identities.stream()
+            .mapToInt(identity -> run.roster().findIndex(identity.getNumber()))
+            .toArray();
+    firstIndex = Arrays.stream(indexes).filter(index -> index >= 0).min().orElse(0);
+    agents = new AgentRoles[Arrays.stream(indexes).reduce(-1, Math::max) + 1 - firstIndex];
+    for (int i = 0; i < indexes.length; i++) {
+      if (indexes[i] >= 0) {
+        agents[indexes[i] - firstIndex] =
+            new AgentRoles(new AgentContext(run, indexes[i]), identities.get(i), environment);
       }
     }
     TreeSettings settings = run.spec().request().tree();
@@ -75,13 +85,13 @@ final class HostedRun {
   void openConnections(int layout) {
     Topology topology = run.topologies().getTopology(run.spec(), layout);
     IntStream pollers =
-        agentsByIndex.keySet().stream()
-            .filter(agent -> !run.roster().isReachable(agent))
-            .flatMapToInt(topology::streamPollers);
+        IntStream.range(firstIndex, firstIndex + agents.length)
+            .filter(agent -> findRoles(agent) != null && !run.roster().isReachable(agent))
+            .flatMap(topology::streamPollers);
     IntStream rootPeers =
         IntStream.range(0, layout == 0 ? STANDBY_ROOT_COUNT : 0)
             .map(topology::getRootCandidate)
-            .filter(agentsByIndex::containsKey)
+            .filter(root -> findRoles(root) != null)
             .flatMap(root -> topology.streamRootPeers(root).limit(MAX_STANDBY_ROOT_PEERS));
     IntStream.concat(pollers, rootPeers)
         .map(run.roster()::getHost)
@@ -90,11 +100,17 @@ final class HostedRun {
   }
 
   void stop() {
-    agentsByIndex.values().forEach(AgentRoles::stop);
+    Arrays.stream(agents).filter(Objects::nonNull).forEach(AgentRoles::stop);
+  }
+
+  private @Nullable AgentRoles findRoles(int agent) {
+    return agent >= firstIndex && agent - firstIndex < agents.length
+        ? agents[agent - firstIndex]
+        : null;
   }
 
   private void deliver(int agent, Message message) {
-    AgentRoles roles = agentsByIndex.get(agent);
+    AgentRoles roles = findRoles(agent);
     if (roles != null) {
       roles.receive(message);
     }

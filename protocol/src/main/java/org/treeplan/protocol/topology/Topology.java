@@ -2,11 +2,10 @@ package org.treeplan.protocol.topology;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -36,7 +35,7 @@ public final class Topology {
   private final int[] reachableAgents;
   private final BitSet secondSideHosts = new BitSet();
   private final int groupCount;
-  private final Map<Long, Team> teams = new HashMap<>();
+  private final @Nullable Team[] teams;
 
   /**
    * Draws layout number {@code layout}, or throws {@link RefusedException} if the roster is too
@@ -49,6 +48,7 @@ public final class Topology {
     this.settings = settings;
     seed = mix(settings.seed(), layout);
     tree = new CohortTree(cohortCount, settings.fanout());
+    teams = new Team[TEAM_COUNT * cohortCount];
     groupCount = settings.relays() ? (int) Math.round(Math.sqrt((double) size / cohortCount)) : 1;
     agentsByPosition = shuffle(IntStream.range(0, size).toArray(), seed);
     positionsByAgent = new int[size];
@@ -181,17 +181,18 @@ public final class Topology {
 
   /** Returns a cohort's team. The collector of cohort 0 is always {@code root}. */
   public Team getTeam(int cohort, int team, int root) {
-    long key =
-        (cohort == 0 ? ~(long) root : cohort) * TEAM_COUNT + Objects.checkIndex(team, TEAM_COUNT);
-    Team drawn = teams.get(key);
-    if (drawn == null) {
+    int index =
+        Objects.checkIndex(team, TEAM_COUNT) * tree.getCohortCount()
+            + Objects.checkIndex(cohort, tree.getCohortCount());
+    Team drawn = teams[index];
+    if (drawn == null || (cohort == 0 && drawn.collector() != root)) {
       int host = roster.getHost(root);
       drawn =
           cohort == 0
               ? new Team(
                   root, drawRole(0, team, 0, host, NO_HOST), drawRole(0, team, 1, host, NO_HOST))
-              : drawTeam(Objects.checkIndex(cohort, tree.getCohortCount()), team);
-      teams.put(key, drawn);
+              : drawTeam(cohort, team);
+      teams[index] = drawn;
     }
     return drawn;
   }

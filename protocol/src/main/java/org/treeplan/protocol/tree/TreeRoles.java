@@ -3,6 +3,7 @@ package org.treeplan.protocol.tree;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.AgentMessage;
@@ -22,6 +23,11 @@ public final class TreeRoles {
   private final Map<Integer, Holder> holders = new HashMap<>();
   private final Map<Integer, Collector> collectors = new HashMap<>();
 
+  /** Saves the lookup in {@link #relays} for each reply, as most relays serve one group. */
+  private @Nullable Relay newestRelay;
+
+  private long newestRelayKey;
+
   public TreeRoles(AgentContext context, AgentIdentity identity, int layout) {
     this.context = context;
     this.identity = identity;
@@ -35,7 +41,8 @@ public final class TreeRoles {
 
   public void receive(Scope scope, int from, AgentMessage message) {
     if (message instanceof AgentMessage.MemberReply || message instanceof AgentMessage.Abstention) {
-      Relay relay = relays.get(getRelayKey(scope, topology.getGroup(from)));
+      long key = getRelayKey(scope, topology.getGroup(from));
+      Relay relay = key == newestRelayKey ? newestRelay : relays.get(key);
       if (relay != null && relay.getIteration() == scope.iteration()) {
         relay.receive(from, message);
       }
@@ -62,6 +69,8 @@ public final class TreeRoles {
     if (previous == null || previous.getIteration() < scope.iteration()) {
       Relay relay = new Relay(context, scope, poll);
       relays.put(key, relay);
+      newestRelay = relay;
+      newestRelayKey = key;
       relay.start();
     }
   }
