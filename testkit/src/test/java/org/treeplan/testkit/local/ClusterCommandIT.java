@@ -61,16 +61,20 @@ class ClusterCommandIT {
     List<ProcessHandle> children = launcher.children().toList();
     assertThat(children).hasSameSizeAs(manifest.processes());
     launcher.destroyForcibly().waitFor();
-    // An orphan stays a zombie until init reaps it, and a zombie has no command.
-    while (children.stream().anyMatch(child -> child.info().command().isPresent())) {
-      Thread.sleep(50);
-    }
+    waitUntilExited(children);
 
     startLauncher();
     assertThat(ledger.getLatestRound(runId)).usingRecursiveComparison().isEqualTo(finalRound);
     List<ProcessHandle> restartedChildren = launcher.children().toList();
     stopLauncher();
     assertThat(restartedChildren).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+  }
+
+  static void waitUntilExited(List<ProcessHandle> orphans) throws InterruptedException {
+    // An orphan stays a zombie until init reaps it, and a zombie has no command.
+    while (orphans.stream().anyMatch(orphan -> orphan.info().command().isPresent())) {
+      Thread.sleep(50);
+    }
   }
 
   private ClusterManifest startLauncher() throws Exception {
