@@ -6,6 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -50,26 +51,27 @@ import picocli.CommandLine.UnmatchedArgumentException;
     mixinStandardHelpOptions = true,
     versionProvider = Main.VersionProvider.class,
     sortOptions = false,
-    usageHelpWidth = 100,
-    subcommands = {
-      DemoCommand.class,
-      SolveCommand.class,
-      EposCommand.class,
-      ClusterCommand.class,
-      RunCommand.class,
-      ScheduleCommand.class,
-      StatusCommand.class,
-      ExportCommand.class,
-      InitCommand.class,
-      LedgerCommand.class,
-      HostCommand.class,
-      EnrollCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      GenerateCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    usageHelpWidth = 100)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          SolveCommand.class,
+          EposCommand.class,
+          ClusterCommand.class,
+          RunCommand.class,
+          ScheduleCommand.class,
+          StatusCommand.class,
+          ExportCommand.class,
+          InitCommand.class,
+          LedgerCommand.class,
+          HostCommand.class,
+          EnrollCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          GenerateCommand.class,
+          CommandLine.HelpCommand.class);
+
   private static final Map<Class<?>, String> PATH_ERRORS =
       Map.of(
           NoSuchFileException.class, "no such file or directory",
@@ -87,13 +89,28 @@ public final class Main {
     ParentWatchdog.startIfEnabled();
     // gRPC logs through java.util.logging, which simplelogger.properties does not configure.
     Logger.getLogger("").setLevel(Level.WARNING);
-    System.exit(createCommandLine().execute(arguments));
+    // Introspecting every subcommand delays each process start (journal/0047-cold-solve.md).
+    List<Class<?>> invoked =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type != CommandLine.HelpCommand.class
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(buildCommandLine(invoked.isEmpty() ? SUBCOMMANDS : invoked).execute(arguments));
   }
 
   /** Returns the command tree with its error handlers. */
   public static CommandLine createCommandLine(Object... additionalCommands) {
+    return buildCommandLine(SUBCOMMANDS, additionalCommands);
+  }
+
+  private static CommandLine buildCommandLine(
+      List<Class<?>> subcommands, Object... additionalCommands) {
     Main main = new Main();
     CommandLine commandLine = new CommandLine(main);
+    subcommands.forEach(commandLine::addSubcommand);
     Arrays.stream(additionalCommands).forEach(commandLine::addSubcommand);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
