@@ -24,7 +24,8 @@ final class ColdSolve {
       throws IOException, InterruptedException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       Path output = cleanup.createTemporaryDirectory();
-      List<String> command = JavaCommand.createCliCommand(List.of());
+      // The option that packaging/bin/treeplan passes for this command.
+List<String> command = JavaCommand.createCliCommand(List.of("-XX:TieredStopAtLevel=1"));
       Collections.addAll(
           command,
           "solve",
