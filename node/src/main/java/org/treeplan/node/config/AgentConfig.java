@@ -1,5 +1,6 @@
 package org.treeplan.node.config;
 
+import java.util.function.BinaryOperator;
 import org.treeplan.protocol.member.AgentIdentity;
 
 /**
@@ -30,8 +31,8 @@ public record AgentConfig(
     }
   }
 
-  public AgentIdentity toIdentity() {
-    return new AgentIdentity(number, secret, minMoversFloor);
+  public AgentIdentity toIdentity(BinaryOperator<byte[]> keyAgreement) {
+    return new AgentIdentity(number, secret, minMoversFloor, keyAgreement);
   }
 
   /** Omits the secret and the token. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,11 +95,12 @@ public final class HostProcess {
     HostEnvironment environment =
         new HostEnvironment(
             scheduler, transport, new KeystreamRandom(), store, agentFaults, new TopologyCache());
+    BinaryOperator<byte[]> keyAgreement = NativeKeyAgreement.createFunction();
     HostNode node =
         new HostNode(
             environment,
             config.number(),
-            config.agents().stream().map(AgentConfig::toIdentity).toList());
+            config.agents().stream().map(agent -> agent.toIdentity(keyAgreement)).toList());
     createdNode.complete(node);
 
     transport.setSendObserver(trafficMeter::recordMessage);

@@ -1,6 +1,6 @@
 package org.treeplan.protocol.member;
 
-import java.util.function.UnaryOperator;
+import java.util.function.BinaryOperator;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.run.TreeSettings;
 
@@ -11,25 +11,24 @@ public final class AgentIdentity {
   private final int number;
   private final byte[] secret;
   private final int minMoversFloor;
-  private final UnaryOperator<byte[]> keyAgreement;
+  private final byte[] privateKey;
+  private final BinaryOperator<byte[]> keyAgreement;
 
   /**
    * Creates an identity.
    *
    * @param number assigned by the ledger at enrollment
    * @param minMoversFloor the agent refuses a run whose {@code min_movers} is lower
+   * @param keyAgreement maps a private key and a peer's public key to their shared secret, as
+   *     {@link Keys#agreeSecret} does
    */
-  public AgentIdentity(int number, byte[] secret, int minMoversFloor) {
-    this(number, secret, minMoversFloor, createKeyAgreement(derivePrivateKey(secret)));
-  }
-
-  /** Creates an identity whose {@code keyAgreement} maps a peer's public key to a shared secret. */
   public AgentIdentity(
-      int number, byte[] secret, int minMoversFloor, UnaryOperator<byte[]> keyAgreement) {
+      int number, byte[] secret, int minMoversFloor, BinaryOperator<byte[]> keyAgreement) {
     this.keyAgreement = keyAgreement;
     this.number = number;
     this.secret = secret.clone();
     this.minMoversFloor = minMoversFloor;
+    privateKey = derivePrivateKey(secret);
   }
 
   /** Returns the X25519 public key that an agent with {@code secret} enrolls. */
@@ -48,16 +47,12 @@ public final class AgentIdentity {
 
   /** Returns the mask key of {@code member} and {@code holder}; this agent is one of the two. */
   public byte[] agreeMaskKey(byte[] peerPublicKey, long run, int member, int holder) {
-    byte[] sharedSecret = keyAgreement.apply(peerPublicKey);
+    byte[] sharedSecret = keyAgreement.apply(privateKey, peerPublicKey);
     return Keys.deriveKey(sharedSecret, "mask", run, member, holder);
   }
 
   byte[] deriveKey(String label, long... context) {
     return Keys.deriveKey(secret, label, context);
-  }
-
-  private static UnaryOperator<byte[]> createKeyAgreement(byte[] privateKey) {
-    return peerPublicKey -> Keys.agreeSecret(privateKey, peerPublicKey);
   }
 
   private static byte[] derivePrivateKey(byte[] secret) {

@@ -25,7 +25,7 @@ final class ColdSolve {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       Path output = cleanup.createTemporaryDirectory();
       // The option that packaging/bin/treeplan passes for this command.
-List<String> command = JavaCommand.createCliCommand(List.of("-XX:TieredStopAtLevel=1"));
+      List<String> command = JavaCommand.createCliCommand(List.of("-XX:TieredStopAtLevel=1"));
       Collections.addAll(
           command,
           "solve",

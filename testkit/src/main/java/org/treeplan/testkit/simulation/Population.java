@@ -44,7 +44,8 @@ public final class Population {
               agent,
               secret,
               1,
-              peerKey -> new BigInteger(publicKey).xor(new BigInteger(peerKey)).toByteArray()));
+              (privateKey, peerKey) ->
+                  new BigInteger(publicKey).xor(new BigInteger(peerKey)).toByteArray()));
       enrollments.add(
           new AgentTable.Row(
               "agent-" + agent,
