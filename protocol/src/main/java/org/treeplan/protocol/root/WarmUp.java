@@ -21,6 +21,8 @@ final class WarmUp {
   private static final int REHEARSAL_COUNT = 8;
 
   private enum Stage {
+    /** One iteration that starts the standby teams' agreements, so both sets proceed together. */
+    STANDBY_REQUEST,
     ACTIVE_KEYS,
     STANDBY_KEYS,
     REHEARSAL
@@ -28,7 +30,7 @@ final class WarmUp {
 
   private final Epoch epoch;
   private final TreeDriver tree;
-  private Stage stage = Stage.ACTIVE_KEYS;
+  private Stage stage = Stage.STANDBY_REQUEST;
   private int coldIterationCount;
   private int remainingRehearsals;
 
@@ -51,7 +53,7 @@ final class WarmUp {
   }
 
   void repeatKeyAgreement() {
-    stage = Stage.ACTIVE_KEYS;
+    stage = Stage.STANDBY_REQUEST;
   }
 
   /** Rehearses again after homes have joined; fully if they are the first. */
@@ -73,10 +75,12 @@ final class WarmUp {
             timing,
             Optional.empty(),
             CountRange.EMPTY,
-            stage == Stage.STANDBY_KEYS),
+            stage == Stage.STANDBY_REQUEST || stage == Stage.STANDBY_KEYS),
         result -> {
           if (hasKeys()) {
             remainingRehearsals = Math.max(0, remainingRehearsals - 1);
+          } else if (stage == Stage.STANDBY_REQUEST) {
+            stage = Stage.ACTIVE_KEYS;
           } else if (result.getColdShare() > TOLERATED_COLD_SHARE
               && coldIterationCount++ < MAX_COLD_ITERATIONS) {
             epoch.schedule(COLD_RETRY_NANOS + latency.getLatencyNanos(), onFinished);
