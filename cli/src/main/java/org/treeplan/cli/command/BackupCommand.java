@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** The {@code backup} command. */
-@Command(name = "backup", description = "Downloads a backup of the running ledger.")
+@Command(name = "backup", description = "Download a backup of the running ledger.")
 public final class BackupCommand implements Callable<Integer> {
   @Option(
       names = "--config",

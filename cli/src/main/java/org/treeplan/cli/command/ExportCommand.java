@@ -118,6 +118,9 @@ public final class ExportCommand implements Callable<Integer> {
       if (run.isFinal()) {
         return run;
       }
+      if (run.isAbandoned()) {
+        throw new IllegalStateException(StatusPrinter.describeAbandonedRun(run));
+      }
       spec.commandLine()
           .getErr()
           .printf(

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** The {@code restore} command. */
 @Command(
     name = "restore",
-    description = "Installs a backup in a stopped replica's empty data directory.")
+    description = "Install a backup in a stopped replica's empty data directory.")
 public final class RestoreCommand implements Callable<Integer> {
   @Mixin private DirectoryOptions directories = new DirectoryOptions();
 

@@ -77,6 +77,9 @@ public final class RunCommand implements Callable<Integer> {
     if (waitsUntilFinal) {
       RunView run = runs.getRun(id);
       while (!run.isFinal()) {
+        if (run.isAbandoned()) {
+          throw new IllegalStateException(StatusPrinter.describeAbandonedRun(run));
+        }
         Thread.sleep(POLL_MILLIS);
         run = runs.getRun(id);
       }

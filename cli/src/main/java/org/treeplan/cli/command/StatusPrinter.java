@@ -45,6 +45,10 @@ final class StatusPrinter {
   void printRun(RunView run) {
     RunView.Tree tree = run.tree();
     printRow("Run", run.id() + "  " + run.state());
+    if (run.isAbandoned()) {
+      printRow("", describeAbandonedRun(run));
+      return;
+    }
     printRow(
         run.startedAt() == null ? "Starts by" : "Started",
         formatTime(Objects.requireNonNullElse(run.startedAt(), run.startAt())));
@@ -84,6 +88,11 @@ final class StatusPrinter {
               100 * run.certifiedGap(),
               run.lowerBoundWatts()));
     }
+  }
+
+  static String describeAbandonedRun(RunView run) {
+    return "run %s was unfinished in the restored backup; repeat it with 'treeplan run --date %s'"
+        .formatted(run.id(), run.date());
   }
 
   void printRow(String label, String value) {

@@ -13,8 +13,10 @@ import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -40,21 +42,29 @@ final class PlanRoutes {
   /** An agent may send this many submissions at once, and one per second after that. */
   static final int SUBMISSION_BURST = 300;
 
+  /** Bounds the bodies whose parsed plans wait for the ledger or the disk. */
+  private static final int MAX_PENDING_BYTES = 4 * MAX_BODY_BYTES;
+
   private static final Logger LOG = LoggerFactory.getLogger(PlanRoutes.class);
 
-  /** {@code nextRunOnly}: an unfinished run keeps counting the agent's earlier plans. */
+  /**
+   * {@code nextRunOnly}: an unfinished run keeps counting the agent's earlier plans; null if the
+   * ledger is unreachable.
+   */
   record Receipt(
       String agentId,
       LocalDate date,
       int planCount,
       int slotCount,
       int defaultIndex,
-      boolean nextRunOnly) {}
+      @Nullable Boolean nextRunOnly) {}
 
   private final ClusterConfig cluster;
   private final HostQueries host;
   private final PlanStore store;
   private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
+
+  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
   PlanRoutes(ClusterConfig cluster, HostQueries host, PlanStore store) {
     this.cluster = cluster;
@@ -65,14 +75,40 @@ final class PlanRoutes {
   void putPlans(Context context, AgentConfig agent) {
     checkRate(context, agent);
     DeliveryDay day = parseDay(context.pathParam("date"));
-    Submission submission =
-        parseSubmission(
-            context, Requests.readBody(context, MAX_BODY_BYTES), day, agent.powerLimitWatts());
+    byte[] body = Requests.readBody(context, MAX_BODY_BYTES);
+    int byteCount = body.length;
+    Submission submission = parseSubmission(context, body, day, agent.powerLimitWatts());
+    context.future(
+        () -> {
+          if (!pendingBytes.tryAcquire(byteCount)) {
+            return CompletableFuture.failedFuture(
+                new RefusedException(
+                    Reason.UNAVAILABLE,
+                    "pending submissions exceed the limit of "
+                        + MAX_PENDING_BYTES
+                        + " bytes; retry"));
+          }
+          // A home that cannot reach the ledger still stores its plans, and joins when it
+          // reconnects.
+          return host.isJoinedWithOtherPlans(
+                  agent.number(), day.date().toString(), submission.plans())
+              .handle((isJoined, failure) -> Optional.ofNullable(isJoined))
+              .thenAcceptAsync(
+                  isJoined -> storePlans(context, agent, day, submission, isJoined),
+                  context.req().getAsyncContext()::start)
+              .whenComplete((unused, failure) -> pendingBytes.release(byteCount));
+        });
+  }
+
+  private void storePlans(
+      Context context,
+      AgentConfig agent,
+      DeliveryDay day,
+      Submission submission,
+      Optional<Boolean> isJoinedWithOtherPlans) {
     PlanSet plans = submission.plans();
     String date = day.date().toString();
-    BooleanSupplier isJoinedWithOtherPlans =
-        () -> host.isJoinedWithOtherPlans(agent.number(), date, plans).join();
-    if (!"true".equals(context.queryParam("next_run")) && isJoinedWithOtherPlans.getAsBoolean()) {
+    if (!"true".equals(context.queryParam("next_run")) && isJoinedWithOtherPlans.orElse(false)) {
       throw new RefusedException(
           Reason.CONFLICT,
           "agent "
@@ -92,7 +128,7 @@ final class PlanRoutes {
               + e.getMessage()
               + "); free space and submit them again");
     }
-    // Checked again because the agent may have joined while the plans were being synced.
+
     context.json(
         new Receipt(
             agent.id(),
@@ -100,7 +136,7 @@ final class PlanRoutes {
             plans.getPlanCount(),
             plans.getSlotCount(),
             plans.getDefaultIndex(),
-            isJoinedWithOtherPlans.getAsBoolean()));
+            isJoinedWithOtherPlans.orElse(null)));
   }
 
   private void checkRate(Context context, AgentConfig agent) {

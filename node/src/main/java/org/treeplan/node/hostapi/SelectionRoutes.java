@@ -47,6 +47,7 @@ final class SelectionRoutes {
       int round,
       @JsonProperty("final") boolean isFinal,
       String countedAs,
+      boolean hasNewerPlans,
       @Nullable Integer planIndex,
       @Nullable String id,
       @Nullable Double cost,
@@ -158,6 +159,7 @@ final class SelectionRoutes {
         round.round(),
         round.isFinal(),
         entry.countedAs(),
+        plans.filter(set -> store.hasNewerPlans(agent.number(), request.date(), set)).isPresent(),
         entry.planIndex(),
         annotation.id().orElse(null),
         plans

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -41,6 +42,9 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "schedule"));
   private String lastScheduleError = "";
+
+  /** Succeeds once the stored log is replayed. Until then the local state shows past runs. */
+  private CompletableFuture<?> replay = CompletableFuture.failedFuture(new CancellationException());
 
   public LedgerApi(
       Ledger ledger,
@@ -110,7 +114,11 @@ public final class LedgerApi implements HttpApi, Closeable {
 
   void runPeriodicTasks() {
     try {
-      runLogger.logChanges(ledger.getLocalState(), clock.instant());
+      if (replay.isCompletedExceptionally()) {
+        replay = checkHealth();
+      } else if (replay.isDone()) {
+        runLogger.logChanges(ledger.getLocalState(), clock.instant());
+      }
       if (ledger.isLeader()) {
         scheduler.openDueRun();
       }

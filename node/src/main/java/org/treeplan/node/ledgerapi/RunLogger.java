@@ -31,7 +31,7 @@ final class RunLogger {
   void logChanges(LedgerState state, Instant now) {
     long loggedUntilMillis = lastFinalizedAtMillis;
     for (RunStatus run : state.listRuns()) {
-      if (run.phase() != RunPhase.FINAL) {
+      if (run.phase().isActive()) {
         if (unfinishedPhases.put(run.id(), run.phase()) != run.phase()) {
           logState(RunViews.createRunView(run, state));
         }

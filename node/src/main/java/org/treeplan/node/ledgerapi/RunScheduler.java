@@ -13,6 +13,7 @@ import org.treeplan.node.http.Json;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 
@@ -102,6 +103,7 @@ final class RunScheduler {
   private static Optional<RunStatus> findRun(LedgerState state, RunRequest request) {
     return state.listRuns().stream()
         .filter(run -> run.request().nonce() == request.nonce())
+        .filter(run -> run.phase() != RunPhase.ABANDONED)
         .findAny();
   }
 

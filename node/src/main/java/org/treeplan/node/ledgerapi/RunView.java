@@ -70,4 +70,9 @@ public record RunView(
   public boolean isFinal() {
     return state.equals("final");
   }
+
+  @JsonIgnore
+  public boolean isAbandoned() {
+    return state.equals("abandoned");
+  }
 }

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,28 +29,33 @@ import org.treeplan.node.storage.DurableFiles;
  * <p>An agent joins a run with its newest version, so a version is <em>pinned</em> once the
  * protocol has seen it as the newest. Versions read from disk are pinned too, because their history
  * is unknown. A new version replaces only unpinned versions and versions with the same plans.
+ *
+ * <p>A segment is named {@code SEQUENCE-AGENT.segment}, or {@code SEQUENCE.segment} if agents share
+ * it, so the name of a damaged file tells whose latest submission may be lost.
  */
 final class DateStore {
   private static final Logger LOG = LoggerFactory.getLogger(DateStore.class);
-  private static final int SEQUENCE_DIGITS = 12;
-  private static final Pattern SEGMENT_NAME = Pattern.compile("\\d{12}\\.segment");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("(\\d{12})(?:-(\\d{1,9}))?\\.segment");
+
+  /** {@code agent} is empty for a shared segment. */
+  private record SegmentName(long sequence, Optional<Integer> agent) {}
 
   private static final class Version {
     final Submission submission;
-    final long sequence;
-    final boolean isSegmentShared;
+    final SegmentName segment;
     boolean isPinned;
 
-    Version(Submission submission, long sequence, boolean isSegmentShared, boolean isPinned) {
+    Version(Submission submission, SegmentName segment, boolean isPinned) {
       this.submission = submission;
-      this.sequence = sequence;
-      this.isSegmentShared = isSegmentShared;
+      this.segment = segment;
       this.isPinned = isPinned;
     }
   }
 
   private final Path directory;
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
+  private final List<SegmentName> damagedSegments = new ArrayList<>();
   private @Nullable Map<Integer, List<Version>> versionsByAgent;
   private long lastSequence;
   private boolean isRecentlyUsed;
@@ -65,6 +73,24 @@ final class DateStore {
     return versions.stream().map(version -> version.submission.plans()).toList();
   }
 
+  synchronized Optional<PlanSet> pinLatestVersion(int agent) {
+    return findLatestSubmission(agent).map(unused -> pinVersions(agent).get(0));
+  }
+
+  /** Returns the agent's newest submission, unless a damaged segment may hold a newer one. */
+  synchronized Optional<Submission> findLatestSubmission(int agent) {
+    return getVersions(agent).stream()
+        .findFirst()
+        .filter(
+            newest ->
+                damagedSegments.stream()
+                    .noneMatch(
+                        damaged ->
+                            damaged.agent().orElse(agent) == agent
+                                && damaged.sequence() > newest.segment.sequence()))
+        .map(newest -> newest.submission);
+  }
+
   /** Returns the agent's submissions, newest first. */
   synchronized List<Submission> getSubmissions(int agent) {
     return getVersions(agent).stream().map(version -> version.submission).toList();
@@ -79,18 +105,21 @@ final class DateStore {
 
   /** Syncs one segment to disk, then makes its submissions the newest versions. */
   void writeSegment(Map<Integer, Submission> submissions, boolean isPinned) throws IOException {
-    long sequence;
+    SegmentName segment;
     synchronized (this) {
       loadVersions();
       if (versionsByAgent == null) {
         throw new IOException(directory + " cannot be read, so the next segment number is unknown");
       }
-      sequence = ++lastSequence;
+      segment =
+          new SegmentName(
+              ++lastSequence,
+              submissions.size() == 1 ? submissions.keySet().stream().findAny() : Optional.empty());
     }
-    SegmentFile.writeEntries(getFile(sequence), submissions);
+    SegmentFile.writeEntries(getFile(segment), submissions);
     List<Path> obsoleteFiles;
     synchronized (this) {
-      obsoleteFiles = addSegment(loadVersions(), sequence, submissions, isPinned);
+      obsoleteFiles = addSegment(loadVersions(), segment, submissions, isPinned);
     }
     for (Path file : obsoleteFiles) {
       Files.deleteIfExists(file);
@@ -105,6 +134,7 @@ final class DateStore {
     isRecentlyUsed = false;
   }
 
+  /** Omits a file once its only agent has submitted again. */
   Set<Path> getDamagedFiles() {
     return damagedFiles;
   }
@@ -116,13 +146,16 @@ final class DateStore {
   /** Adds a segment's versions to {@code index} and returns the files that they make obsolete. */
   private List<Path> addSegment(
       Map<Integer, List<Version>> index,
-      long sequence,
+      SegmentName segment,
       Map<Integer, Submission> submissions,
       boolean isPinned) {
+    damagedSegments.stream()
+        .filter(damaged -> damaged.agent().filter(submissions::containsKey).isPresent())
+        .forEach(damaged -> damagedFiles.remove(getFile(damaged)));
     var obsoleteFiles = new ArrayList<Path>();
     submissions.forEach(
         (agent, submission) -> {
-          var added = new Version(submission, sequence, submissions.size() > 1, isPinned);
+          var added = new Version(submission, segment, isPinned);
           var retained = new ArrayList<>(List.of(added));
           for (Version version : index.getOrDefault(agent, List.of())) {
             if (version.isPinned && !version.submission.hasPlans(submission.plans())) {
@@ -131,8 +164,8 @@ final class DateStore {
             }
             added.isPinned |= version.isPinned;
             // A reload during the write has already indexed the new segment itself.
-            if (!version.isSegmentShared && version.sequence != sequence) {
-              obsoleteFiles.add(getFile(version.sequence));
+            if (version.segment.agent().isPresent() && !version.segment.equals(segment)) {
+              obsoleteFiles.add(getFile(version.segment));
             }
           }
           index.put(agent, List.copyOf(retained));
@@ -154,46 +187,62 @@ final class DateStore {
   }
 
   private Map<Integer, List<Version>> readSegments() throws IOException {
-    long[] sequences;
+    List<SegmentName> segments;
     try (Stream<Path> files = Files.list(directory)) {
-      sequences =
+      segments =
           files
-              .map(file -> file.getFileName().toString())
-              .filter(SEGMENT_NAME.asMatchPredicate())
-              .mapToLong(name -> Long.parseLong(name.substring(0, SEQUENCE_DIGITS)))
-              .sorted()
-              .toArray();
+              .map(file -> SEGMENT_NAME.matcher(file.getFileName().toString()))
+              .filter(Matcher::matches)
+              .map(
+                  name ->
+                      new SegmentName(
+                          Long.parseLong(name.group(1)),
+                          Optional.ofNullable(name.group(2)).map(Integer::valueOf)))
+              .sorted(Comparator.comparingLong(SegmentName::sequence))
+              .toList();
     }
     // A writer may have been killed between its rename and its directory sync.
     DurableFiles.syncDirectory(directory);
     damagedFiles.clear();
+    damagedSegments.clear();
     var index = new HashMap<Integer, List<Version>>();
-    for (long sequence : sequences) {
-      lastSequence = Math.max(lastSequence, sequence);
-      addSegment(index, sequence, readSegment(getFile(sequence)), true);
+    for (SegmentName segment : segments) {
+      lastSequence = Math.max(lastSequence, segment.sequence());
+      addSegment(index, segment, readSegment(segment), true);
     }
     return index;
   }
 
-  private Map<Integer, Submission> readSegment(Path file) {
+  private Map<Integer, Submission> readSegment(SegmentName segment) {
+    Path file = getFile(segment);
     var submissions = new HashMap<Integer, Submission>();
     try {
-      if (!SegmentFile.readEntries(file, submissions::put)) {
-        reportDamage(file, "truncated, checksum mismatch or unknown format version");
+      if (SegmentFile.readEntries(file, submissions::put)) {
+        return submissions;
       }
+      reportDamage(file, "truncated, checksum mismatch or unknown format version");
     } catch (IOException e) {
       reportDamage(file, e.toString());
     }
+    damagedSegments.add(segment);
     return submissions;
   }
 
   private void reportDamage(Path path, String cause) {
     if (damagedFiles.add(path)) {
-      LOG.error("Stored plans in {} are damaged ({}). Submit the same plans again.", path, cause);
+      LOG.error(
+          "Stored plans in {} are damaged ({}). Submit them again, unless you already have.",
+          path,
+          cause);
     }
   }
 
-  private Path getFile(long sequence) {
-    return directory.resolve(String.format(Locale.ROOT, "%012d.segment", sequence));
+  private Path getFile(SegmentName segment) {
+    return directory.resolve(
+        String.format(
+            Locale.ROOT,
+            "%012d%s.segment",
+            segment.sequence(),
+            segment.agent().map(agent -> "-" + agent).orElse("")));
   }
 }

@@ -57,6 +57,19 @@ public final class PlanStore implements PlanSource {
     return store == null ? List.of() : store.pinVersions(agent);
   }
 
+  @Override
+  public Optional<PlanSet> findLatestVersion(int agent, String date) {
+    return Optional.ofNullable(dates.get(date)).flatMap(store -> store.pinLatestVersion(agent));
+  }
+
+  /** Returns whether the agent's last submission has other plans than {@code plans}. */
+  public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
+    return Optional.ofNullable(dates.get(date))
+        .flatMap(store -> store.findLatestSubmission(agent))
+        .filter(latest -> !latest.hasPlans(plans))
+        .isPresent();
+  }
+
   /** Returns the stored submission that has {@code plans}, for its annotations. */
   public Optional<Submission> findSubmission(int agent, String date, PlanSet plans) {
     return Stream.ofNullable(dates.get(date))
@@ -72,8 +85,7 @@ public final class PlanStore implements PlanSource {
   public void submitPlans(int agent, String date, Submission submission) throws IOException {
     DateStore store = openDate(date);
     synchronized (agentLocks[Math.floorMod(agent, agentLocks.length)]) {
-      if (store.getSubmissions(agent).stream()
-          .limit(1)
+      if (store.findLatestSubmission(agent).stream()
           .anyMatch(
               newest ->
                   newest.hasPlans(submission.plans())

@@ -21,6 +21,8 @@ import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
 
 /**
  * A backup is a ZIP archive of a snapshot and the log segments after it. The archive's comment has
@@ -71,6 +73,13 @@ public final class LogBackup {
                           .max(Comparator.comparing(ReplicaClient.LogSource::position)))
               .orElseThrow(() -> new IOException("No reachable replica has an intact log"));
       LogPosition last = LogTransfer.downloadLog(client, source, storage);
+      // A restore appends one entry. Two barriers keep the live log ahead of it, so that a replica
+      // that is restored alone copies the live log instead of diverging from it.
+      for (int i = 0; i < 2 && confirmed.isPresent(); i++) {
+        if (client.commitBarrier(reports, 0).isEmpty()) {
+          throw new IOException("The leader or the quorum was lost during the backup; repeat it");
+        }
+      }
       writeArchive(
           storage.getStaging(), archive, "treeplan-backup-v1 " + groupId + " " + last.index());
       return new Summary(source.replica(), last.index(), confirmed.isPresent());
@@ -82,7 +91,10 @@ public final class LogBackup {
     }
   }
 
-  /** Installs {@code archive} in a data directory without a log, and returns its last index. */
+  /**
+   * Installs {@code archive}, followed by {@link Command.MarkRestored}, in a data directory without
+   * a log. Returns the archive's last index.
+   */
   public static long restoreBackup(RaftConfig config, Path archive) throws IOException {
     UUID groupId =
         ReplicaStorage.deriveGroupId(
@@ -113,6 +125,7 @@ public final class LogBackup {
         throw new CorruptLogException(
             "the last index is " + last.index() + ", expected " + comment.group(2));
       }
+      staging.appendCommand(last, LedgerFormat.encodeCommand(new Command.MarkRestored()));
       staging.writeTerm(last.term(), LocalReplica.getPeerId(config.replicaIndex()));
       storage.installStaging();
       return last.index();

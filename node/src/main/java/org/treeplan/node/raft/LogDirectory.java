@@ -16,6 +16,9 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
@@ -119,6 +122,37 @@ record LogDirectory(Path root) {
     }
     syncDirectories();
     return last;
+  }
+
+  /**
+   * Durably appends {@code command} to a trimmed log that ends at {@code last}. The entry depends
+   * only on the arguments, so equal logs stay equal. Ratis must not be running on this directory.
+   */
+  void appendCommand(LogPosition last, byte[] command) throws IOException {
+    long index = last.index() + 1;
+    var envelope =
+        new Envelope(
+            ReplicaProtocol.EntryKind.COMMAND, 0, last.index(), index, 0, command.length, command);
+    listDataFiles().stream()
+        .flatMap(name -> SegmentFile.parseName(root.resolve(name)).stream())
+        .filter(segment -> segment.endIndex().isEmpty())
+        .findAny()
+        .orElse(
+            new SegmentFile(
+                getSegmentDirectory().resolve("log_inprogress_" + index),
+                index,
+                OptionalLong.empty()))
+        .appendEntry(
+            LogEntryProto.newBuilder()
+                .setTerm(last.term())
+                .setIndex(index)
+                .setStateMachineLogEntry(
+                    StateMachineLogEntryProto.newBuilder()
+                        .setClientId(ClientId.emptyClientId().toByteString())
+                        .setCallId(index)
+                        .setLogData(envelope.encode()))
+                .build());
+    verifyAndTrim();
   }
 
   /** Creates any missing subdirectory, and makes all directory entries durable. */

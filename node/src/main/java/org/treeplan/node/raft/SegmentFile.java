@@ -1,9 +1,12 @@
 package org.treeplan.node.raft;
 
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,8 +14,10 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 
@@ -42,6 +47,19 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
             path,
             Long.parseLong(matcher.group(1)),
             end == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(end))));
+  }
+
+  /** Appends an entry to this open segment, which is absent or has no padding. Does not sync. */
+  void appendEntry(LogEntryProto entry) throws IOException {
+    var frame = new ByteArrayOutputStream();
+    var checked = new CheckedOutputStream(frame, new CRC32C());
+    entry.writeDelimitedTo(checked);
+    new DataOutputStream(frame).writeInt((int) checked.getChecksum().getValue());
+    if (!Files.exists(path)) {
+      Files.write(
+          path, ByteString.copyFrom(SegmentedRaftLogFormat.getHeaderBytebuffer()).toByteArray());
+    }
+    Files.write(path, frame.toByteArray(), StandardOpenOption.APPEND);
   }
 
   /** Reads the valid entries, and throws if what follows them cannot be an unfinished write. */

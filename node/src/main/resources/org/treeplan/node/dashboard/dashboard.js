@@ -128,7 +128,7 @@ async function pollLedger() {
   }
   showError(error ? `Not up to date: ${error.message}.` : "");
   getElement("content").classList.toggle("stale", Boolean(error));
-  const isIdle = overview && (overview.run?.state ?? "final") === "final";
+  const isIdle = overview && !["joining", "optimizing"].includes(overview.run?.state);
   pollTimer = setTimeout(pollLedger, isIdle ? IDLE_POLL_MILLIS : ACTIVE_POLL_MILLIS);
   if (overview) renderOverview(overview);
   refreshReplicas();

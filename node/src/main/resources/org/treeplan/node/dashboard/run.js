@@ -13,6 +13,7 @@ function describeTiming(run, latest, nowMillis) {
     const detail = `round ${latest.round}, iteration ${latest.iteration}`;
     return ["Time to last round", formatDuration(latest.elapsed_ms), detail];
   }
+  if (run.state === "abandoned") return ["Abandoned", "No result", "by a restore; repeat the run"];
   const remainingMillis = Date.parse(run.cutoff) - nowMillis;
   const remaining = remainingMillis > 0 ? formatDuration(remainingMillis) : "Overdue";
   return ["Time to cutoff", remaining, formatTime(run.cutoff, run.time_zone)];

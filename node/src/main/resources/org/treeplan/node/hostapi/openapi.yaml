@@ -178,7 +178,12 @@ components:
         plan_count: {type: integer}
         slot_count: {type: integer}
         default_index: {type: integer}
-        next_run_only: {type: boolean, description: An unfinished run keeps counting the earlier plans.}
+        next_run_only:
+          type: boolean
+          nullable: true
+          description: >-
+            An unfinished run has recorded the agent's join with other plans. Null if the ledger is unreachable.
+            A join in flight is not seen; has_newer_plans in the selection is definitive.
     CountedAs: {type: string, enum: [plan, standard_profile]}
     SelectedPlan:
       type: object
@@ -188,6 +193,7 @@ components:
         round: {type: integer}
         final: {type: boolean}
         counted_as: {$ref: "#/components/schemas/CountedAs"}
+        has_newer_plans: {type: boolean, description: The run counts an earlier submission than the latest.}
         plan_index: {type: integer, nullable: true}
         id: {type: string, nullable: true}
         cost: {type: number, nullable: true}

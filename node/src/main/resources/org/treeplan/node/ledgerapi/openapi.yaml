@@ -491,7 +491,7 @@ components:
       type: object
       properties:
         id: {type: string}
-        state: {enum: [joining, optimizing, final]}
+        state: {enum: [joining, optimizing, final, abandoned]}
         date: {type: string, format: date}
         time_zone: {type: string}
         day_start: {type: string, format: date-time}

@@ -86,7 +86,7 @@ class HostApiTest {
     @Override
     public CompletableFuture<Boolean> isJoinedWithOtherPlans(
         int agent, String date, PlanSet plans) {
-      return CompletableFuture.completedFuture(isJoined);
+      return getSelectionsForDate(date).thenApply(unused -> isJoined);
     }
 
     @Override
@@ -149,6 +149,23 @@ class HostApiTest {
             "\"start\":\"2027-10-31T00:00:00+02:00\"",
             "\"duration\":\"PT25H\"",
             "\"values\":[1000,");
+  }
+
+  @Test
+  void theSelectionReportsASubmissionThatRacedTheJoin() throws Exception {
+    putPlans(PLANS_PATH, 1, "first", 200);
+    selectNewestPlan();
+    assertThat(getJson(SELECTION_PATH, "a-token", 200).get("has_newer_plans").asBoolean())
+        .isFalse();
+    putPlans(PLANS_PATH, 2, "second", 200);
+    assertThat(getJson(SELECTION_PATH, "a-token", 200).get("has_newer_plans").asBoolean()).isTrue();
+  }
+
+  @Test
+  void storesPlansWhileTheLedgerIsUnreachable() throws Exception {
+    host.hasQuorum = false;
+    assertThat(putPlans(PLANS_PATH, 1, "", 200).hasNonNull("next_run_only")).isFalse();
+    assertThat(store.getVersions(0, DATE)).hasSize(1);
   }
 
   @Test

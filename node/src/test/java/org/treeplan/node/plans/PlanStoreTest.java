@@ -124,9 +124,27 @@ class PlanStoreTest {
   }
 
   @Test
+  void anOlderVersionNeverJoinsInsteadOfADamagedOne() throws IOException {
+    importPlans(3);
+    submitPlans(1, 50);
+    Files.write(listSegments().get(1), new byte[0]);
+    openStore();
+    assertThat(store.findLatestVersion(1, DATE)).isEmpty();
+    assertThat(store.findLatestVersion(2, DATE)).isPresent();
+    assertThat(readVersions(1)).as("a run may already count it").containsExactly(1);
+    assertThat(store.getDamagedFiles()).hasSize(1);
+
+    submitPlans(1, 1);
+    assertThat(store.getDamagedFiles()).isEmpty();
+    openStore();
+    assertThat(store.findLatestVersion(1, DATE)).isPresent();
+    assertThat(store.getDamagedFiles()).isEmpty();
+  }
+
+  @Test
   void aFailedWriteIsNotVisible() throws IOException {
     submitPlans(1, 5);
-    Files.createDirectories(directory.resolve(DATE).resolve("000000000002.segment/occupied"));
+    Files.createDirectories(directory.resolve(DATE).resolve("000000000002-1.segment/occupied"));
     assertThatThrownBy(() -> submitPlans(1, 6)).hasCauseInstanceOf(IOException.class);
     assertThat(readVersions(1)).containsExactly(5);
     submitPlans(1, 6);

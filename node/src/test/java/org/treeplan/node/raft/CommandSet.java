@@ -8,12 +8,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
 /** A state machine that stores the set of applied command ids. Applying returns a checksum. */
 final class CommandSet implements ReplicatedLog.StateMachine {
   static final int FAILING_ID = -1;
 
+  private static final byte[] RESTORE_COMMAND =
+      LedgerFormat.encodeCommand(new Command.MarkRestored());
+
+  volatile boolean isRestored;
   private BitSet ids = new BitSet();
   private long leaderTimeMillis;
 
@@ -37,7 +43,11 @@ final class CommandSet implements ReplicatedLog.StateMachine {
 
   @Override
   public synchronized byte[] apply(byte[] command, long leaderTimeMillis) {
-    ids.set(ByteBuffer.wrap(command).getInt());
+    if (Arrays.equals(command, RESTORE_COMMAND)) {
+      isRestored = true;
+    } else {
+      ids.set(ByteBuffer.wrap(command).getInt());
+    }
     this.leaderTimeMillis = leaderTimeMillis;
     return computeChecksum(command);
   }

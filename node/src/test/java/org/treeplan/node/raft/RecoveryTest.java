@@ -50,6 +50,7 @@ class RecoveryTest {
     assertRecoveryBlocks(1, "start or reconnect replica 0");
     cluster.startReplica(0);
     cluster.assertConfirmedCommands();
+    assertThat(cluster.getState(1).isRestored).isFalse();
   }
 
   @ClusterTest
@@ -122,6 +123,22 @@ class RecoveryTest {
     cluster.startReplicas();
     cluster.commitCommands(0);
     cluster.assertConfirmedCommands();
+    for (int index = 0; index < 3; index++) {
+      assertThat(cluster.getState(index).isRestored).isTrue();
+    }
+  }
+
+  @ClusterTest
+  void aReplicaThatIsRestoredAloneAdoptsTheLiveLog() throws Exception {
+    cluster.createSnapshot(0);
+    Path backup = directory.resolve("backup.zip");
+    createBackup(backup, false);
+    cluster.stopReplicas();
+    deleteData(1);
+    LogBackup.restoreBackup(cluster.getConfig(1), backup);
+    cluster.startReplicas();
+    cluster.assertConfirmedCommands();
+    assertThat(cluster.getState(1).isRestored).isFalse();
   }
 
   @ClusterTest

@@ -113,7 +113,7 @@ public final class HostNode implements HostQueries {
             runs.values().stream()
                 .map(HostedRun::getSpec)
                 .filter(spec -> spec.request().date().equals(date))
-                .max(Comparator.comparingInt(RunSpec::number))
+                .max(Comparator.comparingLong(RunSpec::key))
                 .map(spec -> selections.isJoinedWithOtherPlans(spec, agent, plans))
                 .orElse(CompletableFuture.completedFuture(false)));
   }

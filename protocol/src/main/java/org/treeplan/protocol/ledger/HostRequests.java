@@ -15,7 +15,6 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TopologyCache;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -119,12 +118,15 @@ final class HostRequests {
           }
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
-            RunRecord run = runs.getByKey(join.run());
-            int index =
-                run.getPhase() == RunPhase.FINAL
-                    ? -1
-                    : rosters.getRoster(run.getSpec()).findIndex(join.agent());
-            return new Reply.Join(index < 0 ? Optional.empty() : run.findJoinDigest(index));
+            // A host can know a run that a restore has lost.
+            return new Reply.Join(
+                runs.findByKey(join.run())
+                    .filter(run -> run.getPhase().isActive())
+                    .flatMap(
+                        run -> {
+                          int index = rosters.getRoster(run.getSpec()).findIndex(join.agent());
+                          return index < 0 ? Optional.empty() : run.findJoinDigest(index);
+                        }));
           }
           Query.GetBackups backups = (Query.GetBackups) query;
           Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));

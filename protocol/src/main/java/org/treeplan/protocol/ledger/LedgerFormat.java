@@ -24,7 +24,7 @@ import org.treeplan.protocol.wire.MalformedDataException;
  * </pre>
  */
 public final class LedgerFormat {
-  record Head(Registry.Snapshot registry, List<Command.PutSetting> settings) {}
+  record Head(Registry.Snapshot registry, List<Command.PutSetting> settings, boolean isRestored) {}
 
   record Snapshot(Head head, List<RunRecord.Snapshot> runs) {}
 

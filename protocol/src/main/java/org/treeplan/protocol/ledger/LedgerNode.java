@@ -95,7 +95,8 @@ public final class LedgerNode {
     network.send(host, new Message.HeartbeatReply(run));
     if (run.epoch() == heartbeat.epoch() && isRootHost(host, run)) {
       state.recordHeartbeat(heartbeat);
-      Optional.ofNullable(supervisors.get(run.run())).ifPresent(RunSupervisor::renewLease);
+      Optional.ofNullable(supervisors.get(run.run()))
+          .ifPresent(supervisor -> supervisor.renewLease(run.epoch()));
     }
   }
 
@@ -118,13 +119,11 @@ public final class LedgerNode {
         state.readRuns(
             runs ->
                 runs.getAll().stream()
-                    .filter(
-                        run ->
-                            run.getPhase() != RunPhase.FINAL || runs.acceptsBackups(run, nowMillis))
+                    .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
                     .map(state::summarize)
                     .toList());
     List<Message.RunSummary> unfinished =
-        current.stream().filter(run -> run.phase() != RunPhase.FINAL).toList();
+        current.stream().filter(run -> run.phase().isActive()).toList();
     supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList());
     for (Message.RunSummary run : unfinished) {
       supervisors

@@ -31,7 +31,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private final Map<Long, Message.Heartbeat> heartbeats = new HashMap<>();
 
   private Registry registry;
-  private RunCatalog runs = new RunCatalog();
+  private RunCatalog runs = new RunCatalog(false);
 
   /** Creates the state before the first command. All replicas start from equal registries. */
   public LedgerState(Registry initialRegistry) {
@@ -61,7 +61,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     registry = new Registry(snapshot.head().registry());
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
-    runs = new RunCatalog();
+    runs = new RunCatalog(snapshot.head().isRestored());
     snapshot.runs().forEach(run -> runs.add(new RunRecord(run)));
   }
 
@@ -122,7 +122,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .map(entry -> new Command.PutSetting(entry.getKey(), entry.getValue()))
             .toList();
     return new LedgerFormat.Snapshot(
-        new LedgerFormat.Head(registry.createSnapshot(), entries),
+        new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored()),
         runs.getAll().stream().map(RunRecord::createSnapshot).toList());
   }
 
@@ -142,6 +142,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       runs.getByKey(deadlines.run()).applyDeadlines(nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
       runs.getByKey(claim.run()).claimEpoch(claim);
+    } else if (command instanceof Command.MarkRestored) {
+      runs.markRestored();
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {

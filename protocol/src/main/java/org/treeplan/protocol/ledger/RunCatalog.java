@@ -35,6 +35,22 @@ final class RunCatalog {
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
 
+  /** Whether no run has opened since a restore, which may have lost a run for the same date. */
+  private boolean isRestored;
+
+  RunCatalog(boolean isRestored) {
+    this.isRestored = isRestored;
+  }
+
+  boolean isRestored() {
+    return isRestored;
+  }
+
+  void markRestored() {
+    isRestored = true;
+    getAll().stream().filter(run -> run.getPhase().isActive()).forEach(RunRecord::abandonRun);
+  }
+
   Collection<RunRecord> getAll() {
     return runsByKey.values();
   }
@@ -61,8 +77,8 @@ final class RunCatalog {
    * Returns the run that stands for {@code date}: a repeat run replaces a result only once final.
    */
   RunRecord getByDate(String date) {
-    return findNewest(date, RunPhase.FINAL)
-        .or(() -> findNewest(date, RunPhase.OPTIMIZING))
+    return findByDate(date)
+        .or(() -> findNewest(date, RunPhase.ABANDONED::equals))
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no round is committed for " + date));
   }
 
@@ -70,13 +86,16 @@ final class RunCatalog {
   boolean acceptsBackups(RunRecord run, long nowMillis) {
     return run.getPhase() == RunPhase.FINAL
         && nowMillis - run.getExpiryMillis() < BACKUP_RETENTION_MILLIS
-        && getByDate(run.getSpec().request().date()).equals(run);
+        && findByDate(run.getSpec().request().date()).equals(Optional.of(run));
   }
 
   /** Opens a run over the current roster, or returns the run that this request opened before. */
   RunRecord open(RunRequest request, Registry registry, long nowMillis) {
     Optional<RunRecord> existing =
-        findNewest(run -> run.getSpec().request().nonce() == request.nonce());
+        findNewest(
+            run ->
+                run.getSpec().request().nonce() == request.nonce()
+                    && run.getPhase() != RunPhase.ABANDONED);
     if (existing.isPresent()) {
       return existing.get();
     }
@@ -105,12 +124,13 @@ final class RunCatalog {
                 (nowMillis << 20) + number,
                 number,
                 request.date() + "-" + (earlierCount + 1),
-                earlierCount > 0,
+                earlierCount > 0 || isRestored,
                 nowMillis,
                 request.withAgentCount((int) roster.streamAgents().count()),
                 roster),
             standardTotal);
     add(run);
+    isRestored = false;
     return run;
   }
 
@@ -148,8 +168,7 @@ final class RunCatalog {
               + " is not after the ledger's time, "
               + Instant.ofEpochMilli(nowMillis));
     }
-    if (getAll().stream().filter(run -> run.getPhase() != RunPhase.FINAL).count()
-        >= MAX_UNFINISHED_RUNS) {
+    if (getAll().stream().filter(run -> run.getPhase().isActive()).count() >= MAX_UNFINISHED_RUNS) {
       throw new RefusedException(
           CONFLICT,
           MAX_UNFINISHED_RUNS
@@ -164,9 +183,16 @@ final class RunCatalog {
     topology.requireTeams(topology.getRootCandidate(0));
   }
 
-  private Optional<RunRecord> findNewest(String date, RunPhase phase) {
+  /** An abandoned run hides earlier results, because it may have replaced them after the backup. */
+  private Optional<RunRecord> findByDate(String date) {
+    return findNewest(date, phase -> !phase.isActive())
+        .filter(run -> run.getPhase() == RunPhase.FINAL)
+        .or(() -> findNewest(date, RunPhase.OPTIMIZING::equals));
+  }
+
+  private Optional<RunRecord> findNewest(String date, Predicate<RunPhase> phaseFilter) {
     return findNewest(
-        run -> run.getSpec().request().date().equals(date) && run.getPhase() == phase);
+        run -> run.getSpec().request().date().equals(date) && phaseFilter.test(run.getPhase()));
   }
 
   private Optional<RunRecord> findNewest(Predicate<RunRecord> filter) {

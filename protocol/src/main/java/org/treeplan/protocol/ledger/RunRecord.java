@@ -32,6 +32,7 @@ import org.treeplan.protocol.topology.Roster;
  *
  * <pre>
  * JOINING --start--> OPTIMIZING --commit--> OPTIMIZING --finalizeRun--> FINAL
+ * JOINING or OPTIMIZING --abandonRun--> ABANDONED
  * </pre>
  */
 final class RunRecord {
@@ -47,7 +48,8 @@ final class RunRecord {
       Optional<RootCheckpoint> checkpoint,
       long startedAtMillis,
       long finalizedAtMillis,
-      List<Command.Backup> backups) {}
+      List<Command.Backup> backups,
+      boolean isAbandoned) {}
 
   private final long[] standardTotal;
   private final RunHistory history;
@@ -61,6 +63,7 @@ final class RunRecord {
   private Optional<RootCheckpoint> checkpoint;
   private long startedAtMillis;
   private long finalizedAtMillis;
+  private boolean isAbandoned;
 
   /** Opens a run whose standard profiles sum to {@code standardTotal}. */
   RunRecord(RunSpec spec, long[] standardTotal) {
@@ -74,7 +77,8 @@ final class RunRecord {
             Optional.empty(),
             0,
             0,
-            List.of()));
+            List.of(),
+            false));
   }
 
   RunRecord(Snapshot snapshot) {
@@ -86,6 +90,7 @@ final class RunRecord {
     checkpoint = snapshot.checkpoint();
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
+    isAbandoned = snapshot.isAbandoned();
     snapshot.backups().forEach(backup -> backups.put(backup.agent(), backup));
   }
 
@@ -99,7 +104,8 @@ final class RunRecord {
         checkpoint,
         startedAtMillis,
         finalizedAtMillis,
-        List.copyOf(backups.values()));
+        List.copyOf(backups.values()),
+        isAbandoned);
   }
 
   RunSpec getSpec() {
@@ -113,7 +119,7 @@ final class RunRecord {
   RunPhase getPhase() {
     return findLatestRound()
         .map(round -> round.isFinal() ? RunPhase.FINAL : RunPhase.OPTIMIZING)
-        .orElse(RunPhase.JOINING);
+        .orElse(isAbandoned ? RunPhase.ABANDONED : RunPhase.JOINING);
   }
 
   void claimEpoch(Command.ClaimEpoch command) {
@@ -125,7 +131,7 @@ final class RunRecord {
   }
 
   void requireUnfinished() {
-    require(getPhase() != RunPhase.FINAL, "it is final");
+    require(getPhase().isActive(), isAbandoned ? "it is abandoned" : "it is final");
   }
 
   void requireEpoch(int epoch) {
@@ -153,7 +159,7 @@ final class RunRecord {
     return switch (getPhase()) {
       case JOINING -> nowMillis >= getStartAtMillis();
       case OPTIMIZING -> nowMillis >= spec.getFinalizeAtMillis();
-      case FINAL -> false;
+      case FINAL, ABANDONED -> false;
     };
   }
 
@@ -247,6 +253,18 @@ final class RunRecord {
     finalizedAtMillis = nowMillis;
   }
 
+  /**
+   * Deletes the run's rounds and ends it. It may have continued after the backup, so resuming it
+   * could reuse iteration ids, and with them token pads, or produce a second final result.
+   */
+  void abandonRun() {
+    isAbandoned = true;
+    history.entries().clear();
+    history.joinBatches().clear();
+    checkpoint = Optional.empty();
+    discardSelections();
+  }
+
   void storeBackups(List<Command.Backup> added) {
     added.forEach(backup -> backups.put(backup.agent(), backup));
   }
@@ -318,6 +336,13 @@ final class RunRecord {
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
   Round getRoundWithTokens(Optional<Integer> number) {
+    if (isAbandoned) {
+      throw new RefusedException(
+          NOT_FOUND,
+          "run "
+              + spec.id()
+              + " was abandoned by a restore of the ledger; the operator must repeat it");
+    }
     Optional<Round> found =
         number.isEmpty()
             ? findLatestRound()

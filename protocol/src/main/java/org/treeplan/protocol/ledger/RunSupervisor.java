@@ -35,6 +35,7 @@ final class RunSupervisor {
   private final TopologyCache topologies = new TopologyCache();
   private CompletableFuture<?> deadlineCommand = CompletableFuture.completedFuture(null);
   private int epoch;
+  private int loggedEpoch;
   private int nextCandidate;
 
   /** Grows while roots are replaced in quick succession, which indicates an overloaded system. */
@@ -54,7 +55,12 @@ final class RunSupervisor {
     epochStartNanos = renewedNanos - STABLE_EPOCH_NANOS;
   }
 
-  void renewLease() {
+  void renewLease(int heartbeatEpoch) {
+    // Logged on a heartbeat, which a replay of old claims does not produce.
+    if (heartbeatEpoch != loggedEpoch) {
+      loggedEpoch = heartbeatEpoch;
+      LOG.info("Run {} has a root in epoch {}", spec.id(), heartbeatEpoch);
+    }
     renewedNanos = scheduler.getNanoTime();
   }
 
@@ -66,7 +72,6 @@ final class RunSupervisor {
       epochStartNanos = now;
       renewedNanos = now;
       nextCandidate = Math.max(nextCandidate, epoch * INVITE_COUNT);
-      LOG.info("Run {} has a new root in epoch {}", run.id(), epoch);
     }
     if (!ledger.isLeader()) {
       return;

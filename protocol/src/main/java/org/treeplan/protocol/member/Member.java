@@ -79,11 +79,10 @@ public final class Member {
   private AgentMessage createJoin(
       Scope scope, AgentMessage.MemberPoll poll, long wattHours, long[] words) {
     RunRequest request = context.getRequest();
-    List<PlanSet> versions = getVersions();
-    if (versions.isEmpty() || versions.get(0).getSlotCount() != request.getSlotCount()) {
+    PlanSet plans = source.findLatestVersion(identity.getNumber(), request.date()).orElse(null);
+    if (plans == null || plans.getSlotCount() != request.getSlotCount()) {
       return new AgentMessage.Abstention(false);
     }
-    PlanSet plans = versions.get(0);
     if (loaded == null || !loaded.plans().equals(plans)) {
       loaded =
           new LoadedPlans(

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.member;
 
 import java.util.List;
+import java.util.Optional;
 import org.treeplan.core.plan.PlanSet;
 
 /** The durable plan sets of a host's agents. Called on the host's scheduler, so it must be fast. */
@@ -8,7 +9,12 @@ import org.treeplan.core.plan.PlanSet;
 public interface PlanSource {
   /**
    * Returns every plan set that {@code agent} has synced to disk for the ISO {@code date}, newest
-   * first. An agent joins a run with the newest one, and later finds it again by its digest.
+   * first. An agent finds the one that it joined with by its digest.
    */
   List<PlanSet> getVersions(int agent, String date);
+
+  /** Returns the plan set to join a run with: the last one submitted, unless it is lost. */
+  default Optional<PlanSet> findLatestVersion(int agent, String date) {
+    return getVersions(agent, date).stream().findFirst();
+  }
 }

@@ -2,8 +2,10 @@ package org.treeplan.protocol.member;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
@@ -78,16 +80,29 @@ final class SelectionKey {
   }
 
   /**
-   * Encrypts the final selection. The key encrypts no other plaintext, so its nonce is constant.
+   * Returns the nonce and ciphertext of the final selection. The nonce is a keyed hash of the
+   * plaintext, so even a ledger whose disks were rolled back cannot cause its reuse.
    */
   byte[] encryptBackup(Selection selection) {
     ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * (1 + selection.watts().length));
     plaintext.asIntBuffer().put(selection.planIndex()).put(selection.watts());
-    return applyBackupCipher(Cipher.ENCRYPT_MODE, plaintext.array());
+    long[] content =
+        LongStream.concat(
+                LongStream.of(run, selection.planIndex()),
+                Arrays.stream(selection.watts()).asLongStream())
+            .toArray();
+    byte[] nonce = Arrays.copyOf(identity.deriveKey("backup-nonce", content), GCM_NONCE_BYTES);
+    byte[] ciphertext = applyBackupCipher(Cipher.ENCRYPT_MODE, nonce, plaintext.array());
+    return ByteBuffer.allocate(nonce.length + ciphertext.length).put(nonce).put(ciphertext).array();
   }
 
-  Selection decryptBackup(byte[] ciphertext) {
-    ByteBuffer plaintext = ByteBuffer.wrap(applyBackupCipher(Cipher.DECRYPT_MODE, ciphertext));
+  Selection decryptBackup(byte[] backup) {
+    ByteBuffer plaintext =
+        ByteBuffer.wrap(
+            applyBackupCipher(
+                Cipher.DECRYPT_MODE,
+                Arrays.copyOf(backup, GCM_NONCE_BYTES),
+                Arrays.copyOfRange(backup, GCM_NONCE_BYTES, backup.length)));
     int planIndex = plaintext.getInt();
     int[] watts = new int[plaintext.remaining() / Integer.BYTES];
     plaintext.asIntBuffer().get(watts);
@@ -95,13 +110,13 @@ final class SelectionKey {
         identity.getNumber(), Selection.Kind.PLAN, planIndex, watts, Optional.empty());
   }
 
-  private byte[] applyBackupCipher(int mode, byte[] input) {
+  private byte[] applyBackupCipher(int mode, byte[] nonce, byte[] input) {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(
           mode,
           Keys.toAesKey(identity.deriveKey("backup", run)),
-          new GCMParameterSpec(GCM_TAG_BITS, new byte[GCM_NONCE_BYTES]));
+          new GCMParameterSpec(GCM_TAG_BITS, nonce));
       return cipher.doFinal(input);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(

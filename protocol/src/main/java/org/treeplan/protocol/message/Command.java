@@ -68,4 +68,7 @@ public sealed interface Command extends Request {
 
   /** Finalizes a converged run before its cutoff. */
   record FinalizeRun(long run, int epoch) implements Fenced {}
+
+  /** The entry that a restore appends to a backup's log. It abandons every active run. */
+  record MarkRestored() implements Command {}
 }

@@ -1,8 +1,14 @@
 package org.treeplan.protocol.run;
 
-/** The phases of a run, in the only order in which they occur. */
+/** The phases of a run. The first three occur in this order. */
 public enum RunPhase {
   JOINING,
   OPTIMIZING,
-  FINAL
+  FINAL,
+  /** Was unfinished in a restored backup. It has no rounds and never resumes. */
+  ABANDONED;
+
+  public boolean isActive() {
+    return this == JOINING || this == OPTIMIZING;
+  }
 }

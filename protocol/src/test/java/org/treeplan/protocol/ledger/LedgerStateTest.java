@@ -28,6 +28,7 @@ import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.TokenTable;
@@ -167,6 +168,37 @@ class LedgerStateTest {
                 .map(round -> restoredRun.getTokens(round, new int[] {2}).get(0).iteration()))
         .containsExactly(1L, 9L, 19L);
     assertThat(restored.listRuns()).usingRecursiveComparison().isEqualTo(state.listRuns());
+  }
+
+  @Test
+  void neverResumesOrPublishesARunThatWasUnfinishedInABackup() {
+    apply(new Command.MarkRestored());
+    assertThat(
+            Stream.of(
+                    createCommit(1, 10, 0, createTotal(90, 30), 1),
+                    new Command.ClaimEpoch(run, 1, 6, 12),
+                    new Command.StartRun(run, 1),
+                    new Command.FinalizeRun(run, 1))
+                .map(this::apply))
+        .hasOnlyElementsOfType(Reply.Refused.class);
+    assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened("2027-01-12-2"));
+    nowMillis = CUTOFF_MILLIS;
+    apply(new Command.ApplyDeadlines(run));
+    assertThat(state.getRun(RUN_ID).phase()).isEqualTo(RunPhase.ABANDONED);
+    assertThat(state.getRounds(RUN_ID)).isEmpty();
+  }
+
+  @Test
+  void withholdsAResultThatAnAbandonedRunMayHaveReplaced() {
+    apply(new Command.FinalizeRun(run, 1));
+    apply(createOpenCommand(2));
+    apply(new Command.MarkRestored());
+    assertThat(getLatestRound().isFinal()).isTrue();
+    assertThatThrownBy(
+            () ->
+                state.readRuns(
+                    runs -> runs.getByDate("2027-01-12").getRoundWithTokens(Optional.empty())))
+        .hasMessageContaining("2027-01-12-2 was abandoned");
   }
 
   @Test
