@@ -30,7 +30,7 @@ public final class LedgerFormat {
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final Codec<Command> COMMAND = Codec.of(Command.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
   private static final Codec<RunRecord.Snapshot> RUN = Codec.of(RunRecord.Snapshot.class);

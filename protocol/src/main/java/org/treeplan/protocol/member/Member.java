@@ -140,7 +140,10 @@ public final class Member {
       plans.addTo(words, workingIndex, -1);
     }
     ReplyLayout.setHeader(
-        words, statistics, !Arrays.equals(plans.getWatts(planIndex), plans.getWatts(workingIndex)));
+        words,
+        statistics,
+        planIndex != workingIndex
+            && !Arrays.equals(plans.getWatts(planIndex), plans.getWatts(workingIndex)));
     // A multiplication instead of a branch, so that a warm-up compiles the code that a move runs.
     int moveFactor = scope.kind().getMoveFactor();
     for (int i = 0; i < words.length; i++) {

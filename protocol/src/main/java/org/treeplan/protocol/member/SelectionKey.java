@@ -10,6 +10,9 @@ import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.macs.SipHash;
+import org.bouncycastle.crypto.params.KeyParameter;
+import org.bouncycastle.util.Pack;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.token.Token;
@@ -19,34 +22,27 @@ final class SelectionKey {
   /** The secret bits of one iteration: the pad of its token and the seed of its decision. */
   record Randomness(int pad, long seed) {}
 
-  private static final int BLOCK_BYTES = 16;
+  private static final int SIPHASH_KEY_BYTES = 16;
   private static final int GCM_NONCE_BYTES = 12;
   private static final int GCM_TAG_BITS = 128;
 
   private final AgentIdentity identity;
   private final long run;
-  private final Cipher pseudorandomFunction;
+  private final byte[] tokenKey;
 
-  // ECB on single, distinct blocks is AES as a pseudorandom function.
-  @SuppressWarnings("InsecureCryptoUsage")
   SelectionKey(AgentIdentity identity, long run) {
     this.identity = identity;
     this.run = run;
-    try {
-      pseudorandomFunction = Cipher.getInstance("AES/ECB/NoPadding");
-      pseudorandomFunction.init(
-          Cipher.ENCRYPT_MODE, Keys.toAesKey(identity.deriveKey("token", run)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES is unavailable", e);
-    }
+    tokenKey = Arrays.copyOf(identity.deriveKey("token", run), SIPHASH_KEY_BYTES);
   }
 
+  /** Splits 64 bits of SipHash-2-4, a pseudorandom function that needs no key schedule. */
   Randomness deriveRandomness(long iteration) {
-    ByteBuffer block =
-        ByteBuffer.wrap(
-            pseudorandomFunction.update(
-                ByteBuffer.allocate(BLOCK_BYTES).putLong(iteration).array()));
-    return new Randomness(Byte.toUnsignedInt(block.get(Long.BYTES)), block.getLong(0));
+    SipHash function = new SipHash();
+    function.init(new KeyParameter(tokenKey));
+    function.update(Pack.longToLittleEndian(iteration), 0, Long.BYTES);
+    long bits = function.doFinal();
+    return new Randomness((int) bits & 0xFF, bits >>> Byte.SIZE);
   }
 
   int decryptPlanIndex(Token token) {
