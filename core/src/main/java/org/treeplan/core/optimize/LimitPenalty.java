@@ -18,6 +18,9 @@ public record LimitPenalty(double stiffness, double[] shifts, double marginWatts
   private static final double MARGIN_PER_SMOOTHING = 0.3;
   private static final double STIFFNESS_GAIN = 0.3;
 
+  /** A barely feasible limit needs a large multiplier, but has only a small violation. */
+  private static final double VIOLATED_SHIFT_GROWTH = 1.04;
+
   static LimitPenalty create(int slotCount) {
     return new LimitPenalty(0, new double[slotCount], 0);
   }
@@ -38,6 +41,10 @@ public record LimitPenalty(double stiffness, double[] shifts, double marginWatts
                       + SHIFT_RATE
                           * (computeExcess(cost.limits(), slot, (double) total[slot])
                               - shifts[slot]);
+              if (total[slot] > cost.limits().getUpperWatts(slot)
+                  || total[slot] < cost.limits().getLowerWatts(slot)) {
+                shift *= VIOLATED_SHIFT_GROWTH;
+              }
               return Math.max(-maxShift, Math.min(shift * stiffness / nextStiffness, maxShift));
             });
     return new LimitPenalty(nextStiffness, nextShifts, MARGIN_PER_SMOOTHING * smoothing);

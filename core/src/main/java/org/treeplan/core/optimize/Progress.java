@@ -66,7 +66,7 @@ final class Progress {
   Progress(SearchSettings settings, long[] total, Optional<State> saved) {
     this.settings = settings;
     objective = ApproximateCost.of(settings.objective());
-    state = saved.orElseGet(() -> createState(objective.computeCost(total)));
+    state = saved.orElseGet(() -> createState(objective.computeCost(total), 0));
   }
 
   State getState() {
@@ -85,8 +85,9 @@ final class Progress {
     return state.converged();
   }
 
+  /** The iteration limit starts again, except in a classic run, which is compared by it. */
   void resume() {
-    state = createState(state.initialCost());
+    state = createState(state.initialCost(), settings.isClassic() ? state.iteration() : 0);
   }
 
   void update(IterationOutcome outcome, Optional<Certificate> latest, long[] committedTotal) {
@@ -174,7 +175,7 @@ final class Progress {
     };
   }
 
-  private static State createState(double initialCost) {
-    return new State(0, 0, Double.MAX_VALUE, 0, Optional.empty(), 0, 0, initialCost, false);
+  private static State createState(double initialCost, int iteration) {
+    return new State(iteration, 0, Double.MAX_VALUE, 0, Optional.empty(), 0, 0, initialCost, false);
   }
 }

@@ -51,6 +51,9 @@ final class Root {
 
   private static final long MIN_ADMISSION_RETRY_NANOS = 5_000_000_000L;
 
+  /** Plain I-EPOS waits for every agent, so its timeouts only detect failures. */
+  private static final long CLASSIC_STEP_TIMEOUT_NANOS = 2_000_000_000;
+
   private final Epoch epoch;
   private final RunRequest request;
   private final TreeDriver tree;
@@ -236,6 +239,9 @@ final class Root {
             ? latency.createLongTiming(epoch.getNanosUntilFinal() / 6)
             : latency.createTiming(
                 iterationCount < EARLY_ITERATION_COUNT ? request.tree().closeFraction() : 1);
+    if (request.search().isClassic()) {
+      timing = latency.createSetupTiming(CLASSIC_STEP_TIMEOUT_NANOS);
+    }
     Signal signal = controller.createSignal(state.copyTotal(), rounds.getProposedTotal());
     tree.startIteration(
         new TreeDriver.Order(
