@@ -1,5 +1,6 @@
 package org.treeplan.protocol.agent;
 
+import org.treeplan.protocol.message.Command;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ public final class LedgerClient {
   private static final long FIRST_RETRY_NANOS = 400_000_000;
   private static final long MAX_RETRY_NANOS = 1_500_000_000;
   private static final int ATTEMPT_COUNT = 7;
+
+/** Backups are large and not urgent. Repeating them early multiplies the load that delays them. */
+private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
 
   private final Scheduler scheduler;
   private final Network<Message> network;
@@ -91,8 +95,7 @@ public final class LedgerClient {
     }
     List<Integer> replicas = network.getReplicas();
     network.send(replicas.get(replicaIndex % replicas.size()), request);
-    scheduler.schedule(
-        retryNanos,
+    scheduler.schedule(request.request() instanceof Command.StoreBackups ? BACKUP_RETRY_NANOS : retryNanos,
         () ->
             send(
                 request,

@@ -27,7 +27,7 @@ import org.treeplan.protocol.runtime.LruCache;
  * Answers a host's selection queries from the ledger, and backs up its agents' final plans there.
  */
 final class SelectionService {
-  private static final int BACKUP_BYTES_PER_COMMAND = 1 << 20;
+  private static final int BACKUP_BYTES_PER_COMMAND = 128 << 10;
 
   private record Resolved(long run, Selections selections) {}
 
