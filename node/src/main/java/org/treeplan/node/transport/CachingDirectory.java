@@ -26,6 +26,10 @@ public final class CachingDirectory extends ClusterDirectory {
   private static final long SHORT_TTL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The pause after a query, which batches the lookups of a burst of new connections. */
+  private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private static final int MAX_CACHED_HOSTS = 8192;
 
   private record Answer(Optional<HostRecord> host, long receivedNanos) {}
@@ -109,6 +113,6 @@ public final class CachingDirectory extends ClusterDirectory {
       Objects.requireNonNull(pendingLookups.remove(host))
           .complete(Optional.ofNullable(cache.get(host)));
     }
-    queryLedger();
+    scheduler.schedule(QUERY_INTERVAL_NANOS, this::queryLedger);
   }
 }

@@ -13,7 +13,7 @@ import org.treeplan.protocol.runtime.Scheduler;
 
 /** Looks up public keys at the ledger, combining the lookups of a short interval into one query. */
 public final class AgentDirectory {
-  private static final long BATCH_INTERVAL_NANOS = 10_000_000;
+  private static final long BATCH_INTERVAL_NANOS = 100_000_000;
 
   private final Scheduler scheduler;
   private final LedgerClient ledger;

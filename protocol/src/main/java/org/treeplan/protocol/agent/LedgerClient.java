@@ -1,6 +1,5 @@
 package org.treeplan.protocol.agent;
 
-import org.treeplan.protocol.message.Command;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +7,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.runtime.Network;
@@ -21,8 +22,8 @@ public final class LedgerClient {
   private static final long MAX_RETRY_NANOS = 1_500_000_000;
   private static final int ATTEMPT_COUNT = 7;
 
-/** Backups are large and not urgent. Repeating them early multiplies the load that delays them. */
-private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
+  private static final long LOOKUP_RETRY_NANOS = 1_000_000_000;
+  private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
 
   private final Scheduler scheduler;
   private final Network<Message> network;
@@ -95,13 +96,24 @@ private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
     }
     List<Integer> replicas = network.getReplicas();
     network.send(replicas.get(replicaIndex % replicas.size()), request);
-    scheduler.schedule(request.request() instanceof Command.StoreBackups ? BACKUP_RETRY_NANOS : retryNanos,
+    scheduler.schedule(
+        Math.max(retryNanos, getMinRetryNanos(request.request())),
         () ->
             send(
                 request,
                 replicaIndex + 1,
                 remainingAttempts - 1,
                 Math.min(retryNanos * 3 / 2, MAX_RETRY_NANOS)));
+  }
+
+  /** All hosts send these requests at once, so early retries multiply the load that delays them. */
+  private static long getMinRetryNanos(Request request) {
+    if (request instanceof Command.StoreBackups) {
+      return BACKUP_RETRY_NANOS;
+    }
+    return request instanceof Query.GetAgents || request instanceof Query.GetHosts
+        ? LOOKUP_RETRY_NANOS
+        : 0;
   }
 
   private void complete(long id, Reply reply) {

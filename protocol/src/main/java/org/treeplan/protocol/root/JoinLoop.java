@@ -122,6 +122,10 @@ final class JoinLoop {
     }
     Timing timing =
         tree.getLatency().createLongTiming(Math.min(timeoutLimitNanos, getRemainingNanos() / 5));
+    // With one slow role an attempt lasts its whole timeout, and must still end before the start.
+    if (2 * timing.getChildTimeoutNanos(tree.getHeight(), false) > getRemainingNanos()) {
+      timing = tree.getLatency().createTiming(1);
+    }
     tree.startIteration(
         new TreeDriver.Order(kind, signal, timing, Optional.of(polled), deferredCounts, false),
         this::recordJoiners);

@@ -50,8 +50,12 @@ final class LatencyEstimator {
             .filter(sample -> sample > 0)
             .sorted()
             .toArray();
-    long next =
-        samples.length == 0 ? 2 * latencyNanos : (latencyNanos + samples[samples.length / 2]) / 2;
+    long next = 2 * latencyNanos;
+    if (samples.length > 0) {
+      long median = samples[samples.length / 2];
+      // The upper bound discards the handshakes of the first iteration at once.
+      next = Math.min((latencyNanos + median) / 2, 3 * median / 2);
+    }
     latencyNanos = Math.max(MIN_LATENCY_NANOS, Math.min(next, MAX_LATENCY_NANOS));
   }
 

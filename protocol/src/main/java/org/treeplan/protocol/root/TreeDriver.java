@@ -113,6 +113,10 @@ final class TreeDriver {
     return latency;
   }
 
+  int getHeight() {
+    return topology.getTree().getHeight(0);
+  }
+
   int getLayout() {
     return layout;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ final class RunMeasurement {
         if (status.startedAt() != null) {
           faults.injectDueFaults(status);
         }
-        Thread.sleep(POLL_INTERVAL_MILLIS);
+        Thread.sleep(computePollIntervalMillis(status, faults));
       }
     }
     faults.clearFaults();
@@ -131,6 +132,15 @@ final class RunMeasurement {
     return result.rounds().stream()
         .filter(round -> workload.computeGap(round.peakWatts(), boundWatts) <= TARGET_GAP)
         .findFirst();
+  }
+
+  /** Each poll is a Raft entry, so polls are frequent only around round 0, when faults are due. */
+  private static long computePollIntervalMillis(RunView status, FaultSchedule faults) {
+    OffsetDateTime start = Objects.requireNonNullElse(status.startedAt(), status.startAt());
+    boolean startsEarly = status.startedAt() == null && faults.getOfflineAgentIds().isEmpty();
+    return startsEarly || Duration.between(start.toInstant(), Instant.now()).abs().toMillis() < 1000
+        ? POLL_INTERVAL_MILLIS
+        : 10 * POLL_INTERVAL_MILLIS;
   }
 
   private Instant getStartTime() {
