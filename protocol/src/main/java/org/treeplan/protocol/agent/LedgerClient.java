@@ -34,11 +34,15 @@ public final class LedgerClient {
 
   private int preferredReplicaIndex;
 
+  /** Other requests drift to the leader, which answers them first. Lookups stay balanced. */
+  private int lookupReplicaIndex;
+
   public LedgerClient(Scheduler scheduler, Network<Message> network, RandomGenerator random) {
     this.scheduler = scheduler;
     this.network = network;
     nextId = random.nextLong();
     preferredReplicaIndex = random.nextInt(1 << 16);
+    lookupReplicaIndex = preferredReplicaIndex;
   }
 
   /**
@@ -49,7 +53,7 @@ public final class LedgerClient {
     callbacksById.put(nextId, callback);
     send(
         new Message.LedgerRequest(nextId++, request),
-        preferredReplicaIndex,
+        isLookup(request) ? lookupReplicaIndex : preferredReplicaIndex,
         ATTEMPT_COUNT,
         FIRST_RETRY_NANOS);
   }
@@ -71,7 +75,12 @@ public final class LedgerClient {
 
   public void receive(int replica, Message.LedgerResponse response) {
     if (!isUnavailable(response.reply()) && callbacksById.containsKey(response.id())) {
-      preferredReplicaIndex = Math.max(0, network.getReplicas().indexOf(replica));
+      int replicaIndex = Math.max(0, network.getReplicas().indexOf(replica));
+      if (response.reply() instanceof Reply.Agents || response.reply() instanceof Reply.Hosts) {
+        lookupReplicaIndex = replicaIndex;
+      } else {
+        preferredReplicaIndex = replicaIndex;
+      }
       complete(response.id(), response.reply());
     }
   }
@@ -111,9 +120,11 @@ public final class LedgerClient {
     if (request instanceof Command.StoreBackups) {
       return BACKUP_RETRY_NANOS;
     }
-    return request instanceof Query.GetAgents || request instanceof Query.GetHosts
-        ? LOOKUP_RETRY_NANOS
-        : 0;
+    return isLookup(request) ? LOOKUP_RETRY_NANOS : 0;
+  }
+
+  private static boolean isLookup(Request request) {
+    return request instanceof Query.GetAgents || request instanceof Query.GetHosts;
   }
 
   private void complete(long id, Reply reply) {

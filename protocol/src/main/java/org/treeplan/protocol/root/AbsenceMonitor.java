@@ -22,10 +22,13 @@ final class AbsenceMonitor {
   private static final double STRAGGLER_SHARE = 0.05;
 
   /**
-   * A search that has not converged takes a long iteration each time the remaining time falls to
-   * this share.
+   * A search that has not converged takes a long iteration when the remaining time falls to this
+   * share.
    */
   private static final double OVERDUE_SHARE = 0.75;
+
+  /** With an offline home, a long iteration itself uses up to 30% of the remaining time. */
+  private static final double REPEATED_OVERDUE_SHARE = 0.3;
 
   /** How often homes that woke the root, and then missed their turn, may wake it again. */
   private static final int MAX_RETRY_COUNT = 3;
@@ -73,7 +76,7 @@ final class AbsenceMonitor {
     if (remainingNanos >= overdueAtRemainingNanos || absent.stream().allMatch(everReplied::get)) {
       return false;
     }
-    overdueAtRemainingNanos = (long) (OVERDUE_SHARE * remainingNanos);
+    overdueAtRemainingNanos = (long) (REPEATED_OVERDUE_SHARE * remainingNanos);
     return true;
   }
 

@@ -129,6 +129,10 @@ final class CollectorIteration {
       poll.receive(from, reply);
     } else if (message instanceof AgentMessage.MaskSum masks && unmasking != null) {
       unmasking.receive(from, masks);
+      if (stage == Stage.COUNTING && down.timing().closeFraction() < 1) {
+        // The parent closes early, and would miss a failure that is reported at the cohort timeout.
+        context.schedule(down.timing().getGraceNanos(), this::abandonCounting);
+      }
     } else if (message instanceof AgentMessage.Report child
         && stage != Stage.DONE
         && missingChildren.get(child.cohort())
@@ -235,6 +239,13 @@ final class CollectorIteration {
             awaitChildren();
           }
         });
+  }
+
+  private void abandonCounting() {
+    if (stage == Stage.COUNTING) {
+      recordHolderTimeout();
+      awaitChildren();
+    }
   }
 
   /** Gives up on the own cohort, because a holder's key agreement is still running. */
