@@ -36,11 +36,13 @@ probably the resumed root opened no batch and resigned. So this scenario is weak
 
 ## Findings
 
-No history of the unmodified product violated a safety property. Two liveness defects appeared:
+No history of the unmodified product violated a safety property. Three other defects appeared:
 
 - A root that could send but not receive kept its lease for 17 s while optimizing and 21 s while joining. I expected it
   to block a joining run until the cutoff, which did not happen. Replicas now answer every heartbeat, and the root
   resigns after 60 unanswered ones. It counts heartbeats instead of time, so that its own pause does not trigger this.
+- A replica that stopped on a full disk answered its pending requests with status 500, which clients do not retry. One
+  `FULL_DISKS` history had four such responses. The server now closes its connections first.
 - Late joiners were not admitted: see [0056](0056-late-joins.md).
 
 Three failures were not the product's: paused processes were terminated in the second in which the shell that had

@@ -11,6 +11,8 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -68,6 +70,11 @@ public final class HttpServer implements Closeable {
 
   @Override
   public void close() {
+    // Jetty would answer pending requests with status 500, after which a client does not fail over.
+    for (Connector connector : javalin.jettyServer().server().getConnectors()) {
+      ((ServerConnector) connector).close();
+      connector.getConnectedEndPoints().forEach(EndPoint::close);
+    }
     javalin.stop();
   }
 

@@ -8,6 +8,7 @@ import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,18 @@ class HttpServerTest {
   @AutoClose private static final TestServer SERVER = new TestServer(new ExampleApi());
 
   private static final class ExampleApi implements HttpApi {
+    final CompletableFuture<Boolean> pendingRequestReceived = new CompletableFuture<>();
+
     @Override
     public void registerRoutes(RoutesConfig routes) {
+      routes.get(
+          "/pending",
+          context ->
+              context.future(
+                  () -> {
+                    pendingRequestReceived.complete(true);
+                    return new CompletableFuture<>();
+                  }));
       routes.post(
           "/length", context -> context.json(Requests.readBody(context, MAX_BODY_BYTES).length));
       routes.get(
@@ -79,6 +90,20 @@ class HttpServerTest {
   void mapsRoutingErrorsToProblems() {
     assertProblem(SERVER.sendRequest(SERVER.createRequest("/missing")), 404, "/missing");
     assertProblem(SERVER.sendRequest(SERVER.createRequest("/length")), 405, "Method Not Allowed");
+  }
+
+  @Test
+  void closesPendingRequestsWithoutAResponseOnShutdown() {
+    var api = new ExampleApi();
+    CompletableFuture<?> response;
+    try (var server = new TestServer(api)) {
+      response =
+          CompletableFuture.supplyAsync(() -> server.sendRequest(server.createRequest("/pending")));
+      api.pendingRequestReceived.join();
+      readSuccess(server.sendRequest(server.createRequest("/health")));
+    }
+    assertThat(response.handle((result, error) -> error == null ? result : error.getCause()).join())
+        .isInstanceOf(IOException.class);
   }
 
   @Test
