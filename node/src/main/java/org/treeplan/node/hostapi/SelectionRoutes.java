@@ -126,9 +126,8 @@ final class SelectionRoutes {
   private SelectedPlan describeSelection(AgentConfig agent, Selections round) {
     RunRequest request = round.request();
     Selection selection =
-        round.selections().stream()
-            .filter(candidate -> candidate.agent() == agent.number())
-            .findFirst()
+        round
+            .findSelection(agent.number())
             .orElseThrow(
                 () ->
                     new RefusedException(
