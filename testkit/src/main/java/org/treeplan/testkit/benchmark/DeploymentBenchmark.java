@@ -20,10 +20,10 @@ final class DeploymentBenchmark {
 
   DeploymentBenchmark(Path manifestFile, LocalDate firstDate, BenchmarkOptions options)
       throws IOException {
-    if (!Set.of(Scenario.RUNS, Scenario.FAULTS).containsAll(options.scenarios)
+    if (!Set.of(Scenario.RUNS, Scenario.FAULTS, Scenario.FETCH).containsAll(options.scenarios)
         || options.roundTripMillis > 0) {
       throw new IllegalArgumentException(
-          "--manifest needs --scenarios with only runs or faults, and no --round-trip-ms");
+          "--manifest needs --scenarios with only runs, faults or fetch, and no --round-trip-ms");
     }
     this.options = options;
     cluster = new ClusterClient(ConfigFiles.readFile(manifestFile, ClusterManifest.class));
@@ -47,9 +47,13 @@ final class DeploymentBenchmark {
                   .computeConvergenceFigures());
         } else {
           var run = new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options);
-          Map<String, Double> values = run.computeFaultFreeFigures();
-          values.put(SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult()));
-          figures.addRun("runs", values);
+          figures.addRun("runs", run.computeFaultFreeFigures());
+          if (scenario == Scenario.FETCH) {
+            figures.addRun(
+                "fetch",
+                Map.of(
+                    SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult())));
+          }
         }
       }
     }
