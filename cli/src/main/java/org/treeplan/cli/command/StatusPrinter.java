@@ -40,6 +40,9 @@ final class StatusPrinter {
         "opens %s, starts %s, cutoff %s (%s)"
             .formatted(schedule.openAt(), schedule.startAt(), schedule.cutoff(), view.timeZone()));
     printRow("Next cutoff", formatTime(next.cutoff()) + ", for " + next.date());
+    if (view.problem() != null) {
+      printRow("Warning", "this run cannot open: " + view.problem());
+    }
   }
 
   void printRun(RunView run) {

@@ -21,9 +21,17 @@ public record DailySchedule(
   public record Occurrence(
       LocalDate date, OffsetDateTime openAt, OffsetDateTime startAt, OffsetDateTime cutoff) {}
 
-  /** The response of {@code /v1/schedule}. Without a schedule it holds only the time zone. */
+  /**
+   * The response of {@code /v1/schedule}. Without a schedule it holds only the time zone.
+   *
+   * @param problem why the next run cannot open; checked when the schedule is stored and while the
+   *     run is overdue
+   */
   public record View(
-      ZoneId timeZone, @Nullable DailySchedule schedule, @Nullable Occurrence nextRun) {}
+      ZoneId timeZone,
+      @Nullable DailySchedule schedule,
+      @Nullable Occurrence nextRun,
+      @Nullable String problem) {}
 
   public DailySchedule {
     if (openAt == null

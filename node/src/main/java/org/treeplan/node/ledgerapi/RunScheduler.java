@@ -16,6 +16,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Stores the daily schedule in the ledger and opens its runs. It has no state of its own: a run's
@@ -40,16 +41,20 @@ final class RunScheduler {
   /** Refuses a schedule whose next run would have invalid settings. */
   CompletableFuture<DailySchedule.View> storeSchedule(DailySchedule schedule) {
     Instant now = clock.instant();
-    RunRequest unused =
+    RunRequest request =
         createRequest(schedule, schedule.findNextOccurrence(now, cluster.timeZone()), now, false);
-    return storeSetting(Json.format(schedule));
+    return storeSetting(Json.format(schedule), Optional.of(request));
   }
 
   CompletableFuture<DailySchedule.View> clearSchedule() {
-    return storeSetting("");
+    return storeSetting("", Optional.empty());
   }
 
   DailySchedule.View getView(LedgerState state) {
+    return createView(state, findDueRequest(state));
+  }
+
+  private DailySchedule.View createView(LedgerState state, Optional<RunRequest> checkedRequest) {
     Optional<DailySchedule> schedule =
         state
             .findSetting(SETTING_KEY)
@@ -59,7 +64,17 @@ final class RunScheduler {
         schedule.orElse(null),
         schedule
             .map(daily -> daily.findNextOccurrence(clock.instant(), cluster.timeZone()))
-            .orElse(null));
+            .orElse(null),
+        checkedRequest.flatMap(request -> findProblem(state, request)).orElse(null));
+  }
+
+  private Optional<String> findProblem(LedgerState state, RunRequest request) {
+    try {
+      state.validateRun(request, clock.millis());
+      return Optional.empty();
+    } catch (RefusedException e) {
+      return Optional.of(e.getMessage());
+    }
   }
 
   /** Opens the run that is due, if any, and blocks until the ledger has responded. */
@@ -76,7 +91,7 @@ final class RunScheduler {
   /** Returns the request of the run that should be open by now but is not. */
   Optional<RunRequest> findDueRequest(LedgerState state) {
     Instant now = clock.instant();
-    DailySchedule.View view = getView(state);
+    DailySchedule.View view = createView(state, Optional.empty());
     DailySchedule.Occurrence next = view.nextRun();
     if (view.schedule() == null || next == null || now.isBefore(next.openAt().toInstant())) {
       return Optional.empty();
@@ -129,9 +144,10 @@ final class RunScheduler {
         now);
   }
 
-  private CompletableFuture<DailySchedule.View> storeSetting(String value) {
+  private CompletableFuture<DailySchedule.View> storeSetting(
+      String value, Optional<RunRequest> nextRequest) {
     return ledger
         .execute(new Command.PutSetting(SETTING_KEY, value))
-        .thenCompose(done -> ledger.read(this::getView));
+        .thenCompose(done -> ledger.read(state -> createView(state, nextRequest)));
   }
 }

@@ -253,7 +253,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void onAuthorizationResult(boolean isAuthorized) {
     if (!isAuthorized) {
-      refusePeer("peer " + peer + " is not enrolled, or its key is revoked");
+      refusePeer(
+          "peer " + peer + " is not enrolled, its key is revoked, or the ledger is still starting");
     } else if (!isHelloSent && !isClosed && channel.isActive()) {
       isHelloSent = true;
       writeControlFrame(Frames.HELLO);

@@ -69,12 +69,13 @@ function renderHealth(run) {
   ]);
 }
 
-function renderSchedule({ schedule, next_run: next, time_zone: timeZone }) {
+function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem }) {
   renderRows("schedule", schedule ? [
     ["Next delivery day", formatTime(next.date, "UTC", { dateStyle: "medium" })],
     ["Opens", formatTime(next.open_at, timeZone)],
     ["Starts", formatTime(next.start_at, timeZone)],
     ["Cutoff", formatTime(next.cutoff, timeZone)],
+    ...(problem ? [["Cannot open", problem]] : []),
   ] : [["Not set", createElement("code", {}, "treeplan schedule set")]]);
 }
 

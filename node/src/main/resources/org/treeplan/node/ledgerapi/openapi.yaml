@@ -386,6 +386,9 @@ components:
             properties:
               time_zone: {type: string}
               schedule: {oneOf: [{$ref: "#/components/schemas/Schedule"}, {type: "null"}]}
+              problem:
+                type: [string, "null"]
+                description: Why the next run cannot open. Checked by PUT, and while the run is overdue.
               next_run:
                 type: [object, "null"]
                 properties:

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.TreeHealth;
 
 class DailyScheduleTest {
@@ -42,6 +44,29 @@ class DailyScheduleTest {
     assertThat(replica.getJson("/v1/runs").findValuesAsText("state"))
         .containsExactly("joining", "final");
     assertThat(replica.getJson("/v1/runs").findValuesAsText("min_movers")).containsOnly("40");
+  }
+
+  @Test
+  void reportsWhyTheNextRunCannotOpen() {
+    assertThat(
+            readSuccess(replica.sendRequest("PUT", "/v1/schedule", SCHEDULE.replace("40", "400")))
+                .path("problem")
+                .asText())
+        .contains("at least 800 agents");
+    replica.advanceClock("2027-01-11T12:00:00+01:00");
+    assertThat(replica.getJson("/v1/schedule").path("problem").asText())
+        .contains("at least 800 agents");
+  }
+
+  @Test
+  void repeatsARunThatARestoreAbandoned() throws IOException {
+    replica.advanceClock("2027-01-11T12:00:00+01:00");
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+    replica.restartFromSnapshot();
+    replica.advanceClock("2027-01-11T13:00:00+01:00");
+    replica.advanceClock("2027-01-11T15:00:00+01:00");
+    assertThat(replica.getJson("/v1/runs").findValuesAsText("state"))
+        .containsExactly("final", "abandoned");
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,25 @@ class PlanStoreTest {
     submitPlans(1, 3);
     openStore();
     assertThat(readVersions(1)).hasSize(PlanStore.MAX_VERSION_COUNT).startsWith(3);
+  }
+
+  @Test
+  void aDayOfFiftyRoundsCostsThreeFsyncs(@TempDir Path recordingDirectory) throws IOException {
+    Path recordingFile = recordingDirectory.resolve("fsync.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      submitPlans(1, 5);
+      for (int round = 0; round < 50; round++) {
+        assertThat(readVersions(1)).containsExactly(5);
+      }
+      recording.stop();
+      recording.dump(recordingFile);
+    }
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .filteredOn(
+            event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
+        .hasSize(3);
   }
 
   @Test

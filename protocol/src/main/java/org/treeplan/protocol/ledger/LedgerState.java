@@ -14,6 +14,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -78,6 +79,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns the retained rounds in ascending order: all of them, or round 0 and the final one. */
   public synchronized List<Round> getRounds(String id) {
     return runs.getById(id).getRounds();
+  }
+
+  /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
+  public synchronized void validateRun(RunRequest request, long nowMillis) {
+    runs.validate(request, registry.createRoster(), nowMillis);
   }
 
   public synchronized <T> T readRegistry(Function<Registry, T> reader) {

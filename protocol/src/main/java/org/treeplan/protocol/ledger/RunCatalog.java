@@ -159,7 +159,8 @@ final class RunCatalog {
     }
   }
 
-  private void validate(RunRequest request, Roster roster, long nowMillis) {
+  /** Throws {@link RefusedException} if {@code request} cannot open a run. */
+  void validate(RunRequest request, Roster roster, long nowMillis) {
     if (request.cutoffMillis() <= nowMillis) {
       throw new RefusedException(
           INVALID,

@@ -1,0 +1,175 @@
+package org.treeplan.node.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.config.ClientConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.InitialRegistry;
+import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.ledgerapi.DailySchedule;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * Opens the committed files of each stored format and compares every decoded field with {@code
+ * expected.txt}. A failure means that existing data would be misread; see docs/testing.md.
+ */
+class StoredFormatTest {
+  private static final Path DIRECTORY = Path.of("src/test/fixtures");
+  private static final boolean REGENERATES = Boolean.getBoolean("treeplan.regenerateFixtures");
+
+  private final List<String> lines = new ArrayList<>();
+
+  @BeforeAll
+  static void regenerateFixtures() throws IOException {
+    if (REGENERATES) {
+      new FormatFixtures().writeFixtures(DIRECTORY);
+    }
+  }
+
+  @Test
+  void decodesEveryField() throws Exception {
+    HostConfig host = HostConfig.read(DIRECTORY);
+    addFields("host", host);
+    addFields("ledger", LedgerConfig.read(DIRECTORY));
+    addFields("client", ClientConfig.read(DIRECTORY));
+    addFields("registry", InitialRegistry.read(DIRECTORY));
+    List<Command> commands = readLog().stream().map(LedgerFormat::decodeCommand).toList();
+    addFields("log", commands);
+
+    // Tokens, digests and backups also depend on the key derivation.
+    var store = new PlanStore(DIRECTORY.resolve("plans"));
+    var reader =
+        new SelectionReader(
+            host.agents().get(0).toIdentity(Keys::agreeSecret),
+            store,
+            1,
+            findCommand(commands, Command.OpenRun.class).request());
+    TokenTable tokens = TokenTable.create(1);
+    tokens.apply(findCommand(commands, Command.RecordJoins.class).batch().tokens());
+    Selection selection = reader.resolve(tokens.get(0), 0);
+    PlanSet plans = selection.plans().orElseThrow();
+    addFields("selection.watts", selection.watts());
+    addFields("selection.beta", plans.getBeta());
+    addFields(
+        "selection.annotation",
+        store
+            .findSubmission(0, FormatFixtures.DATE, plans)
+            .orElseThrow()
+            .getAnnotation(selection.planIndex()));
+    addFields(
+        "backup",
+        reader.decryptBackup(
+            findCommand(commands, Command.StoreBackups.class).backups().get(0).ciphertext()));
+
+    Path expectedFile = DIRECTORY.resolve("expected.txt");
+    if (REGENERATES) {
+      Files.write(expectedFile, lines);
+    }
+    assertThat(expectedFile).hasContent(String.join("\n", lines));
+  }
+
+  @Test
+  void theLogAndTheSnapshotYieldTheSameState() throws IOException {
+    byte[] snapshot = Files.readAllBytes(DIRECTORY.resolve("ledger.snapshot"));
+    var loaded = new LedgerState(new Registry());
+    loaded.readSnapshot(new ByteArrayInputStream(snapshot));
+    var replayed = new LedgerState(InitialRegistry.read(DIRECTORY).createRegistry());
+    readLog().forEach(entry -> replayed.apply(entry, 0));
+
+    for (LedgerState state : List.of(loaded, replayed)) {
+      var output = new ByteArrayOutputStream();
+      state.writeSnapshot(output);
+      assertThat(output.toByteArray()).isEqualTo(snapshot);
+      assertThat(state.listRuns())
+          .extracting(RunStatus::phase)
+          .containsExactly(RunPhase.FINAL, RunPhase.ABANDONED, RunPhase.OPTIMIZING);
+      byte[] schedule =
+          state.findSetting("schedule.v1").orElseThrow().getBytes(StandardCharsets.UTF_8);
+      assertThat(Json.parse(schedule, DailySchedule.class).cutoff()).isEqualTo("15:00");
+    }
+  }
+
+  @Test
+  void theLogHasEveryCommandType() throws IOException {
+    List<Class<?>> types = new ArrayList<>();
+    for (byte[] entry : readLog()) {
+      Command command = LedgerFormat.decodeCommand(entry);
+      types.add(command.getClass());
+      if (command instanceof Command.Administer administer) {
+        types.add(administer.command().getClass());
+      }
+    }
+    assertThat(types)
+        .containsAll(
+            Stream.of(Command.class, Command.Fenced.class, RegistryCommand.class)
+                .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
+                .filter(Class::isRecord)
+                .toList());
+  }
+
+  private static List<byte[]> readLog() throws IOException {
+    List<byte[]> entries = new ArrayList<>();
+    var input =
+        new ByteArrayInputStream(Files.readAllBytes(DIRECTORY.resolve(FormatFixtures.SEGMENT)));
+    input.skipNBytes(SegmentedRaftLogFormat.getHeaderLength());
+    while (input.available() > 0) {
+      entries.add(Envelope.decode(LogEntryProto.parseDelimitedFrom(input)).chunk());
+      input.skipNBytes(Integer.BYTES);
+    }
+    return entries;
+  }
+
+  private static <T> T findCommand(List<Command> commands, Class<T> type) {
+    return commands.stream().filter(type::isInstance).map(type::cast).findFirst().orElseThrow();
+  }
+
+  /** Adds one line per leaf of {@code value}. */
+  private void addFields(String path, Object value) throws ReflectiveOperationException {
+    if (value instanceof Record) {
+      lines.add(path + ": " + value.getClass().getSimpleName());
+      for (RecordComponent component : value.getClass().getRecordComponents()) {
+        Method accessor = component.getAccessor();
+        accessor.setAccessible(true);
+        addFields(path + "." + component.getName(), accessor.invoke(value));
+      }
+    } else if (value instanceof Optional<?> optional) {
+      addFields(path, optional.stream().toList());
+    } else if (value instanceof List<?> list && list.stream().anyMatch(Record.class::isInstance)) {
+      for (int index = 0; index < list.size(); index++) {
+        addFields(path + "[" + index + "]", list.get(index));
+      }
+    } else {
+      lines.add(path + " = " + Json.format(value instanceof BitSet ? value.toString() : value));
+    }
+  }
+}
