@@ -28,8 +28,10 @@ survive a crash at any step. The log may apply a command twice, with other comma
   delayed first attempt could have invalidated the tokens of its own retry. Now all stay valid until
   one is redeemed or the operator revokes them.
 - The integration test first expected the next query of a replaced device to fail, and it succeeded:
-  the transport checks an open connection's key at each keepalive (5 s), not at each message. The
-  test now waits for the disconnection, and the manual states the delay.
+  the transport checked an open connection's key only at each keepalive (5 s). Making the test wait
+  for the disconnection was rejected in review. A replica now checks its registry at each socket read
+  and write. The write matters because a follower may learn of the revocation only at the read
+  barrier of the query that it is answering.
 
 ## The list of homes
 

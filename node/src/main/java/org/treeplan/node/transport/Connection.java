@@ -87,7 +87,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       idleIntervalCount = 0;
     }
     context.metrics().sentBytes += frames.readableBytes();
-    long delayNanos = context.faults().getDelayNanos(peer);
+    // A follower may apply a revocation only at the read barrier of the query that it now answers.
+    long delayNanos = isPeerRevoked() ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
     if (delayNanos == 0) {
       channel.writeAndFlush(frames);
     } else if (delayNanos == LinkFaults.DROP) {
@@ -154,6 +155,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf input) {
+    if (isPeerRevoked()) {
+      onAuthorizationResult(false);
+    }
     if (!isClosed) {
       int byteCount = input.readableBytes();
       silentIntervalCount = 0;
@@ -242,6 +246,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     if (!isOutputShutDown) {
       writeControlFrame(Frames.KEEPALIVE);
     }
+  }
+
+  private boolean isPeerRevoked() {
+    return isHelloSent && context.directory().isRevokedLocally(peer, publicKey);
   }
 
   private void checkAuthorization() {

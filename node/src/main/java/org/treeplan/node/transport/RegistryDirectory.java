@@ -3,6 +3,7 @@ package org.treeplan.node.transport;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.protocol.registry.HostRecord;
 
@@ -13,6 +14,11 @@ public final class RegistryDirectory extends ClusterDirectory {
   public RegistryDirectory(ClusterConfig cluster, IntFunction<Optional<HostRecord>> registry) {
     super(cluster);
     this.registry = registry;
+  }
+
+  @Override
+  public boolean isRevokedLocally(int peer, byte[] publicKey) {
+    return !Certificates.REPLICAS.test(peer) && !acceptsKey(registry.apply(peer), publicKey);
   }
 
   @Override

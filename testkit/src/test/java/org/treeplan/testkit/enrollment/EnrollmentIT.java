@@ -100,7 +100,7 @@ class EnrollmentIT {
     assertThat(deployment.getStatus("old", oldToken, unknownRunPath)).isEqualTo(404);
     joinHome("new", deployment.runAsOperator("enroll replace home"), " --restore ~/old/config");
     deployment.startProcess("host", "new");
-    deployment.waitUntil(() -> deployment.getStatus("old", oldToken, unknownRunPath) == 503);
+    assertThat(deployment.getStatus("old", oldToken, unknownRunPath)).isEqualTo(503);
     deployment.killProcess("old");
 
     ApiClient newDevice = deployment.createHostClient("new");
