@@ -6,6 +6,7 @@ import org.treeplan.testkit.deployment.ManifestCommand;
 import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.history.CheckCommand;
+import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.SearchCommand;
 import org.treeplan.testkit.simulation.command.SimulateCommand;
 
@@ -19,6 +20,7 @@ public final class TestkitMain {
                 new BenchmarkCommand(),
                 new SimulateCommand(),
                 new SearchCommand(),
+                new PrivacyCommand(),
                 new CheckCommand(),
                 new RosterCommand(),
                 new ManifestCommand(),

@@ -16,7 +16,10 @@ public interface PeerDirectory {
   /** Completes with false if {@code peer} is removed or its X.509-encoded TLS key is revoked. */
   CompletableFuture<Boolean> isAuthorized(int peer, byte[] publicKey);
 
-  /** Returns whether local state shows the key as revoked. Called for each read and write, so it must be fast. */
+  /**
+   * Returns whether local state shows the key as revoked. Called for each read and write, so it
+   * must be fast.
+   */
   default boolean isRevokedLocally(int peer, byte[] publicKey) {
     return false;
   }

@@ -3,8 +3,8 @@ package org.treeplan.node.transport;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.tls.Certificates;
 import org.treeplan.protocol.registry.HostRecord;
 
 /** The directory of a replica, which reads its own copy of the registry. */

@@ -16,6 +16,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentDirectory;
 import org.treeplan.protocol.agent.LedgerClient;
@@ -39,6 +41,7 @@ import org.treeplan.protocol.runtime.Scheduler;
  * methods are thread-safe. Futures fail with {@link RefusedException}.
  */
 public final class HostNode implements HostQueries {
+  private static final Logger LOG = LoggerFactory.getLogger(HostNode.class);
   private static final long WATCH_INTERVAL_NANOS = 5_000_000_000L;
   private static final long MIN_BACKUP_DELAY_NANOS = 1_000_000_000;
 
@@ -191,8 +194,9 @@ public final class HostNode implements HostQueries {
                   .storeBackups(run.id())
                   .whenComplete(
                       (result, failure) -> {
-                        if (failure != null
-                            && failure.getCause() instanceof RefusedException refused
+                        if (failure == null) {
+                          LOG.info("Backed up the selections of run {}", run.id());
+                        } else if (failure.getCause() instanceof RefusedException refused
                             && refused.getReason() == RefusedException.Reason.UNAVAILABLE) {
                           scheduleBackup(run);
                         }

@@ -24,8 +24,6 @@ import org.treeplan.protocol.token.Token;
  * token, and keeps no round state: its working plan is in the token that comes with the poll.
  */
 public final class Member {
-  private static final int RANDOMIZED_JOIN_ODDS = 10;
-
   private record LoadedPlans(PlanSet plans, long digest, PlanChooser chooser) {}
 
   private final AgentContext context;
@@ -92,8 +90,11 @@ public final class Member {
     }
     SelectionKey.Randomness randomness = key.deriveRandomness(scope.iteration());
     SplittableRandom random = new SplittableRandom(randomness.seed());
+    boolean sampled = scope.kind() == IterationKind.RANDOMIZED_JOIN;
     boolean randomized =
-        scope.kind() == IterationKind.RANDOMIZED_JOIN && random.nextInt(RANDOMIZED_JOIN_ODDS) == 0;
+        sampled
+            ? random.nextInt(IterationKind.RANDOMIZED_JOIN_ODDS) == 0
+            : scope.kind() == IterationKind.FULLY_RANDOMIZED_JOIN;
     int planIndex = randomized ? random.nextInt(plans.getPlanCount()) : plans.getDefaultIndex();
     boolean isClassic = request.search().isClassic();
     if (isClassic) {
@@ -106,8 +107,11 @@ public final class Member {
     for (int slot = 0; slot < profile.length; slot++) {
       words[slot] -= profile[slot];
     }
+    int[] watts = plans.getWatts(planIndex);
+    boolean repeatsDefault =
+        sampled && Arrays.equals(watts, plans.getWatts(plans.getDefaultIndex()));
     ReplyLayout.setHeader(
-        words, new long[0], isClassic || !Arrays.equals(profile, plans.getWatts(planIndex)));
+        words, new long[0], isClassic || (!repeatsDefault && !Arrays.equals(profile, watts)));
     return createMaskedReply(words, planIndex ^ randomness.pad(), loaded.digest());
   }
 

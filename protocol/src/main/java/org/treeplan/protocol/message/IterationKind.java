@@ -10,13 +10,17 @@ public enum IterationKind {
   JOIN(1, 0),
   /**
    * Join, a private tenth of the members at a random plan. Used when a similar sum may have been
-   * opened before, so that the difference of the two is not one agent's plan.
+   * opened before, so that the difference of the two is not one agent's plan. Only members that
+   * leave their default plan count as movers.
    */
   RANDOMIZED_JOIN(1, 0),
+  /** Join, every member at a random plan. Used when a tenth is fewer than {@code min_movers}. */
+  FULLY_RANDOMIZED_JOIN(1, 0),
   /** Reply with a zero delta, which tells an idle root that the member has returned. */
   PROBE(2, 0);
 
   public static final int LANE_COUNT = 3;
+  public static final int RANDOMIZED_JOIN_ODDS = 10;
 
   private final int lane;
 

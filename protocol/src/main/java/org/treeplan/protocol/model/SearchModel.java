@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Approver;
 import org.treeplan.core.optimize.ClassicChooser;
@@ -172,12 +173,12 @@ public final class SearchModel {
 
   private Report runSubtree(int cohort, Signal signal, long seed) {
     List<Batch> offered = new ArrayList<>();
-    Batch pool = createBatch();
+    List<Batch> pools = new ArrayList<>();
     for (int child : tree.getChildren(cohort).stream().toArray()) {
       if (random.nextDouble() >= dropRate) {
         Report report = runSubtree(child, signal, seed);
         offered.addAll(report.proposals());
-        pool.add(report.pool());
+        pools.add(report.pool());
       }
     }
     Batch subtree = createBatch();
@@ -186,15 +187,17 @@ public final class SearchModel {
     }
     Batch own =
         pollMembers(cohort, approver.createMemberSignal(signal, subtree.delta(), cohort, seed));
-    if (settings.canOpen(own.movers().size())) {
+    int threshold = settings.computePoolingThreshold(tree.getCohortCount());
+    if (own.movers().size() >= threshold) {
       offered.add(own);
     } else {
-      pool.add(own);
+      pools.add(0, own);
     }
-    if (settings.canOpen(pool.movers().size())) {
-      offered.add(pool);
-      pool = createBatch();
-    }
+    List<List<Batch>> groups =
+        settings.groupPools(
+            pools, part -> part.movers().size(), cohort == 0 ? settings.minMovers() : threshold);
+    groups.forEach(group -> offered.add(sumBatches(group.stream())));
+    Batch pool = groups.isEmpty() ? sumBatches(pools.stream()) : createBatch();
     return new Report(approveBatches(cohort, signal, offered), pool);
   }
 
@@ -239,11 +242,15 @@ public final class SearchModel {
     double rosterShare = (double) tree.getSubtreeSize(cohort) / tree.getCohortCount();
     List<Batch> approved = new ArrayList<>();
     for (int[] group : approver.approve(signal, offeredDeltas, rosterShare)) {
-      Batch sum = createBatch();
-      Arrays.stream(group).forEach(index -> sum.add(offered.get(index)));
-      approved.add(sum);
+      approved.add(sumBatches(Arrays.stream(group).mapToObj(offered::get)));
     }
     return approved;
+  }
+
+  private Batch sumBatches(Stream<Batch> batches) {
+    Batch sum = createBatch();
+    batches.forEach(sum::add);
+    return sum;
   }
 
   private Batch createBatch() {

@@ -10,6 +10,7 @@ import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.Timing;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.token.TokenTable;
@@ -120,6 +121,13 @@ final class JoinLoop {
       deferredCounts =
           new CountRange(Math.max(minMovers, unjoinedCount - minMovers + 1), unjoinedCount);
     }
+    boolean isSmallRepeat =
+        kind == IterationKind.RANDOMIZED_JOIN
+            && polled.cardinality() / IterationKind.RANDOMIZED_JOIN_ODDS < minMovers;
+    startAttempt(isSmallRepeat ? IterationKind.FULLY_RANDOMIZED_JOIN : kind, polled);
+  }
+
+  private void startAttempt(IterationKind attemptKind, BitSet polled) {
     Timing timing =
         tree.getLatency().createLongTiming(Math.min(timeoutLimitNanos, getRemainingNanos() / 5));
     // With one slow role an attempt lasts its whole timeout, and must still end before the start.
@@ -127,8 +135,24 @@ final class JoinLoop {
       timing = tree.getLatency().createTiming(1);
     }
     tree.startIteration(
-        new TreeDriver.Order(kind, signal, timing, Optional.of(polled), deferredCounts, false),
-        this::recordJoiners);
+        new TreeDriver.Order(
+            attemptKind, signal, timing, Optional.of(polled), deferredCounts, false),
+        result -> {
+          if (attemptKind == IterationKind.RANDOMIZED_JOIN && lacksOnlyMovers(result)) {
+            startAttempt(IterationKind.FULLY_RANDOMIZED_JOIN, (BitSet) result.attendance().clone());
+          } else {
+            recordJoiners(result);
+          }
+        });
+  }
+
+  /** Returns whether enough homes replied for a batch, but too few of them drew a random plan. */
+  private boolean lacksOnlyMovers(IterationResult result) {
+    int minMovers = epoch.getContext().getRequest().tree().minMovers();
+    return result.countReplies() >= minMovers
+        && !deferredCounts.contains(result.countReplies())
+        && result.getColdShare() == 0
+        && ReplyLayout.getMoverCount(result.report().header()) < minMovers;
   }
 
   private void recordJoiners(IterationResult result) {

@@ -1,5 +1,9 @@
 package org.treeplan.protocol.run;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToIntFunction;
 import org.treeplan.core.optimize.SearchSettings;
 
 /**
@@ -29,6 +33,14 @@ public record TreeSettings(
 
   /** The lowest floor that a home can enroll with, so that it refuses every classic run. */
   public static final int MIN_ENROLLED_FLOOR = 2;
+
+  /**
+   * Step matching recovers several times fewer homes from sums of this many times {@code minMovers}
+   * movers (journal/0071-pool-size.md).
+   */
+  private static final int PREFERRED_MOVER_FACTOR = 3;
+
+  private static final double COHORTS_PER_FACTOR = 24;
 
   public TreeSettings {
     requirePositive("fanout", fanout);
@@ -63,6 +75,41 @@ public record TreeSettings(
   /** Returns whether a sum of {@code addendCount} private values may be opened. */
   public boolean canOpen(int addendCount) {
     return addendCount >= minMovers;
+  }
+
+  /**
+   * Returns the fewest movers with which a sum is opened instead of pooled upward. A small tree
+   * gets a lower threshold, because its root has few proposals to choose from.
+   */
+  public int computePoolingThreshold(int cohortCount) {
+    double factor = Math.min(PREFERRED_MOVER_FACTOR, Math.max(1, cohortCount / COHORTS_PER_FACTOR));
+    return minMovers == 1 ? 1 : (int) (factor * minMovers);
+  }
+
+  /**
+   * Splits masked sums into the groups to open: groups of the preferred size, or else a single one
+   * with at least {@code minMoverCount} movers, or else none.
+   */
+  public <T> List<List<T>> groupPools(
+      Collection<T> pools, ToIntFunction<T> moverCounts, int minMoverCount) {
+    List<List<T>> groups = new ArrayList<>();
+    List<T> remainder = new ArrayList<>();
+    int moverCount = 0;
+    for (T pool : pools) {
+      remainder.add(pool);
+      moverCount += moverCounts.applyAsInt(pool);
+      if (canOpen(moverCount / PREFERRED_MOVER_FACTOR)) {
+        groups.add(remainder);
+        remainder = new ArrayList<>();
+        moverCount = 0;
+      }
+    }
+    if (!groups.isEmpty()) {
+      groups.get(groups.size() - 1).addAll(remainder);
+    } else if (moverCount >= minMoverCount) {
+      groups.add(remainder);
+    }
+    return groups;
   }
 
   private static void requirePositive(String name, int value) {

@@ -3,8 +3,8 @@ package org.treeplan.protocol.tree;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.Approver;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
@@ -57,7 +57,7 @@ final class CollectorIteration {
   private final BitSet missingChildren;
   private final int childCount;
   private Stage stage = Stage.WAITING;
-  private @Nullable Unmasking unmasking;
+  private List<Unmasking> unmaskings = List.of();
   private boolean holdersTimedOut;
 
   CollectorIteration(
@@ -121,14 +121,14 @@ final class CollectorIteration {
   /** Abandons the iteration without a report. */
   void cancel() {
     stage = Stage.DONE;
-    unmasking = null;
+    unmaskings = List.of();
   }
 
   void receive(int from, AgentMessage message) {
     if (message instanceof AgentMessage.RelayReply reply) {
       poll.receive(from, reply);
-    } else if (message instanceof AgentMessage.MaskSum masks && unmasking != null) {
-      unmasking.receive(from, masks);
+    } else if (message instanceof AgentMessage.MaskSum masks) {
+      unmaskings.forEach(unmasking -> unmasking.receive(from, masks));
       if (stage == Stage.COUNTING && down.timing().closeFraction() < 1) {
         // The parent closes early, and would miss a failure that is reported at the cohort timeout.
         context.schedule(down.timing().getGraceNanos(), this::abandonCounting);
@@ -189,7 +189,7 @@ final class CollectorIteration {
     ReplySum sum = poll.getSum();
     long[] header =
         ReplyLayout.getHeader(sum.getWords(), settings.canOpen(sum.getMembers().cardinality()));
-    unmasking = new Unmasking(team, new BitSet(), header, this::openOrPoolBatch);
+    unmaskings = List.of(new Unmasking(team, new BitSet(), header, this::openOrPoolBatch));
     sendToHolders(new AgentMessage.ReplyList(sum.getMembers(), sum.collectNonces()));
   }
 
@@ -203,9 +203,9 @@ final class CollectorIteration {
             ReplyLayout.getBody(poll.getSum().getWords()),
             ReplyLayout.getMoverCount(header),
             ownCohort);
-    if (settings.canOpen(batch.moverCount()) && !isMaskedJoin()) {
+    if (batch.moverCount() >= computePoolingThreshold() && !isMaskedJoin()) {
       stage = Stage.OPENING;
-      openPool(ownCohort, batch, this::awaitChildren);
+      openPools(List.of(ownCohort), unused -> batch, this::awaitChildren);
       return;
     }
     if (scope.kind() == IterationKind.MOVE ? batch.moverCount() > 0 : memberCount > 0) {
@@ -214,17 +214,35 @@ final class CollectorIteration {
     awaitChildren();
   }
 
-  private void openPool(BitSet parts, Pool pool, Runnable next) {
-    unmasking =
-        new Unmasking(
-            team,
-            parts,
-            pool.words(),
-            body -> {
-              report.addProposal(new Proposal(ReplyLayout.getDelta(body), pool.cohorts()));
-              next.run();
-            });
-    sendToHolders(new AgentMessage.OpenParts(parts));
+  /** Opens the pool of each group of parts as one proposal. */
+  private void openPools(List<BitSet> groups, Function<BitSet, Pool> pools, Runnable next) {
+    unmaskings =
+        groups.stream()
+            .map(
+                parts -> {
+                  Pool pool = pools.apply(parts);
+                  return new Unmasking(
+                      team,
+                      parts,
+                      pool.words(),
+                      body -> {
+                        report.addProposal(
+                            new Proposal(ReplyLayout.getDelta(body), pool.cohorts()));
+                        if (haveHoldersAnswered()) {
+                          next.run();
+                        }
+                      });
+                })
+            .toList();
+    groups.forEach(parts -> sendToHolders(new AgentMessage.OpenParts(parts)));
+  }
+
+  private int computePoolingThreshold() {
+    return settings.computePoolingThreshold(topology.getTree().getCohortCount());
+  }
+
+  private boolean haveHoldersAnswered() {
+    return unmaskings.stream().allMatch(Unmasking::isAnswered);
   }
 
   private void scheduleCohortTimeout() {
@@ -258,7 +276,7 @@ final class CollectorIteration {
 
   private void awaitChildren() {
     stage = Stage.AWAITING_CHILDREN;
-    unmasking = null;
+    unmaskings = List.of();
     if (missingChildren.isEmpty()) {
       resolvePools();
     }
@@ -290,10 +308,16 @@ final class CollectorIteration {
       finish(Optional.empty());
       return;
     }
-    Pool pool = report.mergePools();
-    if (settings.canOpen(pool.moverCount()) && (!scope.kind().isJoin() || isJoinComplete(pool))) {
+    Pool pool = report.mergePools(parts);
+    List<BitSet> groups =
+        report.groupPoolParts(
+            settings, scope.cohort() == 0 ? settings.minMovers() : computePoolingThreshold());
+    if (!groups.isEmpty() && (!scope.kind().isJoin() || isJoinComplete(pool))) {
       stage = Stage.POOLING;
-      openPool(parts, pool, () -> finish(Optional.empty()));
+      openPools(
+          scope.kind().isJoin() ? List.of(parts) : groups,
+          report::mergePools,
+          () -> finish(Optional.empty()));
       context.schedule(
           down.timing().hopTimeoutNanos(),
           () -> finish(scope.cohort() == 0 ? Optional.of(pool) : Optional.empty()));
@@ -313,7 +337,8 @@ final class CollectorIteration {
     // All joins end in one pool, which a single missing mask would spoil, so the holders
     // acknowledge first.
     stage = Stage.POOLING;
-    unmasking = new Unmasking(team, parts, new long[1], unused -> finish(Optional.of(pool)));
+    unmaskings =
+        List.of(new Unmasking(team, parts, new long[1], unused -> finish(Optional.of(pool))));
     context.schedule(down.timing().hopTimeoutNanos(), () -> finish(Optional.empty()));
   }
 
@@ -329,10 +354,7 @@ final class CollectorIteration {
       return;
     }
 
-    if (stage == Stage.POOLING
-        && scope.kind().isJoin()
-        && unmasking != null
-        && !unmasking.isAnswered()) {
+    if (stage == Stage.POOLING && scope.kind().isJoin() && !haveHoldersAnswered()) {
       // A holder that is always this late would block every join of the subtree.
       report.markFailed(scope.cohort());
     }

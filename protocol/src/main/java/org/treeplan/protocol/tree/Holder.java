@@ -1,7 +1,9 @@
 package org.treeplan.protocol.tree;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -21,6 +23,8 @@ import org.treeplan.protocol.topology.Team;
  * and releases each part once, so a collector cannot open two overlapping sums.
  */
 final class Holder {
+  private record MaskRequest(BitSet parts, Consumer<long[]> recipient) {}
+
   private final AgentContext context;
   private final AsyncValue<MaskKeys> memberKeys;
   private final Map<Integer, Session> sessionsByLane = new HashMap<>();
@@ -60,9 +64,8 @@ final class Holder {
     private final Scope scope;
     private final Team team;
     private final Map<Integer, long[]> masksByPart = new HashMap<>();
-    private final BitSet releasedParts = new BitSet();
-    private BitSet requestedParts = new BitSet();
-    private Consumer<long[]> recipient = unused -> {};
+    private final BitSet requestedParts = new BitSet();
+    private final List<MaskRequest> pendingRequests = new ArrayList<>();
 
     Session(Scope scope) {
       this.scope = scope;
@@ -80,15 +83,23 @@ final class Holder {
       } else if (message instanceof AgentMessage.ReplyList list) {
         acceptList(list);
       } else if (message instanceof AgentMessage.OpenParts open) {
-        requestedParts = open.parts();
-        recipient =
+        addRequest(
+            open.parts(),
             sum ->
-                context.send(scope, team.collector(), new AgentMessage.MaskSum(open.parts(), sum));
+                context.send(scope, team.collector(), new AgentMessage.MaskSum(open.parts(), sum)));
       } else if (message instanceof AgentMessage.ForwardParts forward) {
-        requestedParts = forward.parts();
-        recipient = sum -> forwardToParent(forward.parentTeam(), sum);
+        addRequest(forward.parts(), sum -> forwardToParent(forward, sum));
       }
-      releaseRequestedParts();
+      pendingRequests.removeIf(this::releaseIfComplete);
+    }
+
+    private void addRequest(BitSet parts, Consumer<long[]> recipient) {
+      if (!parts.isEmpty()
+          && !parts.intersects(requestedParts)
+          && pendingRequests.size() <= context.getRequest().tree().fanout()) {
+        requestedParts.or(parts);
+        pendingRequests.add(new MaskRequest(parts, recipient));
+      }
     }
 
     private void acceptList(AgentMessage.ReplyList list) {
@@ -116,31 +127,32 @@ final class Holder {
      * A child's holder may deliver its mask after the collector's request, so this waits for all
      * parts.
      */
-    private void releaseRequestedParts() {
-      if (requestedParts.isEmpty()
-          || requestedParts.intersects(releasedParts)
-          || !requestedParts.stream().allMatch(masksByPart::containsKey)) {
-        return;
+    private boolean releaseIfComplete(MaskRequest request) {
+      boolean isComplete = request.parts().stream().allMatch(masksByPart::containsKey);
+      if (isComplete) {
+        request
+            .recipient()
+            .accept(
+                Aggregate.sum(
+                    request.parts().stream()
+                        .mapToObj(part -> Objects.requireNonNull(masksByPart.get(part)))
+                        .toList()));
       }
-      releasedParts.or(requestedParts);
-      recipient.accept(
-          Aggregate.sum(
-              requestedParts.stream()
-                  .mapToObj(part -> Objects.requireNonNull(masksByPart.get(part)))
-                  .toList()));
+      return isComplete;
     }
 
-    private void forwardToParent(int parentTeam, long[] sum) {
+    private void forwardToParent(AgentMessage.ForwardParts forward, long[] sum) {
       Scope parent =
           scope.withCohort(
-              context.getTopology(scope.layout()).getTree().getParent(scope.cohort()), parentTeam);
+              context.getTopology(scope.layout()).getTree().getParent(scope.cohort()),
+              forward.parentTeam());
       context.send(
           parent,
           context.getTeam(parent).getHolder(team.findSide(context.getIndex())),
           new AgentMessage.PooledMask(scope.cohort(), sum));
       if (scope.kind().isJoin()) {
         context.send(
-            scope, team.collector(), new AgentMessage.MaskSum(requestedParts, new long[1]));
+            scope, team.collector(), new AgentMessage.MaskSum(forward.parts(), new long[1]));
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import org.treeplan.protocol.message.AgentMessage.Pool;
 import org.treeplan.protocol.message.AgentMessage.Proposal;
 import org.treeplan.protocol.message.AgentMessage.Report;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.run.TreeSettings;
 
 /** Gathers what a collector receives from its subtree in one iteration, and approves part of it. */
 final class ReportBuilder {
@@ -64,13 +66,21 @@ final class ReportBuilder {
 
   /** Returns the own cohort and the children whose sums are still masked. */
   BitSet getPoolParts() {
-    BitSet parts = new BitSet();
-    poolsByPart.keySet().forEach(parts::set);
-    return parts;
+    return collectParts(poolsByPart.entrySet());
   }
 
-  Pool mergePools() {
-    Collection<Pool> pools = poolsByPart.values();
+  /** Returns the parts of each group of {@link TreeSettings#groupPools}. */
+  List<BitSet> groupPoolParts(TreeSettings settings, int minMoverCount) {
+    return settings
+        .groupPools(poolsByPart.entrySet(), pool -> pool.getValue().moverCount(), minMoverCount)
+        .stream()
+        .map(ReportBuilder::collectParts)
+        .toList();
+  }
+
+  Pool mergePools(BitSet parts) {
+    List<Pool> pools =
+        parts.stream().mapToObj(part -> Objects.requireNonNull(poolsByPart.get(part))).toList();
     return new Pool(
         Aggregate.sum(pools.stream().map(Pool::words).toList()),
         pools.stream().mapToInt(Pool::moverCount).sum(),
@@ -122,6 +132,10 @@ final class ReportBuilder {
         statisticsCount,
         lateReplyCount + childLateReplyCount,
         failedCohorts);
+  }
+
+  private static BitSet collectParts(Collection<Map.Entry<Integer, Pool>> pools) {
+    return pools.stream().mapToInt(Map.Entry::getKey).collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   private static BitSet computeUnion(Stream<BitSet> sets) {

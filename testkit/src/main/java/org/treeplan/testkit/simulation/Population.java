@@ -3,8 +3,11 @@ package org.treeplan.testkit.simulation;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.calendar.StandardProfile;
@@ -26,7 +29,8 @@ import org.treeplan.protocol.registry.RegistryCommand;
 public final class Population {
   private final long seed;
   private final ClusterShape shape;
-  private final List<AgentIdentity> identities = new ArrayList<>();
+  private final List<IntFunction<AgentIdentity>> identityFactories = new ArrayList<>();
+  private final Map<Integer, Integer> minMoversFloors = new HashMap<>();
   private final List<AgentTable.Row> enrollments = new ArrayList<>();
   private final PlanDisk submittedPlans = new PlanDisk();
   private final Registry.Snapshot registry;
@@ -39,13 +43,15 @@ public final class Population {
       byte[] publicKey = new byte[Keys.KEY_BYTES];
       random.nextBytes(secret);
       random.nextBytes(publicKey);
-      identities.add(
-          new AgentIdentity(
-              agent,
-              secret,
-              1,
-              (privateKey, peerKey) ->
-                  new BigInteger(publicKey).xor(new BigInteger(peerKey)).toByteArray()));
+      int number = agent;
+      identityFactories.add(
+          floor ->
+              new AgentIdentity(
+                  number,
+                  secret,
+                  floor,
+                  (privateKey, peerKey) ->
+                      new BigInteger(publicKey).xor(new BigInteger(peerKey)).toByteArray()));
       enrollments.add(
           new AgentTable.Row(
               "agent-" + agent,
@@ -67,7 +73,12 @@ public final class Population {
   }
 
   public AgentIdentity getIdentity(int agent) {
-    return identities.get(agent);
+    return identityFactories.get(agent).apply(minMoversFloors.getOrDefault(agent, 1));
+  }
+
+  /** Sets an agent's privacy floor, which applies from the next start of its host. */
+  public void setMinMoversFloor(int agent, int floor) {
+    minMoversFloors.put(agent, floor);
   }
 
   public AgentTable.Row getEnrollment(int agent) {

@@ -94,6 +94,9 @@ class EnrollmentIT {
                 "host-0", neighbor.agents().get(0).apiToken(), "/v1/agents/1/selection/" + date))
         .isEqualTo(403);
 
+    // A revoked device can no longer store the backup that its replacement reads.
+    deployment.waitUntil(() -> Files.readString(root.resolve("old.log")).contains("Backed up"));
+
     // Only a host that the ledger still accepts can confirm that a run does not exist.
     String unknownRunPath = "/v1/runs/2020-01-01-1/selections";
     String oldToken = deployment.readHost("old").apiToken();

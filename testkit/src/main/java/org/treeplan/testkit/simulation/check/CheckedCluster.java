@@ -42,8 +42,7 @@ public final class CheckedCluster {
     ledger = new LedgerChecker(simulation, rounds);
     queries = new QueryChecker(simulation, rounds);
     liveness = new LivenessChecker(simulation, rounds);
-    List.of(rounds, ledger, queries, liveness, new PrivacyChecker(rounds))
-        .forEach(simulation::addObserver);
+    List.of(rounds, ledger, queries, liveness).forEach(simulation::addObserver);
     simulation.addObserver(
         new Observer() {
           @Override
