@@ -34,6 +34,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
   private final WireWriter writer = new WireWriter();
+  private final byte[] inputArray = new byte[16 << 10];
   private final IntObjectMap<RemoteLink> links = new IntObjectHashMap<>();
   private final Codec<M> codec;
   private final TransportContext context;
@@ -136,7 +137,10 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   /** A malformed body throws, which closes its connection. A receiver's failure does not. */
   private void deliverMessage(int peer, ByteBuffer body) {
-    M message = codec.decode(body);
+    int length = body.remaining();
+    byte[] bytes = length <= inputArray.length ? inputArray : new byte[length];
+    body.get(bytes, 0, length);
+    M message = codec.decode(bytes, 0, length);
     context.metrics().receivedMessages++;
     try {
       Objects.requireNonNull(receiver).receive(peer, message);

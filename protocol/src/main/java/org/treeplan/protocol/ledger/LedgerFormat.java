@@ -43,9 +43,8 @@ public final class LedgerFormat {
   }
 
   public static Command decodeCommand(byte[] entry) {
-    ByteBuffer input = ByteBuffer.wrap(entry);
-    requireVersion(input.get());
-    return COMMAND.read(input);
+    requireVersion(entry[0]);
+    return COMMAND.decode(entry, 1, entry.length);
   }
 
   static void writeSnapshot(Snapshot snapshot, OutputStream stream) throws IOException {

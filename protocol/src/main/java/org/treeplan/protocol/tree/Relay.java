@@ -22,6 +22,7 @@ final class Relay {
   private final ReplySum sum;
   private final long[] arrivalNanos;
   private int arrivalCount;
+  private boolean closing;
   private boolean closed;
 
   Relay(AgentContext context, Scope scope, AgentMessage.RelayPoll poll) {
@@ -68,7 +69,8 @@ final class Relay {
     }
     if (arrivalCount == arrivalNanos.length) {
       close();
-    } else if (poll.timing().reachesFraction(arrivalCount, arrivalNanos.length)) {
+    } else if (!closing && poll.timing().reachesFraction(arrivalCount, arrivalNanos.length)) {
+      closing = true;
       context.schedule(poll.timing().getGraceNanos(), this::close);
     }
   }

@@ -1,8 +1,6 @@
 package org.treeplan.protocol.wire;
 
 import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -45,28 +43,23 @@ public final class Codec<T> {
     return Arrays.copyOf(output.getArray(), output.getLength());
   }
 
-  /** Reads one value and advances {@code input}, or throws {@link MalformedDataException}. */
-  public T read(ByteBuffer input) {
-    ByteOrder order = input.order();
-    try {
-      return type.cast(encoding.read(input.order(ByteOrder.LITTLE_ENDIAN)));
-    } catch (BufferUnderflowException e) {
-      throw new MalformedDataException("truncated " + type.getSimpleName(), e);
-    } finally {
-      input.order(order);
-    }
-  }
-
   /** Decodes exactly one value, or throws {@link MalformedDataException}. */
   public T decode(byte[] bytes) {
-    return decode(ByteBuffer.wrap(bytes));
+    return decode(bytes, 0, bytes.length);
   }
 
-  /** Decodes the remaining bytes of {@code input} like {@link #decode(byte[])}. */
-  public T decode(ByteBuffer input) {
-    T value = read(input);
-    if (input.hasRemaining()) {
-      throw new MalformedDataException(input.remaining() + " bytes follow " + type.getSimpleName());
+  /** Decodes the indexes [{@code start}, {@code end}) like {@link #decode(byte[])}. */
+  public T decode(byte[] bytes, int start, int end) {
+    WireReader input = new WireReader(bytes, start, end);
+    T value;
+    try {
+      value = type.cast(encoding.read(input));
+    } catch (BufferUnderflowException e) {
+      throw new MalformedDataException("truncated " + type.getSimpleName(), e);
+    }
+    if (input.getRemainingBytes() > 0) {
+      throw new MalformedDataException(
+          input.getRemainingBytes() + " bytes follow " + type.getSimpleName());
     }
     return value;
   }

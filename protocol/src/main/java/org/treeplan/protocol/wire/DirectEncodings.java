@@ -1,15 +1,5 @@
 package org.treeplan.protocol.wire;
 
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readByte;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readBytes;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readFloat;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readIndex;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readInt;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readInts;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readLongs;
-import static org.treeplan.protocol.wire.PrimitiveEncodings.readVarint;
-
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.MemberSignal;
@@ -62,18 +52,18 @@ final class DirectEncodings {
     body.write(output, envelope.body());
   }
 
-  private static Envelope readEnvelope(ByteBuffer input, Encoding body) {
+  private static Envelope readEnvelope(WireReader input, Encoding body) {
     return new Envelope(
-        readVarint(input),
+        input.readVarint(),
         new Scope(
-            readVarint(input),
-            KINDS[readIndex(input, KINDS.length)],
-            readInt(input),
-            readInt(input),
-            readInt(input),
-            readInt(input)),
-        readInt(input),
-        readInt(input),
+            input.readVarint(),
+            KINDS[input.readIndex(KINDS.length)],
+            input.readInt(),
+            input.readInt(),
+            input.readInt(),
+            input.readInt()),
+        input.readInt(),
+        input.readInt(),
         (AgentMessage) body.read(input));
   }
 
@@ -94,20 +84,20 @@ final class DirectEncodings {
     output.writeVarint(poll.token().digest());
   }
 
-  private static MemberPoll readPoll(ByteBuffer input) {
+  private static MemberPoll readPoll(WireReader input) {
     return new MemberPoll(
-        readIndex(input, 2) == 0
+        input.readIndex(2) == 0
             ? Optional.empty()
             : Optional.of(
                 new MemberSignal(
-                    readInts(input),
-                    readFloat(input),
-                    readFloat(input),
-                    readFloat(input),
-                    readInts(input),
-                    readFloat(input),
-                    readLongs(input))),
-        new Token(readVarint(input), readByte(input), readVarint(input)));
+                    input.readInts(),
+                    input.readFloat(),
+                    input.readFloat(),
+                    input.readFloat(),
+                    input.readInts(),
+                    input.readFloat(),
+                    input.readLongs())),
+        new Token(input.readVarint(), input.readByte(), input.readVarint()));
   }
 
   private static void writeReply(WireWriter output, MemberReply reply) {
@@ -117,7 +107,8 @@ final class DirectEncodings {
     output.writeVarint(reply.digest());
   }
 
-  private static MemberReply readReply(ByteBuffer input) {
-    return new MemberReply(readLongs(input), readBytes(input), readByte(input), readVarint(input));
+  private static MemberReply readReply(WireReader input) {
+    return new MemberReply(
+        input.readLongs(), input.readBytes(), input.readByte(), input.readVarint());
   }
 }

@@ -1,16 +1,15 @@
 package org.treeplan.protocol.wire;
 
-import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Writes and reads the values of one type. */
-record Encoding(BiConsumer<WireWriter, Object> writer, Function<ByteBuffer, ?> reader) {
+record Encoding(BiConsumer<WireWriter, Object> writer, Function<WireReader, ?> reader) {
   void write(WireWriter output, Object value) {
     writer.accept(output, value);
   }
 
-  Object read(ByteBuffer input) {
+  Object read(WireReader input) {
     return reader.apply(input);
   }
 }

@@ -6,7 +6,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -62,7 +61,7 @@ final class Encodings {
     List<?> constants = List.of(type.getEnumConstants());
     return new Encoding(
         (output, value) -> output.writeEnum((Enum<?>) value),
-        input -> constants.get(PrimitiveEncodings.readIndex(input, constants.size())));
+        input -> constants.get(input.readIndex(constants.size())));
   }
 
   private static Encoding deriveList(Encoding element) {
@@ -75,7 +74,7 @@ final class Encodings {
           }
         },
         input -> {
-          Object[] items = new Object[PrimitiveEncodings.readCount(input, 1)];
+          Object[] items = new Object[input.readCount(1)];
           for (int i = 0; i < items.length; i++) {
             items[i] = element.read(input);
           }
@@ -92,10 +91,7 @@ final class Encodings {
             element.write(output, optional.get());
           }
         },
-        input ->
-            PrimitiveEncodings.readIndex(input, 2) == 0
-                ? Optional.empty()
-                : Optional.of(element.read(input)));
+        input -> input.readIndex(2) == 0 ? Optional.empty() : Optional.of(element.read(input)));
   }
 
   private static Encoding deriveSealed(Class<?> type) {
@@ -120,7 +116,7 @@ final class Encodings {
           variant.encoding().write(output, value);
         },
         input -> {
-          int tag = PrimitiveEncodings.readIndex(input, TAG_COUNT);
+          int tag = input.readIndex(TAG_COUNT);
           Encoding variant = byTag[tag];
           if (variant == null) {
             throw new MalformedDataException("unknown " + type.getSimpleName() + " tag " + tag);
@@ -169,7 +165,7 @@ final class Encodings {
   }
 
   private static Object readRecord(
-      ByteBuffer input, Constructor<?> constructor, Encoding[] encodings) {
+      WireReader input, Constructor<?> constructor, Encoding[] encodings) {
     Object[] arguments = new Object[encodings.length];
     for (int i = 0; i < arguments.length; i++) {
       arguments[i] = encodings[i].read(input);

@@ -1,8 +1,5 @@
 package org.treeplan.protocol.wire;
 
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Map;
@@ -17,75 +14,51 @@ final class PrimitiveEncodings {
           define(
               boolean.class,
               (out, value) -> out.writeVarint((Boolean) value ? 1 : 0),
-              in -> readIndex(in, 2) == 1),
+              in -> in.readIndex(2) == 1),
+          define(byte.class, (out, value) -> out.writeByte((Byte) value), WireReader::readByte),
+          define(int.class, (out, value) -> out.writeVarint((Integer) value), WireReader::readInt),
           define(
-              byte.class,
-              (out, value) -> out.writeByte((Byte) value),
-              PrimitiveEncodings::readByte),
-          define(
-              int.class,
-              (out, value) -> out.writeVarint((Integer) value),
-              PrimitiveEncodings::readInt),
-          define(
-              Integer.class,
-              (out, value) -> out.writeVarint((Integer) value),
-              PrimitiveEncodings::readInt),
-          define(
-              long.class,
-              (out, value) -> out.writeVarint((Long) value),
-              PrimitiveEncodings::readVarint),
-          define(
-              Long.class,
-              (out, value) -> out.writeVarint((Long) value),
-              PrimitiveEncodings::readVarint),
-          define(
-              float.class,
-              (out, value) -> out.writeFloat((Float) value),
-              PrimitiveEncodings::readFloat),
+              Integer.class, (out, value) -> out.writeVarint((Integer) value), WireReader::readInt),
+          define(long.class, (out, value) -> out.writeVarint((Long) value), WireReader::readVarint),
+          define(Long.class, (out, value) -> out.writeVarint((Long) value), WireReader::readVarint),
+          define(float.class, (out, value) -> out.writeFloat((Float) value), WireReader::readFloat),
           define(
               double.class,
               (out, value) -> out.writeVarint(Double.doubleToLongBits((Double) value)),
-              in -> Double.longBitsToDouble(readVarint(in))),
+              in -> Double.longBitsToDouble(in.readVarint())),
           define(
-              byte[].class,
-              (out, value) -> out.writeBytes((byte[]) value),
-              PrimitiveEncodings::readBytes),
+              byte[].class, (out, value) -> out.writeBytes((byte[]) value), WireReader::readBytes),
           define(
               String.class,
               (out, value) -> out.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8)),
-              in -> new String(readBytes(in), StandardCharsets.UTF_8)),
+              in -> new String(in.readBytes(), StandardCharsets.UTF_8)),
           define(
               BitSet.class,
               (out, value) -> out.writeBytes(((BitSet) value).toByteArray()),
-              in -> BitSet.valueOf(readBytes(in))),
+              in -> BitSet.valueOf(in.readBytes())),
+          define(int[].class, (out, value) -> out.writeInts((int[]) value), WireReader::readInts),
           define(
-              int[].class,
-              (out, value) -> out.writeInts((int[]) value),
-              PrimitiveEncodings::readInts),
-          define(
-              long[].class,
-              (out, value) -> out.writeLongs((long[]) value),
-              PrimitiveEncodings::readLongs),
+              long[].class, (out, value) -> out.writeLongs((long[]) value), WireReader::readLongs),
           define(
               float[].class,
               (out, value) ->
-                  out.reserveArray(((float[]) value).length, Float.BYTES)
+                  out.reserveSlice(((float[]) value).length, Float.BYTES)
                       .asFloatBuffer()
                       .put((float[]) value),
               in -> {
-                float[] values = new float[readCount(in, Float.BYTES)];
-                readSlice(in, values.length * Float.BYTES).asFloatBuffer().get(values);
+                float[] values = new float[in.readCount(Float.BYTES)];
+                in.readSlice(values.length * Float.BYTES).asFloatBuffer().get(values);
                 return values;
               }),
           define(
               double[].class,
               (out, value) ->
-                  out.reserveArray(((double[]) value).length, Double.BYTES)
+                  out.reserveSlice(((double[]) value).length, Double.BYTES)
                       .asDoubleBuffer()
                       .put((double[]) value),
               in -> {
-                double[] values = new double[readCount(in, Double.BYTES)];
-                readSlice(in, values.length * Double.BYTES).asDoubleBuffer().get(values);
+                double[] values = new double[in.readCount(Double.BYTES)];
+                in.readSlice(values.length * Double.BYTES).asDoubleBuffer().get(values);
                 return values;
               }));
 
@@ -95,79 +68,8 @@ final class PrimitiveEncodings {
     return BY_TYPE.get(type);
   }
 
-  /** Reads an integer from 0 to {@code limit - 1}. */
-  static int readIndex(ByteBuffer input, int limit) {
-    long value = readVarint(input);
-    if (value < 0 || value >= limit) {
-      throw new MalformedDataException(
-          "index or count is " + value + ", expected 0 to " + (limit - 1));
-    }
-    return (int) value;
-  }
-
-  /** Reads an element count that the remaining input can satisfy. */
-  static int readCount(ByteBuffer input, int elementBytes) {
-    int count = readIndex(input, Integer.MAX_VALUE);
-    if (count > input.remaining() / elementBytes) {
-      throw new BufferUnderflowException();
-    }
-    return count;
-  }
-
   private static Map.Entry<Class<?>, Encoding> define(
-      Class<?> type, BiConsumer<WireWriter, Object> writer, Function<ByteBuffer, ?> reader) {
+      Class<?> type, BiConsumer<WireWriter, Object> writer, Function<WireReader, ?> reader) {
     return Map.entry(type, new Encoding(writer, reader));
-  }
-
-  static long readVarint(ByteBuffer input) {
-    long bits = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      byte next = input.get();
-      bits |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        return (bits >>> 1) ^ -(bits & 1);
-      }
-    }
-    throw new MalformedDataException("varint is longer than 10 bytes");
-  }
-
-  static int readInt(ByteBuffer input) {
-    long value = readVarint(input);
-    if (value != (int) value) {
-      throw new MalformedDataException(value + " does not fit an int");
-    }
-    return (int) value;
-  }
-
-  private static ByteBuffer readSlice(ByteBuffer input, int byteCount) {
-    ByteBuffer slice = input.slice(input.position(), byteCount).order(ByteOrder.LITTLE_ENDIAN);
-    input.position(input.position() + byteCount);
-    return slice;
-  }
-
-  static byte readByte(ByteBuffer input) {
-    return (byte) readVarint(input);
-  }
-
-  static float readFloat(ByteBuffer input) {
-    return Float.intBitsToFloat(readInt(input));
-  }
-
-  static int[] readInts(ByteBuffer input) {
-    int[] values = new int[readCount(input, Integer.BYTES)];
-    readSlice(input, values.length * Integer.BYTES).asIntBuffer().get(values);
-    return values;
-  }
-
-  static long[] readLongs(ByteBuffer input) {
-    long[] values = new long[readCount(input, Long.BYTES)];
-    readSlice(input, values.length * Long.BYTES).asLongBuffer().get(values);
-    return values;
-  }
-
-  static byte[] readBytes(ByteBuffer input) {
-    byte[] bytes = new byte[readCount(input, 1)];
-    input.get(bytes);
-    return bytes;
   }
 }

@@ -1,11 +1,18 @@
 package org.treeplan.protocol.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A reusable, growable output buffer. Not thread-safe. */
 public final class WireWriter {
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] array = new byte[256];
   private int length;
 
@@ -26,11 +33,13 @@ public final class WireWriter {
   void writeVarint(long value) {
     ensureCapacity(10);
     long bits = (value << 1) ^ (value >> 63);
+    int index = length;
     while ((bits & ~0x7FL) != 0) {
-      array[length++] = (byte) (bits | 0x80);
+      array[index++] = (byte) (bits | 0x80);
       bits >>>= 7;
     }
-    array[length++] = (byte) bits;
+    array[index] = (byte) bits;
+    length = index + 1;
   }
 
   /** Writes two bytes for any value, so the length of a message does not depend on a ciphertext. */
@@ -48,24 +57,37 @@ public final class WireWriter {
   }
 
   void writeBytes(byte[] values) {
-    reserveArray(values.length, 1).put(values);
+    int start = reserveArray(values.length, 1);
+    System.arraycopy(values, 0, array, start, values.length);
   }
 
   void writeInts(int[] values) {
-    reserveArray(values.length, Integer.BYTES).asIntBuffer().put(values);
+    int start = reserveArray(values.length, Integer.BYTES);
+    for (int i = 0; i < values.length; i++) {
+      INTS.set(array, start + i * Integer.BYTES, values[i]);
+    }
   }
 
   void writeLongs(long[] values) {
-    reserveArray(values.length, Long.BYTES).asLongBuffer().put(values);
+    int start = reserveArray(values.length, Long.BYTES);
+    for (int i = 0; i < values.length; i++) {
+      LONGS.set(array, start + i * Long.BYTES, values[i]);
+    }
   }
 
   /** Writes {@code elementCount} and returns a little-endian view to put the elements in. */
-  ByteBuffer reserveArray(int elementCount, int elementBytes) {
+  ByteBuffer reserveSlice(int elementCount, int elementBytes) {
+    int start = reserveArray(elementCount, elementBytes);
+    return ByteBuffer.wrap(array, start, length - start).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Writes {@code elementCount} and returns the index of the first element's bytes. */
+  private int reserveArray(int elementCount, int elementBytes) {
     writeVarint(elementCount);
     int byteCount = Math.multiplyExact(elementCount, elementBytes);
     ensureCapacity(byteCount);
     length += byteCount;
-    return ByteBuffer.wrap(array, length - byteCount, byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    return length - byteCount;
   }
 
   private void ensureCapacity(int byteCount) {
