@@ -13,7 +13,7 @@ load average of 15 to 45, so the CPU times are more reliable than the wall times
 | The child halts at the end of its standard input, enabled by an environment variable | Chosen: the kernel closes the pipe, and the recorded command is independent |
 
 The hook stays, for paused children and temporary files. It sends SIGKILL, because every process is crash-safe. SIGKILL
-of `solve` itself leaves its temporary directory behind.
+of `solve` itself left its temporary directory behind until [0047](0047-cold-solve.md).
 
 ## Ports
 
@@ -31,8 +31,8 @@ launcher instead takes a block of 512 ports below 32768, and listens on the firs
 
 We expected the 300 MB of plan files to dominate. Validating them takes 0.9 s. The critical path is provisioning (2.9 s)
 and then class loading on one thread: a host loads 7,000 classes in 3.8 s, and a replica 10,800 in 4.6 s. C1 alone saves
-no wall time in the children and gives up C2 for the iterations, so it is not used. Not tried yet: a class-data archive,
-and generating keys while the files are validated.
+no wall time in the children and gives up C2 for the iterations, so it is not used. [0047](0047-cold-solve.md)
+continues from here.
 
 ## What failed
 
