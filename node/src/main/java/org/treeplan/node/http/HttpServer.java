@@ -8,7 +8,6 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
@@ -92,10 +91,6 @@ public final class HttpServer implements Closeable {
         (server, http) -> {
           SslContextFactory.Server tls = new SslContextFactory.Server();
           tls.setSslContext(sslContext);
-          // A host has not compiled SHA-384 when its homes connect
-          // (journal/0049-selection-fetch.md).
-          tls.setCipherComparator(
-              Comparator.comparing(suite -> !suite.equals("TLS_AES_128_GCM_SHA256")));
           // There is one certificate and no virtual host; clients verify the host name.
           http.addCustomizer(new SecureRequestCustomizer(false));
           // By default a connection reuses a cached token that differs only in case.
