@@ -290,7 +290,7 @@ final class LocalReplica implements Closeable {
         switch (role) {
           case RECOVERING -> recoveryDetail;
           case CANDIDATE ->
-              "no leader is elected; check that a majority of the replicas is running and connected";
+              "no quorum has elected a leader; check that a majority of the replicas is running and connected";
           case FAILED ->
               "stopped after "
                   + JavaUtils.unwrapCompletionException(failure.join())
