@@ -153,7 +153,7 @@ final class TreeDriver {
               }
               BitSet failed = report.failedCohorts();
               report.batches().stream()
-                  .filter(batch -> batch.latencyNanos() > 0)
+                  .filter(batch -> batch.latencyNanos() > 0 && !failed.get(batch.cohort()))
                   .map(AgentMessage.Batch::cohort)
                   .forEach(
                       cohort -> iterationTeams.get(cohort).recordReply(orders.get(cohort).team()));

@@ -35,7 +35,7 @@ public final class NamedScenarios {
     ROOT_AND_LEDGER,
     STANDARD,
     DEEP_TREE,
-    HOME_LINKS;
+    HOME_LINKS, SHORT_RUN;
 
     public boolean isRandom() {
       return this == RANDOM || this == RANDOM_LONG;
@@ -44,6 +44,7 @@ public final class NamedScenarios {
 
   private static final long START_NANOS = 60 * SECOND;
   private static final long CUTOFF_NANOS = 300 * SECOND;
+  private static final int SHORT_ITERATION_COUNT = 4;
   private static final int MAX_HOST_COUNT = 100;
 
   /** The messages that a collector sends or receives in a move iteration, in order. */
@@ -65,7 +66,7 @@ public final class NamedScenarios {
 
   private NamedScenarios(Name name, long seed, int agentCount) {
     this.agentCount = agentCount;
-    boolean atHome = name == Name.HOME_LINKS;
+    boolean atHome = name == Name.HOME_LINKS, SHORT_RUN;
     cluster =
         new CheckedCluster(
             seed,
@@ -88,13 +89,13 @@ public final class NamedScenarios {
             1, cohortSize * TreeSettings.DEFAULT_MIN_MOVERS / TreeSettings.DEFAULT_COHORT_SIZE);
     int fanout =
         name == Name.DEEP_TREE || name == Name.SUBTREE_LOSS ? 4 : TreeSettings.DEFAULT_FANOUT;
+    // A run that starts at once has no warm-up iterations.
+    boolean isShort = name == Name.SHORT_RUN;
+    Objective peak = Objective.of("peak");
     request =
         cluster.createRequest(
             TreeSettings.create(fanout, cohortSize, minMovers, seed),
-            SearchSettings.create(Objective.of("peak")),
-            START_NANOS,
-            CUTOFF_NANOS,
-            atHome || name == Name.FAULT_FREE);
+            isShort ? new SearchSettings(peak, SHORT_ITERATION_COUNT, false) : SearchSettings.create(peak), isShort ? 0 : START_NANOS, CUTOFF_NANOS, isShort || atHome || name == Name.FAULT_FREE);
     cluster.submitPlans(request, IntStream.range(0, agentCount), 0);
     cluster.openRun(request, 0);
   }
@@ -111,7 +112,7 @@ public final class NamedScenarios {
 
   private void addFaults(Name name, Class<?> step) {
     switch (name) {
-      case RANDOM, RANDOM_LONG, FAULT_FREE, HOME_LINKS -> {}
+      case RANDOM, RANDOM_LONG, FAULT_FREE, HOME_LINKS, SHORT_RUN -> {}
       case STRAGGLERS -> {
         rotateStragglers();
         drawAgents(0.005).forEach(agent -> delayAgent(agent, PERMANENT_NANOS));

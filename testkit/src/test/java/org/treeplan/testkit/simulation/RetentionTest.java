@@ -1,0 +1,67 @@
+package org.treeplan.testkit.simulation;
+
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.member.Selection;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.run.TreeSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+class RetentionTest {
+  private static final int AGENT_COUNT = 48;
+  private static final int SLOT_COUNT = 8;
+
+  private final CheckedCluster cluster = new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, SLOT_COUNT, LinkModel.DATA_CENTER));
+  private final Simulation simulation = cluster.getSimulation();
+
+  @Test
+  void keepsEveryFinalRoundOfAYearAndNoOldPerAgentData() {
+    simulation.startMachines();
+    runDays(65);
+    int earlierBytes = getSnapshotBytes();
+    runDays(300);
+
+    cluster.checkFinalState();
+    assertThat(cluster.getRounds().getRuns()).hasSize(365);
+    // An old run keeps its request and three totals; its digests alone would add 384 bytes.
+    assertThat((getSnapshotBytes() - earlierBytes) / 300).isLessThan(3 * Long.BYTES * Aggregate.getWidth(SLOT_COUNT) + 300);
+  }
+
+  @Test
+  void hostWithEmptyDiskRestoresItsFinalPlansFromTheLedger() {
+    simulation.startMachines();
+    runDays(1);
+    simulation.getEvents().runFor(10 * SECOND);
+    SimulatedHost host = simulation.getHosts().get(0);
+    host.crashFor(SECOND);
+    host.getDisk().dropVersions(Integer.MAX_VALUE);
+    simulation.getEvents().runFor(2 * SECOND);
+
+    assertThat(cluster.getQueries().fetchSelections(cluster.getLatestRun(), List.of(host)).get(0).selections())
+        .extracting(Selection::kind).containsOnly(Selection.Kind.PLAN);
+  }
+
+  private void runDays(int dayCount) {
+    for (int day = 0; day < dayCount; day++) {
+      simulation.advanceWallClock(Duration.ofDays(1));
+      RunRequest request = cluster.createRequest(TreeSettings.create(4, 16, 2, day), new SearchSettings(Objective.of("peak"), 4, false), 5 * SECOND, 60 * SECOND, true);
+      cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT), day);
+      cluster.openRun(request, 0);
+      cluster.awaitFinalRuns();
+      assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
+      SimulatedReplica replica = simulation.getReplicas().get(day % 3);
+      replica.takeSnapshot();
+      replica.crashFor(SECOND);
+      simulation.getEvents().runFor(3 * SECOND);
+    }
+  }
+
+  private int getSnapshotBytes() { return SimulatedLog.encodeSnapshot(simulation.getLog().getCommittedState()).length; }
+}
