@@ -135,7 +135,8 @@ public final class AgentContext {
             });
   }
 
-  private Runnable bindToGeneration(Runnable task) {
+  /** Returns a task that does nothing if this agent has stopped or crashed since this call. */
+  public Runnable bindToGeneration(Runnable task) {
     int expectedGeneration = generation;
     return () -> {
       if (generation == expectedGeneration) {

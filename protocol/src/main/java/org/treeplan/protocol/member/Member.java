@@ -53,7 +53,18 @@ public final class Member {
     int lane = scope.kind().getLane();
     if (scope.iteration() > lastIterationByLane[lane]) {
       lastIterationByLane[lane] = scope.iteration();
-      context.send(scope, relay, createReply(scope, poll));
+      AgentMessage reply = createReply(scope, poll);
+      if (reply instanceof AgentMessage.Abstention abstention
+          && abstention.cold()
+          && scope.kind() != IterationKind.WARM_UP) {
+        // A home that has just returned may get no second poll, so it replies late instead.
+        Runnable retry =
+            context.bindToGeneration(() -> context.send(scope, relay, createReply(scope, poll)));
+        masker.whenKeysAgreed(
+            poll.token().isJoined() ? retry : () -> dailyWattHours.whenLoaded(retry));
+      } else {
+        context.send(scope, relay, reply);
+      }
     }
   }
 

@@ -58,6 +58,13 @@ final class ReplyMasker {
     return agreed != null;
   }
 
+  /**
+   * Runs {@code action} once the keys of the team last passed to {@link #selectTeam} are agreed.
+   */
+  void whenKeysAgreed(Runnable action) {
+    knownTeams.get(knownTeams.size() - 1).keys().whenLoaded(action);
+  }
+
   /** Adds both masks of the selected team to {@code words}, and returns their fresh nonce. */
   byte[] addMasks(long[] words) {
     byte[] nonce =

@@ -27,8 +27,8 @@ final class AbsenceMonitor {
    */
   private static final double OVERDUE_SHARE = 0.75;
 
-  /** With an offline home, a long iteration itself uses up to 30% of the remaining time. */
-  private static final double REPEATED_OVERDUE_SHARE = 0.3;
+  /** With an offline home, a long iteration itself uses up to 15% of the remaining time. */
+  private static final double REPEATED_OVERDUE_SHARE = 0.6;
 
   /** How often homes that woke the root, and then missed their turn, may wake it again. */
   private static final int MAX_RETRY_COUNT = 3;
@@ -92,7 +92,7 @@ final class AbsenceMonitor {
   private void probe() {
     probing = converged && !absent.isEmpty();
     if (probing) {
-      Timing timing = tree.getLatency().createLongTiming(epoch.getNanosUntilFinal() / 8);
+      Timing timing = tree.getLatency().createLongTiming(epoch.getSlowMemberLimitNanos());
       tree.startIteration(
           new TreeDriver.Order(
               IterationKind.PROBE,

@@ -13,6 +13,7 @@ import org.treeplan.protocol.message.Request;
  */
 final class Epoch {
   private static final Logger LOG = LoggerFactory.getLogger(Epoch.class);
+  private static final long MIN_SLOW_MEMBER_LIMIT_NANOS = 1_250_000_000;
 
   private final AgentContext context;
   private final int number;
@@ -54,6 +55,14 @@ final class Epoch {
 
   long getNanosUntilFinal() {
     return Math.max(0, finalDeadlineNanos - context.getNanoTime());
+  }
+
+  /**
+   * Returns the longest member timeout that the time until the final entry allows. It has a floor,
+   * because a timeout that shrinks with the remaining time would never catch a slow home.
+   */
+  long getSlowMemberLimitNanos() {
+    return Math.max(MIN_SLOW_MEMBER_LIMIT_NANOS, getNanosUntilFinal() / 12);
   }
 
   boolean isEnded() {

@@ -32,6 +32,7 @@ final class JoinLoop {
   private static final long MAX_CLOSING_NANOS = 60_000_000_000L;
   private static final int RESERVE_FACTOR = 2;
   private static final int MAX_LATE_DEFERRALS = 3;
+  private static final long MIN_DEFERRAL_WINDOW_NANOS = 20_000_000_000L;
 
   private final Epoch epoch;
   private final TreeDriver tree;
@@ -46,6 +47,12 @@ final class JoinLoop {
   private long timeoutLimitNanos = FIRST_TIMEOUT_NANOS;
   private CountRange deferredCounts = CountRange.EMPTY;
   private int lateDeferralCount;
+
+  /**
+   * Set once a late batch was too small for a randomized tenth, to spare later ones that attempt.
+   */
+  private boolean lackedMovers;
+
   private boolean running;
   private boolean exhausted;
 
@@ -117,21 +124,29 @@ final class JoinLoop {
       } else {
         deferredCounts = new CountRange(0, unjoinedCount);
       }
-    } else if (epoch.getNanosUntilStart() == 0 && lateDeferralCount < MAX_LATE_DEFERRALS) {
+    } else if (epoch.getNanosUntilStart() == 0
+        && lateDeferralCount < MAX_LATE_DEFERRALS
+        && epoch.getNanosUntilFinal() > MIN_DEFERRAL_WINDOW_NANOS) {
       deferredCounts =
           new CountRange(Math.max(minMovers, unjoinedCount - minMovers + 1), unjoinedCount);
     }
     boolean isSmallRepeat =
         kind == IterationKind.RANDOMIZED_JOIN
-            && polled.cardinality() / IterationKind.RANDOMIZED_JOIN_ODDS < minMovers;
+            && (lackedMovers
+                || polled.cardinality() / IterationKind.RANDOMIZED_JOIN_ODDS < minMovers);
     startAttempt(isSmallRepeat ? IterationKind.FULLY_RANDOMIZED_JOIN : kind, polled);
   }
 
   private void startAttempt(IterationKind attemptKind, BitSet polled) {
+    boolean isLate = epoch.getNanosUntilStart() == 0;
     Timing timing =
-        tree.getLatency().createLongTiming(Math.min(timeoutLimitNanos, getRemainingNanos() / 5));
+        tree.getLatency()
+            .createLongTiming(
+                Math.min(
+                    timeoutLimitNanos,
+                    isLate ? epoch.getSlowMemberLimitNanos() : getRemainingNanos() / 5));
     // With one slow role an attempt lasts its whole timeout, and must still end before the start.
-    if (2 * timing.getChildTimeoutNanos(tree.getHeight(), false) > getRemainingNanos()) {
+    if (!isLate && 2 * timing.getChildTimeoutNanos(tree.getHeight(), false) > getRemainingNanos()) {
       timing = tree.getLatency().createTiming(1);
     }
     tree.startIteration(
@@ -139,6 +154,7 @@ final class JoinLoop {
             attemptKind, signal, timing, Optional.of(polled), deferredCounts, false),
         result -> {
           if (attemptKind == IterationKind.RANDOMIZED_JOIN && lacksOnlyMovers(result)) {
+            lackedMovers = epoch.getNanosUntilStart() == 0;
             startAttempt(IterationKind.FULLY_RANDOMIZED_JOIN, (BitSet) result.attendance().clone());
           } else {
             recordJoiners(result);

@@ -54,7 +54,7 @@ final class LatencyEstimator {
     if (samples.length > 0) {
       long median = samples[samples.length / 2];
       // The upper bound discards the handshakes of the first iteration at once.
-      next = Math.min((latencyNanos + median) / 2, 3 * median / 2);
+      next = Math.min(next, Math.min((latencyNanos + median) / 2, 3 * median / 2));
     }
     latencyNanos = Math.max(MIN_LATENCY_NANOS, Math.min(next, MAX_LATENCY_NANOS));
   }
@@ -72,11 +72,11 @@ final class LatencyEstimator {
    * if possible.
    */
   Timing createLongTiming(long limitNanos) {
-    Timing normal = createSetupTiming(0);
+
     long memberTimeoutNanos = Math.min(limitNanos, LONG_MEMBER_TIMEOUT_NANOS);
     return new Timing(
-        Math.max(normal.memberTimeoutNanos(), memberTimeoutNanos),
-        Math.max(normal.hopTimeoutNanos(), memberTimeoutNanos / 8),
+        Math.max(3 * latencyNanos, memberTimeoutNanos),
+        Math.max(2 * latencyNanos, memberTimeoutNanos / 8),
         1);
   }
 

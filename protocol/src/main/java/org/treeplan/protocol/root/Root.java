@@ -236,7 +236,7 @@ final class Root {
     LatencyEstimator latency = tree.getLatency();
     Timing timing =
         remainingLongIterations > 0 || absences.claimOverdueTurn()
-            ? latency.createLongTiming(epoch.getNanosUntilFinal() / 6)
+            ? latency.createLongTiming(epoch.getSlowMemberLimitNanos())
             : latency.createTiming(
                 iterationCount < EARLY_ITERATION_COUNT ? request.tree().closeFraction() : 1);
     if (request.search().isClassic()) {

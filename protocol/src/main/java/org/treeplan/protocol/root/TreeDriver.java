@@ -174,8 +174,11 @@ final class TreeDriver {
                         }
                       });
 
-              if (order.polled().isEmpty()) {
+              if (order.polled().isEmpty()
+                  || 2 * result.countReplies() > context.getRoster().getSize()) {
                 latency.update(report, order.timing());
+              }
+              if (order.polled().isEmpty()) {
                 failedCohortCount =
                     teams.size()
                         - (int)

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.runtime;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,5 +29,14 @@ public final class AsyncValue<T> {
       }
     }
     return value;
+  }
+
+  /** Runs {@code action} once the value has loaded, and never if this attempt to load it fails. */
+  public void whenLoaded(Runnable action) {
+    if (poll() != null) {
+      action.run();
+    } else {
+      var unused = Objects.requireNonNull(loading).thenRun(action);
+    }
   }
 }

@@ -110,7 +110,8 @@ final class CohortPoll {
     if (open) {
       open = false;
       missingGroups.stream()
-          .filter(group -> failures.recordTimeout(getRelay(group), context.getNanoTime()))
+          .filter(
+              group -> failures.recordTimeout(scope.kind(), getRelay(group), context.getNanoTime()))
           .forEach(
               group ->
                   relays

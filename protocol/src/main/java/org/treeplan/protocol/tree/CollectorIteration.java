@@ -290,7 +290,9 @@ final class CollectorIteration {
 
   private void continueAfterChildren() {
     missingChildren.stream()
-        .filter(child -> failures.recordTimeout(getCollector(child), context.getNanoTime()))
+        .filter(
+            child ->
+                failures.recordTimeout(scope.kind(), getCollector(child), context.getNanoTime()))
         .forEach(report::markFailed);
     missingChildren.clear();
     if (awaitsSubtree()) {
@@ -378,7 +380,7 @@ final class CollectorIteration {
   private void recordHolderTimeout() {
     holdersTimedOut = true;
     for (int side = 0; side < Team.SIDE_COUNT; side++) {
-      if (failures.recordTimeout(team.getHolder(side), context.getNanoTime())) {
+      if (failures.recordTimeout(scope.kind(), team.getHolder(side), context.getNanoTime())) {
         report.markFailed(scope.cohort());
       }
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.treeplan.protocol.message.IterationKind;
 
 /**
  * Tells a collector which of its relays, holders and children have failed, and which are only late.
@@ -23,6 +24,7 @@ final class FailureDetector {
 
   private final Map<Integer, Deque<PendingRequest>> unansweredByAgent = new HashMap<>();
   private final Set<Integer> timedOutAgents = new HashSet<>();
+  private final Set<Integer> slowAgents = new HashSet<>();
   private int lateReplyCount;
 
   void recordRequest(int agent, long iteration, long nowNanos) {
@@ -32,14 +34,17 @@ final class FailureDetector {
   }
 
   void recordReply(int agent, long iteration) {
-    if (getUnanswered(agent).removeIf(request -> request.iteration() <= iteration)
-        && timedOutAgents.remove(agent)) {
-      lateReplyCount++;
+    if (getUnanswered(agent).removeIf(request -> request.iteration() <= iteration)) {
+      if (timedOutAgents.remove(agent)) {
+        lateReplyCount++;
+      } else {
+        slowAgents.remove(agent);
+      }
     }
   }
 
   /** Records that a step timed out, and returns whether {@code agent} should be replaced. */
-  boolean recordTimeout(int agent, long nowNanos) {
+  boolean recordTimeout(IterationKind kind, int agent, long nowNanos) {
     Deque<PendingRequest> unanswered = getUnanswered(agent);
     boolean failed =
         !unanswered.isEmpty()
@@ -47,6 +52,8 @@ final class FailureDetector {
                 >= (unanswered.size() >= MIN_UNANSWERED_COUNT
                     ? MIN_SILENCE_NANOS
                     : SINGLE_REQUEST_SILENCE_NANOS);
+    // Joins and probes have long timeouts, so there a late reply is no sign of overload.
+    failed |= !kind.needsTokens() && !unanswered.isEmpty() && !slowAgents.add(agent);
     if (failed) {
       timedOutAgents.remove(agent);
     } else if (!unanswered.isEmpty()) {

@@ -4,12 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.message.IterationKind;
 
 class FailureDetectorTest {
   private static final long MILLI_NANOS = 1_000_000;
   private static final int AGENT = 7;
 
   private final FailureDetector detector = new FailureDetector();
+  private IterationKind kind = IterationKind.MOVE;
+
+  @Test
+  void failsAgentThatIsLateForTwoJoins() {
+    kind = IterationKind.JOIN;
+    assertThat(missIteration(1, 400)).isFalse();
+    detector.recordReply(AGENT, 1);
+    assertThat(missIteration(2, 400)).isTrue();
+  }
 
   @Test
   void keepsAgentThatIsAlwaysSlightlyLate() {
@@ -34,6 +44,6 @@ class FailureDetectorTest {
 
   private boolean missIteration(long iteration, long durationMillis) {
     detector.recordRequest(AGENT, iteration, iteration * durationMillis * MILLI_NANOS);
-    return detector.recordTimeout(AGENT, (iteration + 1) * durationMillis * MILLI_NANOS);
+    return detector.recordTimeout(kind, AGENT, (iteration + 1) * durationMillis * MILLI_NANOS);
   }
 }

@@ -1,24 +1,27 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.core.plan.Aggregate;
-import org.treeplan.testkit.simulation.check.CheckedCluster;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.treeplan.core.cost.Objective;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.member.Selection;
-import org.junit.jupiter.api.Test;
-import org.treeplan.protocol.run.TreeSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 class RetentionTest {
   private static final int AGENT_COUNT = 48;
   private static final int SLOT_COUNT = 8;
 
-  private final CheckedCluster cluster = new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, SLOT_COUNT, LinkModel.DATA_CENTER));
+  private final CheckedCluster cluster =
+      new CheckedCluster(
+          1, new ClusterShape(AGENT_COUNT, 8, 0, 3, SLOT_COUNT, LinkModel.DATA_CENTER));
   private final Simulation simulation = cluster.getSimulation();
 
   @Test
@@ -31,7 +34,8 @@ class RetentionTest {
     cluster.checkFinalState();
     assertThat(cluster.getRounds().getRuns()).hasSize(365);
     // An old run keeps its request and three totals; its digests alone would add 384 bytes.
-    assertThat((getSnapshotBytes() - earlierBytes) / 300).isLessThan(3 * Long.BYTES * Aggregate.getWidth(SLOT_COUNT) + 300);
+    assertThat((getSnapshotBytes() - earlierBytes) / 300)
+        .isLessThan(3 * Long.BYTES * Aggregate.getWidth(SLOT_COUNT) + 300);
   }
 
   @Test
@@ -44,14 +48,26 @@ class RetentionTest {
     host.getDisk().dropVersions(Integer.MAX_VALUE);
     simulation.getEvents().runFor(2 * SECOND);
 
-    assertThat(cluster.getQueries().fetchSelections(cluster.getLatestRun(), List.of(host)).get(0).selections())
-        .extracting(Selection::kind).containsOnly(Selection.Kind.PLAN);
+    assertThat(
+            cluster
+                .getQueries()
+                .fetchSelections(cluster.getLatestRun(), List.of(host))
+                .get(0)
+                .selections())
+        .extracting(Selection::kind)
+        .containsOnly(Selection.Kind.PLAN);
   }
 
   private void runDays(int dayCount) {
     for (int day = 0; day < dayCount; day++) {
       simulation.advanceWallClock(Duration.ofDays(1));
-      RunRequest request = cluster.createRequest(TreeSettings.create(4, 16, 2, day), new SearchSettings(Objective.of("peak"), 4, false), 5 * SECOND, 60 * SECOND, true);
+      RunRequest request =
+          cluster.createRequest(
+              TreeSettings.create(4, 16, 2, day),
+              new SearchSettings(Objective.of("peak"), 4, false),
+              5 * SECOND,
+              60 * SECOND,
+              true);
       cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT), day);
       cluster.openRun(request, 0);
       cluster.awaitFinalRuns();
@@ -63,5 +79,7 @@ class RetentionTest {
     }
   }
 
-  private int getSnapshotBytes() { return SimulatedLog.encodeSnapshot(simulation.getLog().getCommittedState()).length; }
+  private int getSnapshotBytes() {
+    return SimulatedLog.encodeSnapshot(simulation.getLog().getCommittedState()).length;
+  }
 }

@@ -1,23 +1,26 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.testkit.simulation.check.CheckedCluster;
-import org.treeplan.core.plan.Aggregate;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.treeplan.testkit.simulation.scenario.NamedScenarios;
-import org.treeplan.testkit.simulation.check.RunTruth;
-import org.treeplan.testkit.simulation.scenario.Scenario;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.scenario.NamedScenarios;
 import org.treeplan.testkit.simulation.scenario.NamedScenarios.Name;
+import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /** The quick, fixed set of simulations. {@link Scenario#execute} throws on any violation. */
 class ScenarioTest {
-  static LongStream streamSeeds() { return LongStream.rangeClosed(1, 60); }
+  static LongStream streamSeeds() {
+    return LongStream.rangeClosed(1, 60);
+  }
 
   @ParameterizedTest(name = "simulate --seed {0}")
   @MethodSource("streamSeeds")
@@ -27,28 +30,51 @@ class ScenarioTest {
 
   @Test
   void seedDeterminesEveryMessage() {
-    long[] hashes = streamSeeds().limit(2).map(seed -> executeRandomScenario(seed).getTraceHash()).toArray();
+    long[] hashes =
+        streamSeeds().limit(2).map(seed -> executeRandomScenario(seed).getTraceHash()).toArray();
 
-    assertThat(streamSeeds().limit(2).map(seed -> executeRandomScenario(seed).getTraceHash()).toArray()).isEqualTo(hashes).doesNotHaveDuplicates();
+    assertThat(
+            streamSeeds()
+                .limit(2)
+                .map(seed -> executeRandomScenario(seed).getTraceHash())
+                .toArray())
+        .isEqualTo(hashes)
+        .doesNotHaveDuplicates();
   }
 
   // 342 agents make 6 levels at fanout 4. Eight levels take minutes, so they run by command.
   @ParameterizedTest(name = "simulate --scenario {0} --agents {1} --seeds {2}")
-  @CsvSource({"STRAGGLERS, 200, 1, 0", "SUBTREE_LOSS, 200, 7, 2", "OUTAGE, 450, 1, 2", "ROOT_AND_LEDGER, 450, 1, 3", "STANDARD, 450, 1, 2", "HOME_LINKS, 450, 1, 0", "DEEP_TREE, 342, 1, 2"})
-  void namedScenarioLowersThePeak(Name name, int agentCount, int seedCount, int expectedFaultCount) {
+  @CsvSource({
+    "STRAGGLERS, 200, 1, 0",
+    "SUBTREE_LOSS, 200, 7, 2",
+    "OUTAGE, 450, 1, 2",
+    "ROOT_AND_LEDGER, 450, 1, 3",
+    "STANDARD, 450, 1, 2",
+    "HOME_LINKS, 450, 1, 0",
+    "DEEP_TREE, 342, 1, 2"
+  })
+  void namedScenarioLowersThePeak(
+      Name name, int agentCount, int seedCount, int expectedFaultCount) {
     for (int seed = 1; seed <= seedCount; seed++) {
       Scenario scenario = NamedScenarios.createScenario(name, seed, agentCount);
       List<String> faults = new ArrayList<>();
-      scenario.cluster().getSimulation().addObserver(new Observer() {
-        @Override
-        public void onFault(String description) { faults.add(description); }
-      });
+      scenario
+          .cluster()
+          .getSimulation()
+          .addObserver(
+              new Observer() {
+                @Override
+                public void onFault(String description) {
+                  faults.add(description);
+                }
+              });
 
       scenario.execute();
 
       RunTruth run = scenario.cluster().getLatestRun();
       assertThat(faults).as("faults of seed %s", seed).hasSize(expectedFaultCount);
-      assertThat(Aggregate.getPeakWatts(run.getLatestRound().total())).isLessThan(Aggregate.getPeakWatts(run.getRounds().get(0).round().total()) * 2 / 3);
+      assertThat(Aggregate.getPeakWatts(run.getLatestRound().total()))
+          .isLessThan(Aggregate.getPeakWatts(run.getRounds().get(0).round().total()) * 2 / 3);
     }
   }
 

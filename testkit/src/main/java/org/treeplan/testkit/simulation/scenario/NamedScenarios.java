@@ -35,7 +35,8 @@ public final class NamedScenarios {
     ROOT_AND_LEDGER,
     STANDARD,
     DEEP_TREE,
-    HOME_LINKS, SHORT_RUN;
+    HOME_LINKS,
+    SHORT_RUN;
 
     public boolean isRandom() {
       return this == RANDOM || this == RANDOM_LONG;
@@ -95,7 +96,12 @@ public final class NamedScenarios {
     request =
         cluster.createRequest(
             TreeSettings.create(fanout, cohortSize, minMovers, seed),
-            isShort ? new SearchSettings(peak, SHORT_ITERATION_COUNT, false) : SearchSettings.create(peak), isShort ? 0 : START_NANOS, CUTOFF_NANOS, isShort || atHome || name == Name.FAULT_FREE);
+            isShort
+                ? new SearchSettings(peak, SHORT_ITERATION_COUNT, false)
+                : SearchSettings.create(peak),
+            isShort ? 0 : START_NANOS,
+            CUTOFF_NANOS,
+            isShort || atHome || name == Name.FAULT_FREE);
     cluster.submitPlans(request, IntStream.range(0, agentCount), 0);
     cluster.openRun(request, 0);
   }
