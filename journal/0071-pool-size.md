@@ -22,8 +22,9 @@ sites: the median recovered change was 1.9 kW on the heavy tail, and 2 of 289 ho
 The chosen option still reached a 1% gap in 5 to 7 iterations.
 
 **Small rosters** have too few proposals for it. A threshold of 96 raised the excess from 0.2 to 0.4% at 10,000 homes, from 0.5
-to 1.4% at 2,000, and from 6 to 11% at 300. The threshold therefore starts to rise at 24 cohorts. The price is a rate of 0.5
-to 0.8% on small rosters, which the manual states.
+to 1.4% at 2,000, and from 6 to 11% at 300. The threshold first started to rise at 24 cohorts, which left a rate of 0.81% at 10,000 homes
+to save 0.2% of the peak: the wrong default. It now rises from 6 to 18 cohorts, and 10,000 homes get 0.04% with an excess of
+0.37-0.52%. Below about 3,000 homes the rate stays near 0.5%, because pooling there would forfeit the 1% gap.
 
 **Differences of sums.** On inflexible loads, homes repeat a rejected move, and two successive sums differed by as little as
 one home. Withholding a repeated move with probability 1/2 removed that (13-54 homes to 0), but more homes were recovered

@@ -52,7 +52,7 @@ final class LatencyEstimator {
             .toArray();
     long next = 2 * latencyNanos;
     if (samples.length > 0) {
-      long median = samples[samples.length / 2];
+      long median = samples[(samples.length - 1) / 2];
       // The upper bound discards the handshakes of the first iteration at once.
       next = Math.min(next, Math.min((latencyNanos + median) / 2, 3 * median / 2));
     }

@@ -40,7 +40,7 @@ public record TreeSettings(
    */
   private static final int PREFERRED_MOVER_FACTOR = 3;
 
-  private static final double COHORTS_PER_FACTOR = 24;
+  private static final double COHORTS_PER_FACTOR = 6;
 
   public TreeSettings {
     requirePositive("fanout", fanout);

@@ -103,7 +103,7 @@ final class CohortPoll {
   AgentMessage.Batch finish() {
     open = false;
     Arrays.sort(latencies, 0, replyCount);
-    return sum.toBatch(scope.cohort(), latencies[(int) (LATENCY_QUANTILE * replyCount)]);
+    return sum.toBatch(scope.cohort(), latencies[(int) (LATENCY_QUANTILE * (replyCount - 1))]);
   }
 
   private void close() {

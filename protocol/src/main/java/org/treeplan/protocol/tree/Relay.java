@@ -83,7 +83,7 @@ final class Relay {
     long idleNanos =
         arrivalCount == 0
             ? 0
-            : context.getNanoTime() - arrivalNanos[(int) (LATENCY_QUANTILE * arrivalCount)];
+            : context.getNanoTime() - arrivalNanos[(int) (LATENCY_QUANTILE * (arrivalCount - 1))];
     context.send(
         scope,
         context.getTeam(scope).collector(),

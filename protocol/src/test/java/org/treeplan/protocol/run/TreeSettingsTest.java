@@ -11,7 +11,7 @@ class TreeSettingsTest {
 
   @Test
   void poolingThresholdGrowsFromMinMoversToThreeTimesThat() {
-    assertThat(IntStream.of(2, 24, 48, 72, 2_000).map(DEFAULTS::computePoolingThreshold))
+    assertThat(IntStream.of(2, 6, 12, 18, 2_000).map(DEFAULTS::computePoolingThreshold))
         .containsExactly(32, 32, 64, 96, 96);
     assertThat(TreeSettings.createClassic(4, 1).computePoolingThreshold(2_000)).isOne();
   }

@@ -67,7 +67,7 @@ public final class NamedScenarios {
 
   private NamedScenarios(Name name, long seed, int agentCount) {
     this.agentCount = agentCount;
-    boolean atHome = name == Name.HOME_LINKS, SHORT_RUN;
+    boolean atHome = name == Name.HOME_LINKS;
     cluster =
         new CheckedCluster(
             seed,
