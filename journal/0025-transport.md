@@ -42,7 +42,8 @@ Second series, with the pooled allocator.
 | Java 17, JDK TLS | 0.81, 0.99, 1.42 | 14.8, 15.8, 19.1 |
 
 - Coalescing per peer gains a factor of 8. The result is about twice the cipher's cost alone.
-- The pooled allocator gains 24%. Leak detection is within the noise and stays on.
+- The pooled allocator gains 24%. Leak detection is within the noise here; [0006](0006-cpu-per-agent.md)
+  later turned it off.
 - Wrong guess: epoll saves no CPU. It stays for its timers: a 100 us timer fires after a median of
   183 us, against 1,096 us with NIO (2,000 timers, one run each).
 - Wrong guess: once warm on Java 25 with the pooled allocator, the JDK's TLS equals BoringSSL.

@@ -29,7 +29,7 @@ survive a crash at any step. The log may apply a command twice, with other comma
   one is redeemed or the operator revokes them.
 - The integration test first expected the next query of a replaced device to fail, and it succeeded:
   the transport checked an open connection's key only at each keepalive (5 s). Making the test wait
-  for the disconnection was rejected in review. A replica now checks its registry at each socket read
+  for the disconnection would have hidden the gap. A replica now checks its registry at each socket read
   and write. The write matters because a follower may learn of the revocation only at the read
   barrier of the query that it is answering.
 

@@ -31,10 +31,10 @@ store refuses a new one. The rule is conservative, since a selection query also 
 Dates are unloaded by idleness and not by the calendar, because a home's clock can be months off.
 Deletion needs the local clock, the ledger's clock and the directory's modification time to agree.
 
-## Known limit
+## A defect of the first version
 
-If the newest segment is damaged before the agent joins and an older version survives, the agent
-joins with the older one. The log and `/health` report the damage.
+If the newest segment was damaged before the agent joined and an older version survived, the agent
+joined with the older one. [0076](0076-submissions-and-first-use.md) has the fix.
 
 ## Reading plan files
 

@@ -31,8 +31,8 @@ launcher instead takes a block of 512 ports below 32768, and listens on the firs
 
 We expected the 300 MB of plan files to dominate. Validating them takes 0.9 s. The critical path is provisioning (2.9 s)
 and then class loading on one thread: a host loads 7,000 classes in 3.8 s, and a replica 10,800 in 4.6 s. C1 alone saves
-no wall time in the children and gives up C2 for the iterations, so it is not used. [0047](0047-cold-solve.md)
-continues from here.
+no wall time in the children and gives up C2 for the iterations, so hosts do not use it. Replicas
+([0006](0006-cpu-per-agent.md)) and the launcher ([0047](0047-cold-solve.md)) adopted it later.
 
 ## What failed
 

@@ -46,4 +46,4 @@ No history of the unmodified product violated a safety property. Three other def
 - Late joiners were not admitted: see [0056](0056-late-joins.md).
 
 Three failures were not the product's: paused processes were terminated in the second in which the shell that had
-started the driver in the background exited. Run the driver in the foreground or in its own session.
+started the driver in the background exited. Run the driver in the foreground or under `setsid`.

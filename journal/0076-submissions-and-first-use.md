@@ -25,17 +25,17 @@ them dial-out only. `faketime` moved the replicas to the days before the DST tra
 | A starting replica logged enrolled homes as revoked, and logged roots of replayed runs | Reworded; roots are logged on their first heartbeat |
 | strace of the dial-out home: 2 fsyncs at first start, 3 for the submission, 0 in 10 rounds | `PlanStoreTest` now counts them with JFR |
 
-## Tests of the integration pain points
+## Tests for failures known from other home energy software
 
-| # | test |
+| failure | test |
 | --- | --- |
-| 1, 3, 4 | `JsonPlansTest.alignsByInstant`, `refusesValuesThatDoNotFitTheDay` |
-| 2 | `CsvPlansTest.readsConcatenatedEmhassFilesWithTwoOffsets`, `StandardProfileTest` |
-| 5, 6, 7 | `JsonPlansTest.namesPlanSlotAndCause`, `HostApiTest.aRefusedSubmissionKeepsTheEarlierPlans` |
-| 8 | `JsonPlansTest.appliesUnitSignAndNumericStrings`, `TotalExportTest` |
-| 9 | `JsonPlansTest.refusesUnusableEmhassResults` |
-| 10 | `CertificateAuthorityTest.validatesWithAWrongClock`, `HostApiTest.healthReportsClockSkew`, `ArchitectureTest.protocolReadsNoSystemClock`. None steps a clock during a run |
-| 11 | `HostProcessIT`, `EnrollmentIT` |
-| 12 | `TransportTest.closesASilentLinkAndReconnects`, `FaultDriverIT` |
-| 13, 14 | `PlanStoreTest` |
-| 15 | `HostApiTest.theLargestSelectionFitsHomeAssistantsAttributeLimit` |
+| Wrong slot count or start | `JsonPlansTest.alignsByInstant`, `refusesValuesThatDoNotFitTheDay` |
+| Two UTC offsets in one file | `CsvPlansTest.readsConcatenatedEmhassFilesWithTwoOffsets`, `StandardProfileTest` |
+| Missing unit, NaN or a sentinel value | `JsonPlansTest.namesPlanSlotAndCause`, `HostApiTest.aRefusedSubmissionKeepsTheEarlierPlans` |
+| Flipped sign | `JsonPlansTest.appliesUnitSignAndNumericStrings`, `TotalExportTest` |
+| Infeasible solver output | `JsonPlansTest.refusesUnusableEmhassResults` |
+| Wrong clock | `CertificateAuthorityTest.validatesWithAWrongClock`, `HostApiTest.healthReportsClockSkew`, `ArchitectureTest.protocolReadsNoSystemClock`. None steps a clock during a run |
+| Carrier NAT | `HostProcessIT`, `EnrollmentIT` |
+| A dead link that stays open | `TransportTest.closesASilentLinkAndReconnects`, `FaultDriverIT` |
+| SD card wear and corrupt files | `PlanStoreTest` |
+| Oversized sensor attributes | `HostApiTest.theLargestSelectionFitsHomeAssistantsAttributeLimit` |
