@@ -13,6 +13,9 @@ token can take agents offline.
   dispatched, so an open-ended pause needs polling and an unbounded queue. It has a duration instead.
 - Link faults act on whole batches above TLS, keepalives included. Dropping bytes below TLS would
   corrupt the stream and close the connection, which is not a silent failure.
+- At first, GO_AWAY closed a connection while its delayed frames were still waiting, so a delay also
+  lost messages. The test of simultaneous dials failed in 16 of 60 runs on two cores. With the close
+  delayed as well, it failed in none of 60.
 
 ## Random source
 

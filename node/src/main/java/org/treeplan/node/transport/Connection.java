@@ -210,7 +210,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       isHelloReceived = true;
       openIfReady();
     } else if (header == Frames.GO_AWAY) {
-      close();
+      closeAfterDelayedFrames();
     } else if (header != Frames.KEEPALIVE) {
       throw new CorruptedFrameException("unknown control frame %08x".formatted(header));
     }
@@ -240,6 +240,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             length,
             peer,
             context.inputBudget().getFreeBytes());
+  }
+
+  /** Frames under an injected delay count as in flight, so the close must not overtake them. */
+  private void closeAfterDelayedFrames() {
+    long delayNanos = context.faults().getDelayNanos(peer);
+    if (delayNanos == 0 || delayNanos == LinkFaults.DROP) {
+      close();
+    } else {
+      shutDownOutput();
+      context.scheduler().schedule(delayNanos, this::close);
+    }
   }
 
   private void sendKeepalive() {
