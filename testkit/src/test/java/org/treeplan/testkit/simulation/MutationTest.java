@@ -148,7 +148,8 @@ class MutationTest {
       Invariant expected, Function<CheckedCluster, Mutation> createMutation) {
     Scenario scenario = NamedScenarios.createScenario(Name.FAULT_FREE, 1, 200);
     scenario.cluster().getSimulation().setMutation(createMutation.apply(scenario.cluster()));
-    assertThatThrownBy(scenario::execute)
+    assertThatThrownBy(
+            expected == Invariant.EXACT ? scenario::executeWithoutAudit : scenario::execute)
         .isInstanceOfSatisfying(
             Violation.class,
             violation ->

@@ -13,10 +13,17 @@ public record Scenario(CheckedCluster cluster, long healNanos) {
   /** Runs until all runs are final, or throws the first {@link Violation}. */
   public void execute() {
     PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+    executeWithoutAudit();
+    audit.verifyOpenableSums();
+  }
+
+  /**
+   * Like {@link #execute}, for a defect that the privacy audit would report before its own check.
+   */
+  public void executeWithoutAudit() {
     cluster.getSimulation().startMachines();
     cluster.awaitFinalRuns();
     cluster.getSimulation().getEvents().runUntil(() -> false, healNanos);
     cluster.checkFinalState();
-    audit.verifyOpenableSums();
   }
 }
