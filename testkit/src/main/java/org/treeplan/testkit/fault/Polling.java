@@ -4,18 +4,19 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** Waits for a state of the cluster. */
-final class Polling {
+public final class Polling {
   private static final Duration TIMEOUT = Duration.ofSeconds(150);
   private static final int INTERVAL_MILLIS = 20;
 
   /** An {@link IOException} counts as false, because servers may be down. */
-  interface Condition {
+  public interface Condition {
     boolean isSatisfied() throws IOException, InterruptedException;
   }
 
   private Polling() {}
 
-  static void waitUntil(String description, Condition condition) throws InterruptedException {
+  public static void waitUntil(String description, Condition condition)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     IOException lastError = null;
     while (System.nanoTime() - deadlineNanos < 0) {

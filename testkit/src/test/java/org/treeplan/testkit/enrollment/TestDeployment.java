@@ -1,6 +1,7 @@
 package org.treeplan.testkit.enrollment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,7 +16,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.treeplan.cli.Main;
@@ -28,6 +28,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.testkit.fault.Polling;
 
 /**
  * Processes in directories written by {@code init} and {@code enroll}, and the CLI that manages
@@ -118,24 +119,20 @@ final class TestDeployment implements AutoCloseable {
         Pem.readCertificate(root.resolve("operator/ca.pem")), Certificates.ANY_PEER);
   }
 
-  /** Polls {@code condition}; an {@link IOException} counts as false. */
-  void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
-    IOException lastError = null;
-    while (System.nanoTime() - deadlineNanos < 0) {
-      try {
-        if (condition.call()) {
-          return;
-        }
-      } catch (IOException e) {
-        lastError = e;
-      }
-      for (ProcessGroup process : processes.values()) {
-        process.requireAllAlive();
-      }
-      Thread.sleep(100);
-    }
-    throw new AssertionError("condition is false after " + WAIT_TIMEOUT, lastError);
+  /** Polls {@code condition}, and fails as soon as a process has exited. */
+  void waitUntil(Polling.Condition condition) throws InterruptedException {
+    Polling.waitUntil(
+        "the condition is true",
+        () -> {
+          requireAllAlive();
+          return condition.isSatisfied();
+        });
+  }
+
+  private void requireAllAlive() {
+    processes
+        .values()
+        .forEach(process -> assertThatNoException().isThrownBy(process::requireAllAlive));
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.RunClient;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.JavaCommand;
 import org.treeplan.node.config.ConfigFiles;
@@ -42,7 +40,7 @@ class ClusterCommandIT {
 
   @Test
   void processesEndWithTheLauncherAndARestartKeepsTheResult() throws Exception {
-    PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 300));
+    TestClusters.writeHomes(directory, 300);
     ClusterManifest manifest = startLauncher();
     RunClient ledger =
         new RunClient(ApiClient.createForLedger(Path.of(manifest.caCertificate()).getParent()));
@@ -61,20 +59,13 @@ class ClusterCommandIT {
     List<ProcessHandle> children = launcher.children().toList();
     assertThat(children).hasSameSizeAs(manifest.processes());
     launcher.destroyForcibly().waitFor();
-    waitUntilExited(children);
+    TestProcesses.waitUntilExited(children);
 
     startLauncher();
     assertThat(ledger.getLatestRound(runId)).usingRecursiveComparison().isEqualTo(finalRound);
     List<ProcessHandle> restartedChildren = launcher.children().toList();
     stopLauncher();
     assertThat(restartedChildren).isNotEmpty().noneMatch(ProcessHandle::isAlive);
-  }
-
-  static void waitUntilExited(List<ProcessHandle> orphans) throws InterruptedException {
-    // An orphan stays a zombie until init reaps it, and a zombie has no command.
-    while (orphans.stream().anyMatch(orphan -> orphan.info().command().isPresent())) {
-      Thread.sleep(50);
-    }
   }
 
   private ClusterManifest startLauncher() throws Exception {
@@ -91,12 +82,7 @@ class ClusterCommandIT {
         "--hosts=3",
         "--replicas=1",
         "--data-dir=data");
-    launcher =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
+    launcher = TestProcesses.startProcess(command, logFile);
     while (!Files.exists(manifestFile)) {
       assertThat(launcher.waitFor(100, TimeUnit.MILLISECONDS))
           .as(Files.readString(logFile))

@@ -14,9 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
@@ -26,7 +24,6 @@ import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
-import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 
 @Timeout(600)
@@ -34,20 +31,9 @@ class HostKillIT {
   @Test
   void everyRoundIsTheSumOfTheAgentsAnswersWhenAHostIsKilledMidRun(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 3000));
-    PlanDirectory plans =
-        PlanDirectory.validateFiles(directory.resolve("plans"), PlanFileWriter.WATTS_PER_UNIT);
+    PlanDirectory plans = TestClusters.writeHomes(directory, 3000);
     Workload workload = Workload.readFiles(plans);
-    var spec =
-        new ClusterSpec(
-            plans,
-            ClusterSpec.createNominalDay(),
-            1,
-            5,
-            3,
-            TreeSettings.DEFAULT_MIN_MOVERS,
-            true,
-            List.of());
+    var spec = TestClusters.createSpec(plans, 5, true, List.of());
     try (ExitCleanup cleanup = new ExitCleanup()) {
       LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
       // With a link delay, an iteration outlasts a status poll, so the kill precedes convergence.
@@ -64,11 +50,11 @@ class HostKillIT {
       RunView beforeKill =
           waitUntil(
               run, status -> getRoundNumber(status) >= 1 && status.tree().rootAgentId() != null);
-      ProcessEntry victim = cluster.getManifest().findHost(beforeKill.tree().rootAgentId());
-      cluster.killProcess(victim);
+      ProcessEntry target = cluster.getManifest().findHost(beforeKill.tree().rootAgentId());
+      cluster.killProcess(target);
       int roundAtKill = getRoundNumber(run.fetchStatus());
       RunView duringOutage = waitUntil(run, status -> getRoundNumber(status) > roundAtKill + 1);
-      cluster.restartProcess(victim);
+      cluster.restartProcess(target);
       waitUntil(run, RunView::isFinal);
 
       assertThat(duringOutage.state()).isEqualTo("optimizing");

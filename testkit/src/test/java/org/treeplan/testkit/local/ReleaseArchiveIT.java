@@ -66,12 +66,7 @@ class ReleaseArchiveIT {
 
   private String runCommand(String... command) throws Exception {
     Path logFile = directory.resolve("output.log");
-    Process process =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
+    Process process = TestProcesses.startProcess(List.of(command), logFile);
     try {
       assertThat(process.waitFor()).as(Files.readString(logFile)).isZero();
       return Files.readString(logFile);

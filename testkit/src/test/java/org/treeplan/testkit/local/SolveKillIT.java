@@ -7,11 +7,9 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.JavaCommand;
 
 @Timeout(300)
@@ -21,7 +19,7 @@ class SolveKillIT {
 
   @Test
   void sigkillLeavesNoProcessAndNoTemporaryFile() throws Exception {
-    PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, 300));
+    TestClusters.writeHomes(directory, 300);
     List<String> command =
         JavaCommand.createCliCommand(List.of("-Djava.io.tmpdir=" + temporaryRoot));
     Collections.addAll(
@@ -33,12 +31,7 @@ class SolveKillIT {
         "--replicas=1",
         "--output=output");
     Path logFile = directory.resolve("solve.log");
-    Process solve =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
+    Process solve = TestProcesses.startProcess(command, logFile);
     List<ProcessHandle> children;
     try {
       while (solve.children().count() < 4) {
@@ -52,7 +45,7 @@ class SolveKillIT {
       solve.destroyForcibly().waitFor();
     }
 
-    ClusterCommandIT.waitUntilExited(children);
+    TestProcesses.waitUntilExited(children);
     assertThat(temporaryRoot).isEmptyDirectory();
   }
 }

@@ -8,18 +8,16 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.cli.Main;
 import org.treeplan.cli.client.ApiClient;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
-import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.local.TestClusters;
 
 /** A local cluster of generated homes, and the CLI with its operator's credentials. */
 final class OperatorCluster {
@@ -32,12 +30,10 @@ final class OperatorCluster {
 
   OperatorCluster(Path directory, int agentCount, int replicaCount, ExitCleanup cleanup)
       throws Exception {
-    Path plans = directory.resolve("plans");
-    PlanFileWriter.writeHomes(plans, 1, IntStream.range(0, agentCount));
     var day = new DeliveryDay(LocalDate.parse(DATE), ZoneId.of("Europe/Amsterdam"), 900);
     var spec =
         new ClusterSpec(
-            PlanDirectory.validateFiles(plans, 1000),
+            TestClusters.writeHomes(directory, agentCount),
             day,
             1,
             4,

@@ -53,6 +53,8 @@ class OperatorCommandsIT {
     Path file = directory.resolve("outbox/total.csv");
     cluster.runCommand("export --date " + DATE, "--output=" + file);
     assertThat(file).hasContent(export.output());
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(Files.getPosixFilePermissions(Files.createFile(directory.resolve("umask"))));
     assertThat(export.errorOutput()).contains(DATE + "-3 is still");
     assertThat(
             export

@@ -24,10 +24,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.generate.HomeGenerator;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
@@ -35,7 +33,7 @@ import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
-import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.local.TestClusters;
 
 /** Searches all that real processes store, print, serve and decrypt for the plans of four homes. */
 @Timeout(600)
@@ -57,19 +55,8 @@ class CanaryIT {
   @Test
   void plansAppearOnlyAtTheirOwnHost(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
-    PlanFileWriter.writeHomes(directory.resolve("plans"), 1, IntStream.range(0, AGENT_COUNT));
-    PlanDirectory plans =
-        PlanDirectory.validateFiles(directory.resolve("plans"), PlanFileWriter.WATTS_PER_UNIT);
-    var spec =
-        new ClusterSpec(
-            plans,
-            ClusterSpec.createNominalDay(),
-            1,
-            3,
-            3,
-            TreeSettings.DEFAULT_MIN_MOVERS,
-            false,
-            JVM_OPTIONS);
+    PlanDirectory plans = TestClusters.writeHomes(directory, AGENT_COUNT);
+    var spec = TestClusters.createSpec(plans, 3, false, JVM_OPTIONS);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
       OpenRunBody settings = new OpenRunBody();

@@ -39,6 +39,7 @@ import org.treeplan.node.process.HostProcess;
 import org.treeplan.node.process.LedgerProcess;
 import org.treeplan.node.process.NodeProcess;
 import org.treeplan.node.process.ProcessSettings;
+import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
 import org.treeplan.protocol.run.TreeSettings;
@@ -176,7 +177,8 @@ class HostProcessIT {
   private ApiClient createHostClient(int host, String token) throws IOException {
     return new ApiClient(
         Tls.createClientContext(
-            Pem.readCertificate(deployment.getAuthorityFile()), peer -> peer == host),
+            Pem.readCertificate(deployment.operatorDirectory().resolve(Credentials.AUTHORITY_FILE)),
+            peer -> peer == host),
         List.of(hosts.get(host).apiAddress()),
         token);
   }
