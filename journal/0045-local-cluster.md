@@ -40,7 +40,3 @@ no wall time in the children and gives up C2 for the iterations, so hosts do not
   one-slot plans, and a battery fleet with all-zero default plans has the same property. The estimated daily energy is now
   strictly above the plan's.
 - The first end-to-end run stayed at 0 joined, because the root started joins only at half of the time to `start_at`.
-
-## Fault injection
-
-`--enable-fault-injection` lets any holder of a host or operator token delay agents and cut links, so it is off by default.

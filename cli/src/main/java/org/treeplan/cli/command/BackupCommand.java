@@ -12,7 +12,6 @@ import org.treeplan.node.raft.RaftConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The {@code backup} command. */
 @Command(name = "backup", description = "Download a backup of the running ledger.")
 public final class BackupCommand implements Callable<Integer> {
   @Option(

@@ -55,9 +55,8 @@ public final class ClusterCommand implements Callable<Integer> {
           "Lowest min_movers of a run that the agents accept (default: ${DEFAULT-VALUE}).")
   private int minMovers = TreeSettings.DEFAULT_MIN_MOVERS;
 
-  // Lets a test delay single agents and cut links. It is off because any holder of an API token
-  // could
-  // then disrupt a run; turn it on for fault tests only. See journal/0045-local-cluster.md.
+  // Lets a test delay single agents and cut links. Off because any holder of an API token could
+  // then disrupt a run; turn it on for fault tests only (journal/0027-fault-injection.md).
   @Option(
       names = "--enable-fault-injection",
       description = "Serve the /v1/faults routes at every process. For tests only.")

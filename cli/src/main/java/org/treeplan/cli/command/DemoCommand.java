@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.solve.ProgressLog;
+import org.treeplan.core.validation.Arguments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    OptionChecks.requireRange("--agents", agentCount, 1, OptionChecks.MAX_AGENT_COUNT);
+    Arguments.requireRange("--agents", agentCount, 1, GenerateCommand.MAX_AGENT_COUNT);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       ProgressLog.printStep("Generating " + agentCount + " homes");
       Path planDirectory = cleanup.createTemporaryDirectory();

@@ -1,14 +1,14 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ClientOptions;
@@ -25,7 +25,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code treeplan export}. */
 @Command(name = "export", description = "Write a final total as CSV, JSON or a UFTP D-Prognosis.")
 public final class ExportCommand implements Callable<Integer> {
   enum Format {
@@ -101,16 +100,11 @@ public final class ExportCommand implements Callable<Integer> {
       }
       return;
     }
-    // DurableFiles.writeAtomically creates owner-only files, but a gateway has to read this one.
-    Path temporaryFile = outputFile.resolveSibling("." + UUID.randomUUID() + ".tmp");
-    DurableFiles.createDirectories(outputFile.toAbsolutePath().resolveSibling(""));
-    try {
-      Files.writeString(
-          temporaryFile, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-      DurableFiles.moveAtomically(temporaryFile, outputFile);
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
+    // The umask decides, because a gateway under another user has to read this file.
+    DurableFiles.writeAtomically(
+        outputFile,
+        text.getBytes(StandardCharsets.UTF_8),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw-rw-")));
   }
 
   private RunView selectFinalRun(List<RunView> newestFirst) {

@@ -6,11 +6,14 @@ import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.HostShare;
+import org.treeplan.core.validation.Arguments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "generate", description = "Write synthetic homes as plan files in kW.")
 public final class GenerateCommand implements Callable<Integer> {
+  static final int MAX_AGENT_COUNT = 2_000_000;
+
   @Option(
       names = "--output",
       required = true,
@@ -44,9 +47,9 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.requireRange("--agents", agentCount, 1, OptionChecks.MAX_AGENT_COUNT);
-    OptionChecks.requireRange("--hosts", hostCount, 1, agentCount);
-    OptionChecks.requireRange("--host-index", hostIndex, 0, hostCount - 1);
+    Arguments.requireRange("--agents", agentCount, 1, MAX_AGENT_COUNT);
+    Arguments.requireRange("--hosts", hostCount, 1, agentCount);
+    Arguments.requireRange("--host-index", hostIndex, 0, hostCount - 1);
     HostShare share = HostShare.of(agentCount, hostCount, hostIndex);
     PlanFileWriter.writeHomes(outputDirectory, seed, IntStream.range(share.start(), share.end()));
     System.out.printf(

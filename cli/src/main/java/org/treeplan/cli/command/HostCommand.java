@@ -18,7 +18,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code host} command. */
 @Command(name = "host", description = "Run a host with its agents in the foreground.")
 public final class HostCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();

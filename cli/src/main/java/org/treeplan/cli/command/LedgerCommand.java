@@ -6,7 +6,6 @@ import org.treeplan.node.process.LedgerProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** The {@code ledger} command. */
 @Command(name = "ledger", description = "Run a ledger replica in the foreground.")
 public final class LedgerCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();

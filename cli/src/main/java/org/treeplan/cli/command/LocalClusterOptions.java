@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.topology.Topology;
 import picocli.CommandLine.Option;
@@ -42,9 +43,8 @@ public final class LocalClusterOptions {
     int agentCount = plans.agents().size();
     int hosts = Objects.requireNonNullElse(hostCount, computeDefaultHostCount(agentCount));
     Topology.computeCohortCount(agentCount, tree);
-    OptionChecks.requireRange(
-        "--hosts", hosts, MIN_HOST_COUNT, Math.min(agentCount, MAX_HOST_COUNT));
-    OptionChecks.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
+    Arguments.requireRange("--hosts", hosts, MIN_HOST_COUNT, Math.min(agentCount, MAX_HOST_COUNT));
+    Arguments.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     return new ClusterSpec(
         plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions);
   }

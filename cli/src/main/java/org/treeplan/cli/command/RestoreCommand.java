@@ -10,7 +10,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The {@code restore} command. */
 @Command(
     name = "restore",
     description = "Install a backup in a stopped replica's empty data directory.")

@@ -21,7 +21,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code treeplan run}. */
 @Command(
     name = "run",
     description = "Open a run for one delivery day and print its id.",

@@ -13,7 +13,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code treeplan schedule}. */
 @Command(name = "schedule", description = "Let the ledger open a run for the next day, every day.")
 public final class ScheduleCommand {
   @Spec private CommandSpec spec = CommandSpec.create();

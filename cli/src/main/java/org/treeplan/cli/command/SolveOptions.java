@@ -18,6 +18,7 @@ import org.treeplan.cli.solve.ResultSummary;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.cli.solve.Solver;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Mixin;
@@ -57,7 +58,7 @@ final class SolveOptions {
   void solveFiles(
       Path planDirectory, double wattsPerUnit, @Nullable Path outputDirectory, ExitCleanup cleanup)
       throws IOException, InterruptedException {
-    OptionChecks.requireRange("--timeout", timeoutSeconds, 10, 86_400);
+    Arguments.requireRange("--timeout", timeoutSeconds, 10, 86_400);
     if (dataDirectory != null && Files.exists(dataDirectory)) {
       throw new IllegalArgumentException(
           "--data-dir " + dataDirectory + " exists, expected a new directory");

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
 import org.treeplan.node.plans.CsvTable;
 import org.treeplan.node.plans.CsvTable.Row;
@@ -29,8 +30,6 @@ public final class AgentCsv {
 
   /** What a spreadsheet makes of a long number, such as an 18-digit meter code. */
   private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
-
-  private static final Pattern FORMULA = Pattern.compile("'*[-=+@].*");
 
   private AgentCsv() {}
 
@@ -73,11 +72,6 @@ public final class AgentCsv {
   /** Rounds to whole Wh. An excessive value saturates, and the registry then refuses it. */
   static long toDailyWattHours(BigDecimal kilowattHours, int dayCount) {
     return Math.round(kilowattHours.doubleValue() * 1000 / dayCount);
-  }
-
-  /** Prefixes an apostrophe to text that a spreadsheet would evaluate; reading removes it. */
-  public static String escapeText(String text) {
-    return FORMULA.matcher(text).matches() ? "'" + text : text;
   }
 
   private static int findEnergyColumn(Row header) {
@@ -129,6 +123,6 @@ public final class AgentCsv {
       throw new IllegalArgumentException(
           "agent_id '" + cell + "' marks a summary row; delete that row");
     }
-    return cell.startsWith("'") && FORMULA.matcher(cell).matches() ? cell.substring(1) : cell;
+    return CsvText.unescapeText(cell);
   }
 }

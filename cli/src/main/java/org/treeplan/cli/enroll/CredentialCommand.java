@@ -24,9 +24,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "credential", description = "Manage operator and read-only API credentials.")
 final class CredentialCommand {
-  @SuppressWarnings("NullAway.Init")
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Command(name = "create", description = "Create a credential and write its directory.")
   void createCredential(

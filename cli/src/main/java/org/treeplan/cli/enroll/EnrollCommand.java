@@ -5,9 +5,9 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
-import org.apache.commons.csv.CSVFormat;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies.AgentPage;
 import org.treeplan.node.enrollment.EnrollmentBodies.AgentView;
 import org.treeplan.node.enrollment.EnrollmentBodies.IssuedToken;
@@ -28,9 +28,7 @@ import picocli.CommandLine.Spec;
       CredentialCommand.class
     })
 public final class EnrollCommand {
-  @SuppressWarnings("NullAway.Init")
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Command(
       name = "replace",
@@ -69,18 +67,17 @@ public final class EnrollCommand {
   void listAgents(@Mixin ClientOptions options) throws IOException, InterruptedException {
     ApiClient client = options.createClient();
     List<AgentView> page = fetchPage(client, 0);
-    CSVFormat format = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
-    format.printRecord(
+    CsvText.FORMAT.printRecord(
         getOutput(), "agent_id", "daily_kwh", "agent_number", "host", "address", "revoked");
     while (!page.isEmpty()) {
       for (AgentView agent : page) {
-        format.printRecord(
+        CsvText.FORMAT.printRecord(
             getOutput(),
-            AgentCsv.escapeText(agent.agentId()),
+            CsvText.escapeText(agent.agentId()),
             BigDecimal.valueOf(agent.dailyWattHours(), 3).stripTrailingZeros().toPlainString(),
             agent.agentNumber(),
-            AgentCsv.escapeText(agent.host()),
-            AgentCsv.escapeText(Objects.toString(agent.address(), "")),
+            CsvText.escapeText(agent.host()),
+            CsvText.escapeText(Objects.toString(agent.address(), "")),
             agent.revoked());
       }
       page = fetchPage(client, page.get(page.size() - 1).agentNumber() + 1);

@@ -11,9 +11,10 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.HostShare;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
@@ -33,9 +34,7 @@ import picocli.CommandLine.Spec;
 public final class InitCommand implements Callable<Integer> {
   private static final int DEFAULT_REPLICA_PORT = 7400;
 
-  @SuppressWarnings("NullAway.Init")
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Option(
       names = "--output",
@@ -120,8 +119,8 @@ public final class InitCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--slot-minutes is " + slotMinutes + ", expected a divisor of 60 above 1");
     }
-    ConfigFiles.requirePositive("--power-limit-watts", powerLimitWatts);
-    JoinCommand.validateFloor(minMoversFloor);
+    Arguments.requirePositive("--power-limit-watts", powerLimitWatts);
+    Arguments.requireAtLeast("--min-movers", minMoversFloor, TreeSettings.MIN_ENROLLED_FLOOR);
     List<ClusterConfig.Replica> replicas = new ArrayList<>();
     for (String address : replicaAddresses) {
       List<Endpoint> endpoints = reservePorts(address, DEFAULT_REPLICA_PORT, 3);
@@ -174,12 +173,9 @@ public final class InitCommand implements Callable<Integer> {
     }
     List<HostSpec> hosts = new ArrayList<>();
     for (int host = 0; host < hostCount; host++) {
-      List<HostSpec.Agent> share =
-          agents
-              .subList(
-                  (int) ((long) host * agents.size() / hostCount),
-                  (int) ((host + 1L) * agents.size() / hostCount))
-              .stream()
+      HostShare share = HostShare.of(agents.size(), hostCount, host);
+      List<HostSpec.Agent> hostAgents =
+          agents.subList(share.start(), share.end()).stream()
               .map(
                   agent ->
                       new HostSpec.Agent(agent.agentId(), agent.dailyWattHours(), powerLimitWatts))
@@ -187,7 +183,7 @@ public final class InitCommand implements Callable<Integer> {
       Endpoint apiAddress = new Endpoint(hostApiInterface, endpoints.get(host).get(1).port());
       hosts.add(
           new HostSpec(
-              "host-" + host, endpoints.get(host).get(0), apiAddress, minMoversFloor, share));
+              "host-" + host, endpoints.get(host).get(0), apiAddress, minMoversFloor, hostAgents));
     }
     return hosts;
   }

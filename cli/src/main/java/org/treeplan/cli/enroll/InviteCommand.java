@@ -12,6 +12,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteResponse;
@@ -29,9 +30,7 @@ import picocli.CommandLine.Spec;
     name = "invite",
     description = "Issue a one-time token for one home, or for each row of a CSV file.")
 final class InviteCommand implements Callable<Integer> {
-  @SuppressWarnings("NullAway.Init")
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Parameters(
       arity = "0..1",
@@ -90,7 +89,7 @@ final class InviteCommand implements Callable<Integer> {
     CSVFormat.DEFAULT.printRecord(csv, "agent_id", "expires_at", "token");
     for (IssuedToken token : tokens) {
       CSVFormat.DEFAULT.printRecord(
-          csv, AgentCsv.escapeText(token.agentId()), token.expiresAt(), token.token());
+          csv, CsvText.escapeText(token.agentId()), token.expiresAt(), token.token());
     }
     DurableFiles.writeAtomically(file, csv.toString().getBytes(StandardCharsets.UTF_8));
     spec.commandLine()

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
@@ -29,9 +30,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "join", description = "At a home: generate its keys and redeem a one-time token.")
 final class JoinCommand implements Callable<Integer> {
-  @SuppressWarnings("NullAway.Init")
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Option(
       names = "--token",
@@ -107,8 +106,8 @@ final class JoinCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             minMoversFloor,
             backup.map(AgentConfig::minMoversFloor).orElse(TreeSettings.DEFAULT_MIN_MOVERS));
-    ConfigFiles.requirePositive("--power-limit-watts", powerLimit);
-    validateFloor(floor);
+    Arguments.requirePositive("--power-limit-watts", powerLimit);
+    Arguments.requireAtLeast("--min-movers", floor, TreeSettings.MIN_ENROLLED_FLOOR);
 
     PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
     byte[] secret = backup.map(AgentConfig::secret).orElse(keys.agentSecret());
@@ -160,13 +159,5 @@ final class JoinCommand implements Callable<Integer> {
           directory + " has " + agents.size() + " agents, expected 1");
     }
     return agents.get(0);
-  }
-
-  static void validateFloor(int floor) {
-    if (floor < TreeSettings.MIN_ENROLLED_FLOOR) {
-      throw new IllegalArgumentException(
-          "--min-movers is %s, expected at least %s"
-              .formatted(floor, TreeSettings.MIN_ENROLLED_FLOOR));
-    }
   }
 }

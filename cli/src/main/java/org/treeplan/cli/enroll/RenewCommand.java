@@ -20,9 +20,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "renew", description = "At a host or replica: replace its TLS key and certificate.")
 final class RenewCommand implements Callable<Integer> {
-  @SuppressWarnings("NullAway.Init")
-  @Spec
-  private CommandSpec spec;
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Option(
       names = "--config",

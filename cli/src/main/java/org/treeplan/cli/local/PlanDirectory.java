@@ -5,13 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.plans.PlanFiles;
 
 /** A validated directory of plan files, with only what each agent declares at enrollment. */
 public record PlanDirectory(
     Path path, double wattsPerUnit, int slotCount, long valueCount, List<HostSpec.Agent> agents) {
-  private static final int MIN_POWER_LIMIT_WATTS = 100_000;
 
   private record FileSummary(Path file, int slotCount, long valueCount, HostSpec.Agent agent) {}
 
@@ -57,7 +57,7 @@ public record PlanDirectory(
 
   private static FileSummary summarizeFile(String agentId, Path file, double wattsPerUnit) {
     PlanSet plans = PlanFiles.readPlans(file, wattsPerUnit);
-    int powerLimitWatts = MIN_POWER_LIMIT_WATTS;
+    int powerLimitWatts = AgentConfig.DEFAULT_POWER_LIMIT_WATTS;
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       for (int watts : plans.getWatts(plan)) {
         powerLimitWatts = Math.max(powerLimitWatts, 2 * Math.abs(watts));

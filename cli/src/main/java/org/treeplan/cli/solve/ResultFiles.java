@@ -7,9 +7,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
-import org.treeplan.cli.enroll.AgentCsv;
 import org.treeplan.cli.epos.EposTables;
+import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.http.Json;
@@ -17,21 +16,18 @@ import org.treeplan.node.storage.DurableFiles;
 
 /** Writes the files of {@code --output}, each atomically. */
 public final class ResultFiles {
-  private static final CSVFormat CSV_FORMAT =
-      CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
-
   private ResultFiles() {}
 
   public static Map<String, String> formatFiles(SolveResult result) throws IOException {
     StringBuilder total = new StringBuilder("slot,watts\n");
     long[] totalWatts = result.getFinalRound().totalWatts();
     for (int slot = 0; slot < totalWatts.length; slot++) {
-      CSV_FORMAT.printRecord(total, slot, totalWatts[slot]);
+      CsvText.FORMAT.printRecord(total, slot, totalWatts[slot]);
     }
     StringBuilder selections = new StringBuilder("agent_id,plan_index\n");
     for (HostSelections.AgentEntry selection : result.selections()) {
-      CSV_FORMAT.printRecord(
-          selections, AgentCsv.escapeText(selection.agentId()), selection.planIndex());
+      CsvText.FORMAT.printRecord(
+          selections, CsvText.escapeText(selection.agentId()), selection.planIndex());
     }
     return Map.of(
         "total.csv", total.toString(),

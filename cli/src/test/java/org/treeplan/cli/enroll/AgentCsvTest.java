@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
 import org.treeplan.node.plans.DecimalSeparator;
 
@@ -57,7 +58,7 @@ class AgentCsvTest {
   @ParameterizedTest
   @ValueSource(strings = {"=1+1", "@a", "'=b"})
   void escapesFormulasReversibly(String agentId) throws IOException {
-    String cell = AgentCsv.escapeText(agentId);
+    String cell = CsvText.escapeText(agentId);
 
     assertThat(cell).isEqualTo("'" + agentId);
     assertThat(readAgents("agent_id,daily_kwh\n" + cell + ",1", null))

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * What a run minimizes, in this order: the violation of its limits, if it has any; the named global
@@ -68,10 +69,7 @@ public record Objective(String name, long[] curve, Weights weights, Limits limit
 
   /** Throws {@link IllegalArgumentException} unless this applies to {@code slotCount} slots. */
   public void validate(int slotCount) {
-    if (slotCount < 1 || slotCount > PlanSet.MAX_SLOT_COUNT) {
-      throw new IllegalArgumentException(
-          "slot count is " + slotCount + ", expected 1 to " + PlanSet.MAX_SLOT_COUNT);
-    }
+    Arguments.requireRange("slot count", slotCount, 1, PlanSet.MAX_SLOT_COUNT);
     validateCurve(name.equals("price") ? "the price vector" : "the target", curve, slotCount);
     validateCurve("the lower limit", limits.lowerWatts(), slotCount);
     validateCurve("the upper limit", limits.upperWatts(), slotCount);

@@ -2,6 +2,7 @@ package org.treeplan.core.optimize;
 
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * What a run minimizes, how, and for how long.
@@ -30,10 +31,7 @@ public record SearchSettings(
   }
 
   public SearchSettings {
-    if (maxIterations < 1) {
-      throw new IllegalArgumentException(
-          "max_iterations is " + maxIterations + ", expected at least 1");
-    }
+    Arguments.requirePositive("max_iterations", maxIterations);
   }
 
   public SearchSettings(Objective objective, int maxIterations, boolean comfortPhase) {

@@ -1,6 +1,7 @@
 package org.treeplan.core.plan;
 
 import java.util.Optional;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * One agent's candidate plans for one day. Immutable and private to that agent: it is not a record,
@@ -36,15 +37,15 @@ public final class PlanSet {
     if (beta.isPresent() && !(beta.get() >= 0 && beta.get() <= 1)) {
       throw new IllegalArgumentException("beta is " + beta.get() + ", expected 0 to 1");
     }
-    requireRange("plan count", watts.length, 1, MAX_PLAN_COUNT);
-    requireRange("slot count", watts[0].length, 1, MAX_SLOT_COUNT);
-    requireRange("local cost count", localCosts.length, watts.length, watts.length);
-    requireRange("default index", defaultIndex, 0, watts.length - 1);
+    Arguments.requireRange("plan count", watts.length, 1, MAX_PLAN_COUNT);
+    Arguments.requireRange("slot count", watts[0].length, 1, MAX_SLOT_COUNT);
+    Arguments.requireRange("local cost count", localCosts.length, watts.length, watts.length);
+    Arguments.requireRange("default index", defaultIndex, 0, watts.length - 1);
     for (int plan = 0; plan < watts.length; plan++) {
-      requireRange("slot count", watts[plan].length, watts[0].length, watts[0].length);
-      requireRange("local cost", localCosts[plan], -MAX_LOCAL_COST, MAX_LOCAL_COST);
+      Arguments.requireRange("slot count", watts[plan].length, watts[0].length, watts[0].length);
+      Arguments.requireRange("local cost", localCosts[plan], -MAX_LOCAL_COST, MAX_LOCAL_COST);
       for (int value : watts[plan]) {
-        requireRange("watts", value, -MAX_WATTS, MAX_WATTS);
+        Arguments.requireRange("watts", value, -MAX_WATTS, MAX_WATTS);
       }
     }
     this.watts = watts;
@@ -94,12 +95,5 @@ public final class PlanSet {
     sum[plan.length] += sign * localCosts[planIndex];
     sum[plan.length + 1] += sign * getSquaredLocalCost(planIndex);
     sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
-  }
-
-  private static void requireRange(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new IllegalArgumentException(
-          name + " is " + value + ", expected " + min + " to " + max);
-    }
   }
 }

@@ -1,6 +1,7 @@
 package org.treeplan.node.config;
 
 import java.util.function.BinaryOperator;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.protocol.member.AgentIdentity;
 
 /**
@@ -20,11 +21,11 @@ public record AgentConfig(
   public static final int DEFAULT_POWER_LIMIT_WATTS = 100_000;
 
   public AgentConfig {
-    ConfigFiles.requireField("id", id);
-    ConfigFiles.requireField("api_token", apiToken);
-    ConfigFiles.requireField("secret", secret);
-    ConfigFiles.requirePositive("power_limit_watts", powerLimitWatts);
-    ConfigFiles.requirePositive("min_movers_floor", minMoversFloor);
+    Arguments.requirePresent("id", id);
+    Arguments.requirePresent("api_token", apiToken);
+    Arguments.requirePresent("secret", secret);
+    Arguments.requirePositive("power_limit_watts", powerLimitWatts);
+    Arguments.requirePositive("min_movers_floor", minMoversFloor);
     if (secret.length != AgentIdentity.SECRET_BYTES) {
       throw new IllegalArgumentException(
           "secret has " + secret.length + " bytes, expected " + AgentIdentity.SECRET_BYTES);

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Pem;
@@ -17,9 +18,9 @@ public record ClientConfig(int version, List<Endpoint> replicas, String token) {
   public static final String FILE_NAME = "client.json";
 
   public ClientConfig {
-    ConfigFiles.requireField("token", token);
-    ConfigFiles.requireField("replicas", replicas);
-    ConfigFiles.requirePositive("the number of replicas", replicas.size());
+    Arguments.requirePresent("token", token);
+    Arguments.requirePresent("replicas", replicas);
+    Arguments.requirePositive("the number of replicas", replicas.size());
   }
 
   public static ClientConfig read(Path directory) throws IOException {

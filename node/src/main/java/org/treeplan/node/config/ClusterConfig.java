@@ -2,6 +2,7 @@ package org.treeplan.node.config;
 
 import java.time.ZoneId;
 import java.util.List;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * The settings that every process of a cluster shares.
@@ -14,10 +15,10 @@ public record ClusterConfig(List<Replica> replicas, ZoneId timeZone, int slotSec
   public record Replica(Endpoint apiAddress, Endpoint transportAddress, Endpoint raftAddress) {}
 
   public ClusterConfig {
-    ConfigFiles.requireField("time_zone", timeZone);
-    ConfigFiles.requireField("replicas", replicas);
-    ConfigFiles.requirePositive("the number of replicas", replicas.size());
-    ConfigFiles.requirePositive("slot_seconds", slotSeconds);
+    Arguments.requirePresent("time_zone", timeZone);
+    Arguments.requirePresent("replicas", replicas);
+    Arguments.requirePositive("the number of replicas", replicas.size());
+    Arguments.requirePositive("slot_seconds", slotSeconds);
   }
 
   public List<Endpoint> listApiAddresses() {

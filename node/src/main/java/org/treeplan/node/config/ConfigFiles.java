@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -45,18 +44,6 @@ public final class ConfigFiles {
     if (version != VERSION) {
       throw new IllegalArgumentException(
           file + ": version is " + version + ", expected " + VERSION);
-    }
-  }
-
-  public static void requireField(String name, @Nullable Object value) {
-    if (value == null || value.equals("")) {
-      throw new IllegalArgumentException(name + " is missing");
-    }
-  }
-
-  public static void requirePositive(String name, int value) {
-    if (value < 1) {
-      throw new IllegalArgumentException(name + " is " + value + ", expected at least 1");
     }
   }
 }

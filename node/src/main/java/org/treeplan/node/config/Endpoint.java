@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * A DNS name or IP address with a TCP port, written as {@code host:port} or {@code [ipv6]:port}.
@@ -17,10 +18,7 @@ public record Endpoint(String host, int port) {
       Pattern.compile("(?:([\\w.-]{1,253})|\\[([\\p{XDigit}:.]{2,45})]):(\\d{1,5})");
 
   public Endpoint {
-    if (port < 1 || port > MAX_PORT) {
-      throw new IllegalArgumentException(
-          "port of " + host + " is " + port + ", expected 1 to " + MAX_PORT);
-    }
+    Arguments.requireRange("port of " + host, port, 1, MAX_PORT);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * The file {@code host.json}, which lies beside the host's TLS credentials in its configuration
@@ -28,10 +29,10 @@ public record HostConfig(
   public static final int DEFAULT_PORT = 7410;
 
   public HostConfig {
-    ConfigFiles.requireField("cluster", cluster);
-    ConfigFiles.requireField("api_address", apiAddress);
-    ConfigFiles.requireField("api_token", apiToken);
-    ConfigFiles.requireField("agents", agents);
+    Arguments.requirePresent("cluster", cluster);
+    Arguments.requirePresent("api_address", apiAddress);
+    Arguments.requirePresent("api_token", apiToken);
+    Arguments.requirePresent("agents", agents);
   }
 
   public static HostConfig read(Path configDirectory) throws IOException {

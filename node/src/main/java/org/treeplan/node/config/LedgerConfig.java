@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
@@ -16,14 +17,8 @@ public record LedgerConfig(int version, int replicaIndex, ClusterConfig cluster)
   public static final String FILE_NAME = "ledger.json";
 
   public LedgerConfig {
-    ConfigFiles.requireField("cluster", cluster);
-    if (replicaIndex < 0 || replicaIndex >= cluster.replicas().size()) {
-      throw new IllegalArgumentException(
-          "replica_index is "
-              + replicaIndex
-              + ", expected 0 to "
-              + (cluster.replicas().size() - 1));
-    }
+    Arguments.requirePresent("cluster", cluster);
+    Arguments.requireRange("replica_index", replicaIndex, 0, cluster.replicas().size() - 1);
   }
 
   public static LedgerConfig read(Path configDirectory) throws IOException {

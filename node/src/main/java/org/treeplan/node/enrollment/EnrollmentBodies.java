@@ -3,8 +3,8 @@ package org.treeplan.node.enrollment;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.protocol.crypto.Keys;
@@ -18,15 +18,15 @@ public final class EnrollmentBodies {
 
   public record Invitee(String agentId, Long dailyWattHours) {
     public Invitee {
-      ConfigFiles.requireField("agent_id", agentId);
-      ConfigFiles.requireField("daily_watt_hours", dailyWattHours);
+      Arguments.requirePresent("agent_id", agentId);
+      Arguments.requirePresent("daily_watt_hours", dailyWattHours);
     }
   }
 
   public record InviteRequest(List<Invitee> agents) {
     public InviteRequest {
-      ConfigFiles.requireField("agents", agents);
-      agents.forEach(agent -> ConfigFiles.requireField("an element of agents", agent));
+      Arguments.requirePresent("agents", agents);
+      agents.forEach(agent -> Arguments.requirePresent("an element of agents", agent));
       if (agents.size() > MAX_INVITEE_COUNT) {
         throw new IllegalArgumentException(
             "agents has " + agents.size() + " elements, expected at most " + MAX_INVITEE_COUNT);
@@ -42,7 +42,7 @@ public final class EnrollmentBodies {
   public record JoinRequest(
       byte[] tlsPublicKey, byte[] agentPublicKey, @Nullable Endpoint address) {
     public JoinRequest {
-      ConfigFiles.requireField("agent_public_key", agentPublicKey);
+      Arguments.requirePresent("agent_public_key", agentPublicKey);
       requireTlsKey("tls_public_key", tlsPublicKey);
       if (agentPublicKey.length != Keys.KEY_BYTES) {
         throw new IllegalArgumentException(
@@ -61,7 +61,7 @@ public final class EnrollmentBodies {
     public RenewRequest {
       requireTlsKey("old_tls_public_key", oldTlsPublicKey);
       requireTlsKey("tls_public_key", tlsPublicKey);
-      ConfigFiles.requireField("signature", signature);
+      Arguments.requirePresent("signature", signature);
     }
   }
 
@@ -80,8 +80,8 @@ public final class EnrollmentBodies {
   /** The client generates the token, so a retry is idempotent and the ledger never stores it. */
   public record CredentialRequest(Boolean readOnly, String tokenSha256) {
     public CredentialRequest {
-      ConfigFiles.requireField("read_only", readOnly);
-      ConfigFiles.requireField("token_sha256", tokenSha256);
+      Arguments.requirePresent("read_only", readOnly);
+      Arguments.requirePresent("token_sha256", tokenSha256);
       if (!tokenSha256.matches("[0-9a-f]{64}")) {
         throw new IllegalArgumentException("token_sha256 is not 64 lowercase hexadecimal digits");
       }
@@ -93,7 +93,7 @@ public final class EnrollmentBodies {
   public record CredentialList(List<CredentialView> credentials) {}
 
   private static void requireTlsKey(String name, byte[] encodedKey) {
-    ConfigFiles.requireField(name, encodedKey);
+    Arguments.requirePresent(name, encodedKey);
     Certificates.decodePublicKey(encodedKey);
   }
 }

@@ -47,14 +47,7 @@ public final class Provisioner {
 
   /** What was written. The lists are in the order of the input. */
   public record Deployment(
-      Path operatorDirectory,
-      String operatorToken,
-      List<ProcessDirectory> replicas,
-      List<ProvisionedHost> hosts) {
-    public Path getAuthorityFile() {
-      return operatorDirectory.resolve(Credentials.AUTHORITY_FILE);
-    }
-  }
+      Path operatorDirectory, List<ProcessDirectory> replicas, List<ProvisionedHost> hosts) {}
 
   private record HostKeys(
       Credentials credentials, List<byte[]> secrets, InitialRegistry.Host host) {}
@@ -109,7 +102,7 @@ public final class Provisioner {
     }
     new ClientConfig(ConfigFiles.VERSION, cluster.listApiAddresses(), token)
         .write(operatorDirectory, authority.getCertificate());
-    return new Deployment(operatorDirectory, token, replicaDirectories, provisionedHosts);
+    return new Deployment(operatorDirectory, replicaDirectories, provisionedHosts);
   }
 
   private Path resolveNewDirectory(String name) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -25,18 +26,21 @@ public final class DurableFiles {
   private DurableFiles() {}
 
   /** Replaces {@code file} with {@code content}, as the streaming overload does. */
-  public static void writeAtomically(Path file, byte[] content) throws IOException {
-    writeAtomically(file, output -> output.write(content));
+  public static void writeAtomically(Path file, byte[] content, FileAttribute<?>... attributes)
+      throws IOException {
+    writeAtomically(file, output -> output.write(content), attributes);
   }
 
   /**
    * Replaces {@code file}, creating its parent directories. A crash leaves the old or the new
-   * content, and possibly a {@code .tmp} file beside it. Only the owner can read the file.
+   * content, and possibly a {@code .tmp} file beside it. Only the owner can read the file, unless
+   * {@code attributes} set other permissions.
    */
-  public static void writeAtomically(Path file, ContentWriter writer) throws IOException {
+  public static void writeAtomically(
+      Path file, ContentWriter writer, FileAttribute<?>... attributes) throws IOException {
     Path directory = getParent(file);
     createDirectories(directory);
-    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+    Path temporaryFile = Files.createTempFile(directory, ".", ".tmp", attributes);
     try {
       try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
         var output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);

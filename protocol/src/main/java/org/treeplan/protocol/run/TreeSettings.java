@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * The shape and timing of a run's tree.
@@ -43,9 +44,9 @@ public record TreeSettings(
   private static final double COHORTS_PER_FACTOR = 6;
 
   public TreeSettings {
-    requirePositive("fanout", fanout);
-    requirePositive("cohort_size", cohortSize);
-    requirePositive("min_movers", minMovers);
+    Arguments.requirePositive("fanout", fanout);
+    Arguments.requirePositive("cohort_size", cohortSize);
+    Arguments.requirePositive("min_movers", minMovers);
     if (!(closeFraction > 0 && closeFraction <= 1)) {
       throw new IllegalArgumentException(
           "close_fraction is " + closeFraction + ", expected more than 0 and at most 1");
@@ -110,11 +111,5 @@ public record TreeSettings(
       groups.add(remainder);
     }
     return groups;
-  }
-
-  private static void requirePositive(String name, int value) {
-    if (value < 1) {
-      throw new IllegalArgumentException(name + " is " + value + ", expected at least 1");
-    }
   }
 }

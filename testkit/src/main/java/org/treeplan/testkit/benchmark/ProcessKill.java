@@ -19,7 +19,7 @@ final class ProcessKill implements FaultSchedule {
 
   private final LocalCluster cluster;
   private final Role role;
-  private @Nullable ProcessEntry victim;
+  private @Nullable ProcessEntry target;
   private Instant killTime = Instant.MAX;
 
   ProcessKill(LocalCluster cluster, Role role) {
@@ -30,24 +30,24 @@ final class ProcessKill implements FaultSchedule {
   @Override
   public void injectDueFaults(RunView status) throws IOException, InterruptedException {
     String rootId = status.tree().rootAgentId();
-    if (victim == null && rootId != null) {
-      victim = role == Role.HOST ? cluster.getManifest().findHost(rootId) : cluster.findLeader();
+    if (target == null && rootId != null) {
+      target = role == Role.HOST ? cluster.getManifest().findHost(rootId) : cluster.findLeader();
       killTime = Instant.now();
-      cluster.killProcess(victim);
+      cluster.killProcess(target);
     }
   }
 
   @Override
   public void clearFaults() throws IOException, InterruptedException {
-    if (victim == null) {
+    if (target == null) {
       throw new IllegalStateException("the run was final before a process was killed");
     }
-    cluster.restartProcess(victim);
+    cluster.restartProcess(target);
   }
 
   @Override
   public Set<String> getOfflineAgentIds() {
-    return victim == null || victim.agentIds() == null ? Set.of() : Set.copyOf(victim.agentIds());
+    return target == null || target.agentIds() == null ? Set.of() : Set.copyOf(target.agentIds());
   }
 
   /** Returns the time from the kill to the next commit. */
