@@ -25,8 +25,6 @@ final class ProcessOptions {
       description = "Interface and port of the HTTP API. Default: as configured.")
   private @Nullable String apiAddress;
 
-  // Lets a test delay agents and cut links. Off because an API token could then disrupt a run;
-  // turn it on for fault tests and benchmarks only (journal/0027-fault-injection.md).
   @Option(
       names = "--enable-fault-injection",
       description = "Serve /v1/faults. For tests and benchmarks only.")

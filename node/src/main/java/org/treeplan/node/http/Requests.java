@@ -80,6 +80,12 @@ public final class Requests {
     return Integer.parseInt(value);
   }
 
+  /** Parses the optional, non-negative query parameter {@code name}, or responds 400. */
+  public static int parseQueryInt(Context context, String name, int defaultValue) {
+    String value = context.queryParam(name);
+    return value == null ? defaultValue : parseNonNegativeInt(name, value);
+  }
+
   /** Parses the path or query parameter {@code name}, or responds 400. */
   public static LocalDate parseDate(String name, String value) {
     try {

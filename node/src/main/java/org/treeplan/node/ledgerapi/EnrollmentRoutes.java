@@ -63,7 +63,7 @@ final class EnrollmentRoutes {
   }
 
   private static Function<Registry, AgentPage> createPageReader(Context context) {
-    int firstNumber = parseQuery(context, "from", 0);
+    int firstNumber = Requests.parseQueryInt(context, "from", 0);
     return registry ->
         new AgentPage(
             registry.listAgents(firstNumber, EnrollmentBodies.AGENT_PAGE_SIZE).stream()
@@ -169,16 +169,12 @@ final class EnrollmentRoutes {
   }
 
   private Instant parseExpiry(Context context) {
-    int validDays = parseQuery(context, "valid_days", EnrollmentToken.DEFAULT_VALID_DAYS);
+    int validDays =
+        Requests.parseQueryInt(context, "valid_days", EnrollmentToken.DEFAULT_VALID_DAYS);
     if (validDays < 1 || validDays > MAX_VALID_DAYS) {
       throw new RefusedException(
           Reason.INVALID, "valid_days is " + validDays + ", expected 1 to " + MAX_VALID_DAYS);
     }
     return clock.instant().truncatedTo(ChronoUnit.SECONDS).plus(Duration.ofDays(validDays));
-  }
-
-  private static int parseQuery(Context context, String name, int defaultValue) {
-    String value = context.queryParam(name);
-    return value == null ? defaultValue : Requests.parseNonNegativeInt(name, value);
   }
 }

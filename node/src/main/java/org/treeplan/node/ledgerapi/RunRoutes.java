@@ -64,7 +64,7 @@ final class RunRoutes {
   }
 
   private void listRuns(Context context) {
-    int limit = parseQueryInt(context, "limit", Integer.MAX_VALUE);
+    int limit = Requests.parseQueryInt(context, "limit", Integer.MAX_VALUE);
     Optional<String> date =
         Optional.ofNullable(context.queryParam("date"))
             .map(text -> Requests.parseDate("date", text).toString());
@@ -85,7 +85,7 @@ final class RunRoutes {
   }
 
   private void listRounds(Context context) {
-    int from = parseQueryInt(context, "from", 0);
+    int from = Requests.parseQueryInt(context, "from", 0);
     queryRun(
         context,
         (run, state) ->
@@ -141,10 +141,5 @@ final class RunRoutes {
             + " of run "
             + run.id()
             + (wasCommitted ? " is past retention" : " is not committed"));
-  }
-
-  private static int parseQueryInt(Context context, String name, int defaultValue) {
-    String value = context.queryParam(name);
-    return value == null ? defaultValue : Requests.parseNonNegativeInt(name, value);
   }
 }

@@ -13,7 +13,7 @@ import org.treeplan.protocol.run.TreeSettings;
 /**
  * A run and the summary of its latest committed round, as JSON.
  *
- * @param state {@code joining}, {@code optimizing} or {@code final}
+ * @param state {@code joining}, {@code optimizing}, {@code final} or {@code abandoned}
  * @param waitingCount late joiners that are recorded but not yet counted at their own plans
  * @param baselinePeakWatts the peak of round 0
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound)

@@ -51,7 +51,7 @@ public final class LedgerClient {
    */
   public void call(Request request, Consumer<Reply> callback) {
     callbacksById.put(nextId, callback);
-    send(
+    sendAttempt(
         new Message.LedgerRequest(nextId++, request),
         isLookup(request) ? lookupReplicaIndex : preferredReplicaIndex,
         ATTEMPT_COUNT,
@@ -81,7 +81,7 @@ public final class LedgerClient {
       } else {
         preferredReplicaIndex = replicaIndex;
       }
-      complete(response.id(), response.reply());
+      completeRequest(response.id(), response.reply());
     }
   }
 
@@ -90,13 +90,13 @@ public final class LedgerClient {
         && refused.reason() == RefusedException.Reason.UNAVAILABLE;
   }
 
-  private void send(
+  private void sendAttempt(
       Message.LedgerRequest request, int replicaIndex, int remainingAttempts, long retryNanos) {
     if (!callbacksById.containsKey(request.id())) {
       return;
     }
     if (remainingAttempts == 0) {
-      complete(
+      completeRequest(
           request.id(),
           new Reply.Refused(
               RefusedException.Reason.UNAVAILABLE,
@@ -108,7 +108,7 @@ public final class LedgerClient {
     scheduler.schedule(
         Math.max(retryNanos, getMinRetryNanos(request.request())),
         () ->
-            send(
+            sendAttempt(
                 request,
                 replicaIndex + 1,
                 remainingAttempts - 1,
@@ -127,7 +127,7 @@ public final class LedgerClient {
     return request instanceof Query.GetAgents || request instanceof Query.GetHosts;
   }
 
-  private void complete(long id, Reply reply) {
+  private void completeRequest(long id, Reply reply) {
     Objects.requireNonNull(callbacksById.remove(id)).accept(reply);
   }
 }

@@ -128,7 +128,7 @@ public final class HostNode implements HostQueries {
 
   private CompletableFuture<Selections> querySelections(Query.RoundSelector selector) {
     CompletableFuture<Selections> result = new CompletableFuture<>();
-    scheduler.execute(() -> selections.query(selector, result));
+    scheduler.execute(() -> selections.querySelections(selector, result));
     return result;
   }
 

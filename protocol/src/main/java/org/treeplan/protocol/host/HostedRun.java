@@ -64,17 +64,17 @@ final class HostedRun {
   /** Delivers {@code envelope} if {@code host} carries its sender. */
   void receiveEnvelope(int host, Message.Envelope envelope) {
     if (run.roster().getHost(envelope.from()) == host) {
-      deliver(envelope.to(), envelope);
+      deliverMessage(envelope.to(), envelope);
     }
   }
 
   void receiveInvite(Message.Invite invite) {
     invitedAgents.add(invite.agent());
-    deliver(invite.agent(), invite);
+    deliverMessage(invite.agent(), invite);
   }
 
   void receiveHeartbeatReply(Message.HeartbeatReply reply) {
-    invitedAgents.forEach(agent -> deliver(agent, reply));
+    invitedAgents.forEach(agent -> deliverMessage(agent, reply));
   }
 
   /**
@@ -109,7 +109,7 @@ final class HostedRun {
         : null;
   }
 
-  private void deliver(int agent, Message message) {
+  private void deliverMessage(int agent, Message message) {
     AgentRoles roles = findRoles(agent);
     if (roles != null) {
       roles.receive(message);

@@ -55,7 +55,7 @@ final class SelectionService {
    * Completes {@code caller} from a query that is sent after this call, which keeps it
    * linearizable.
    */
-  void query(RoundSelector selector, CompletableFuture<Selections> caller) {
+  void querySelections(RoundSelector selector, CompletableFuture<Selections> caller) {
     List<CompletableFuture<Selections>> waiting = waitingCallers.get(selector);
     if (waiting == null) {
       sendQuery(selector, List.of(caller));
@@ -66,7 +66,7 @@ final class SelectionService {
 
   /** Stores the selected plans of a final run at the ledger, each encrypted to its agent. */
   CompletableFuture<?> storeBackups(String runId) {
-    return fetch(new RoundSelector(runId, false, Optional.empty()))
+    return fetchSelections(new RoundSelector(runId, false, Optional.empty()))
         .thenCompose(
             resolved -> {
               Selections round = resolved.selections();
@@ -118,7 +118,7 @@ final class SelectionService {
     List<CompletableFuture<Selections>> waiting = new ArrayList<>();
     waitingCallers.put(selector, waiting);
     var unused =
-        fetch(selector)
+        fetchSelections(selector)
             .whenComplete(
                 (resolved, failure) -> {
                   waitingCallers.remove(selector);
@@ -135,7 +135,7 @@ final class SelectionService {
                 });
   }
 
-  private CompletableFuture<Resolved> fetch(RoundSelector selector) {
+  private CompletableFuture<Resolved> fetchSelections(RoundSelector selector) {
     Optional<Resolved> cached = finalRound;
     return ledger
         .fetch(new Query.GetTokens(selector, agents, cached.map(Resolved::run)), Reply.class)

@@ -37,14 +37,15 @@ final class HostRequests {
     this.wallClockMillis = wallClockMillis;
   }
 
-  CompletableFuture<Reply> serve(int host, Request request) {
+  CompletableFuture<Reply> serveRequest(int host, Request request) {
     if (request instanceof Query.Linearizable query) {
-      return ledger.read(unused -> answer(host, query));
+      return ledger.read(unused -> answerQuery(host, query));
     }
     if (request instanceof Query query) {
-      return readLocalFirst(() -> answer(host, query));
+      return readLocalFirst(() -> answerQuery(host, query));
     }
-    return readLocalFirst(() -> authorize(host, (Command) request)).thenCompose(ledger::execute);
+    return readLocalFirst(() -> authorizeCommand(host, (Command) request))
+        .thenCompose(ledger::execute);
   }
 
   /** A refusal may be due to a stale local state, so it counts only after a read barrier. */
@@ -56,7 +57,7 @@ final class HostRequests {
     }
   }
 
-  private Command authorize(int host, Command command) {
+  private Command authorizeCommand(int host, Command command) {
     if (command instanceof Command.Fenced fenced) {
       int root =
           state.readRuns(
@@ -79,7 +80,7 @@ final class HostRequests {
     return command;
   }
 
-  private Reply answer(int host, Query query) {
+  private Reply answerQuery(int host, Query query) {
     return state.readRuns(
         runs -> {
           if (query instanceof Query.GetTokens tokens) {

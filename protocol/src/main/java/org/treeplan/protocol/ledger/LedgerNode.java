@@ -51,7 +51,7 @@ public final class LedgerNode {
 
   public void receive(int peer, Message message) {
     if (message instanceof Message.LedgerRequest request) {
-      serve(peer, request);
+      serveRequest(peer, request);
     } else if (message instanceof Message.Heartbeat heartbeat) {
       receiveHeartbeat(peer, heartbeat);
     } else if (message instanceof Message.Watch) {
@@ -60,13 +60,13 @@ public final class LedgerNode {
     }
   }
 
-  private void serve(int host, Message.LedgerRequest request) {
+  private void serveRequest(int host, Message.LedgerRequest request) {
     if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
       return;
     }
     var unused =
         requests
-            .serve(host, request.request())
+            .serveRequest(host, request.request())
             .exceptionally(LedgerNode::toRefusal)
             .thenAcceptAsync(
                 reply -> {
@@ -88,7 +88,9 @@ public final class LedgerNode {
 
   private void receiveHeartbeat(int host, Message.Heartbeat heartbeat) {
     Message.RunSummary run =
-        state.readRuns(runs -> runs.findByKey(heartbeat.run()).map(state::summarize)).orElse(null);
+        state
+            .readRuns(runs -> runs.findByKey(heartbeat.run()).map(state::summarizeRun))
+            .orElse(null);
     if (run == null) {
       return;
     }
@@ -120,7 +122,7 @@ public final class LedgerNode {
             runs ->
                 runs.getAll().stream()
                     .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
-                    .map(state::summarize)
+                    .map(state::summarizeRun)
                     .toList());
     List<Message.RunSummary> unfinished =
         current.stream().filter(run -> run.phase().isActive()).toList();
@@ -135,7 +137,7 @@ public final class LedgerNode {
                       ledger,
                       scheduler,
                       network))
-          .check(run, state.readRuns(runs -> runs.getByKey(run.run()).isDeadlineDue(nowMillis)));
+          .checkRun(run, state.readRuns(runs -> runs.getByKey(run.run()).isDeadlineDue(nowMillis)));
     }
     boolean changed = !getHostView(current).equals(getHostView(announcedRuns));
     announcedRuns = current;

@@ -83,7 +83,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
   public synchronized void validateRun(RunRequest request, long nowMillis) {
-    runs.validate(request, registry.createRoster(), nowMillis);
+    runs.validateRequest(request, registry.createRoster(), nowMillis);
   }
 
   public synchronized <T> T readRegistry(Function<Registry, T> reader) {
@@ -102,7 +102,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     heartbeats.put(heartbeat.run(), heartbeat);
   }
 
-  synchronized Message.RunSummary summarize(RunRecord run) {
+  synchronized Message.RunSummary summarizeRun(RunRecord run) {
     RunStatus status = getStatus(run);
     return new Message.RunSummary(
         run.getSpec().key(),
@@ -136,7 +136,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     if (command instanceof Command.Fenced fenced) {
       applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {
-      RunRecord run = runs.open(open.request(), registry, nowMillis);
+      RunRecord run = runs.openRun(open.request(), registry, nowMillis);
       runs.applyRetention(nowMillis);
       return new Reply.Opened(run.getSpec().id());
     } else if (command instanceof Command.Administer administer) {

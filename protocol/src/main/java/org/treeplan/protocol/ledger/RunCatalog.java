@@ -90,7 +90,7 @@ final class RunCatalog {
   }
 
   /** Opens a run over the current roster, or returns the run that this request opened before. */
-  RunRecord open(RunRequest request, Registry registry, long nowMillis) {
+  RunRecord openRun(RunRequest request, Registry registry, long nowMillis) {
     Optional<RunRecord> existing =
         findNewest(
             run ->
@@ -100,7 +100,7 @@ final class RunCatalog {
       return existing.get();
     }
     Roster roster = registry.createRoster();
-    validate(request, roster, nowMillis);
+    validateRequest(request, roster, nowMillis);
     long[] standardTotal = new long[Aggregate.getWidth(request.getSlotCount())];
     roster
         .streamAgents()
@@ -160,7 +160,7 @@ final class RunCatalog {
   }
 
   /** Throws {@link RefusedException} if {@code request} cannot open a run. */
-  void validate(RunRequest request, Roster roster, long nowMillis) {
+  void validateRequest(RunRequest request, Roster roster, long nowMillis) {
     if (request.cutoffMillis() <= nowMillis) {
       throw new RefusedException(
           INVALID,

@@ -64,7 +64,7 @@ final class RunSupervisor {
     renewedNanos = scheduler.getNanoTime();
   }
 
-  void check(Message.RunSummary run, boolean deadlineDue) {
+  void checkRun(Message.RunSummary run, boolean deadlineDue) {
     long now = scheduler.getNanoTime();
     if (run.epoch() != epoch) {
       epoch = run.epoch();

@@ -46,17 +46,17 @@ public final class Topology {
     int cohortCount = computeCohortCount(size, settings);
     this.roster = roster;
     this.settings = settings;
-    seed = mix(settings.seed(), layout);
+    seed = mixSeed(settings.seed(), layout);
     tree = new CohortTree(cohortCount, settings.fanout());
     teams = new Team[TEAM_COUNT * cohortCount];
     groupCount = settings.relays() ? (int) Math.round(Math.sqrt((double) size / cohortCount)) : 1;
-    agentsByPosition = shuffle(IntStream.range(0, size).toArray(), seed);
+    agentsByPosition = shuffleArray(IntStream.range(0, size).toArray(), seed);
     positionsByAgent = new int[size];
     for (int position = 0; position < size; position++) {
       positionsByAgent[agentsByPosition[position]] = position;
     }
     reachableAgents =
-        shuffle(IntStream.range(0, size).filter(roster::isReachable).toArray(), ~seed);
+        shuffleArray(IntStream.range(0, size).filter(roster::isReachable).toArray(), ~seed);
     int[] hosts = Arrays.stream(reachableAgents).map(roster::getHost).distinct().toArray();
     if (hosts.length < 3) {
       throw new RefusedException(
@@ -150,7 +150,7 @@ public final class Topology {
     int index =
         candidate == 0
             ? (int) (rank % reachableAgents.length)
-            : Math.floorMod(mix(seed, ~rank), reachableAgents.length);
+            : Math.floorMod(mixSeed(seed, ~rank), reachableAgents.length);
     return reachableAgents[index];
   }
 
@@ -207,7 +207,8 @@ public final class Topology {
   }
 
   private int drawRole(int cohort, int team, int side, int excludedHost, int otherExcludedHost) {
-    int start = Math.floorMod(mix(mix(mix(seed, cohort), team), side), reachableAgents.length);
+    int start =
+        Math.floorMod(mixSeed(mixSeed(mixSeed(seed, cohort), team), side), reachableAgents.length);
     for (int step = 0; step < reachableAgents.length; step++) {
       int agent = reachableAgents[(start + step) % reachableAgents.length];
       int host = roster.getHost(agent);
@@ -225,9 +226,9 @@ public final class Topology {
             + " has no collector and mask holders on 3 hosts outside it; add hosts that accept connections, or lower cohort_size");
   }
 
-  private static int[] shuffle(int[] values, long shuffleSeed) {
+  private static int[] shuffleArray(int[] values, long shuffleSeed) {
     for (int i = values.length - 1; i > 0; i--) {
-      int other = Math.floorMod(mix(shuffleSeed, i), i + 1);
+      int other = Math.floorMod(mixSeed(shuffleSeed, i), i + 1);
       int value = values[other];
       values[other] = values[i];
       values[i] = value;
@@ -236,7 +237,7 @@ public final class Topology {
   }
 
   /** SplitMix64, spelled out because hosts on different JDKs must draw the same topology. */
-  private static long mix(long state, long index) {
+  private static long mixSeed(long state, long index) {
     long bits = state + (index + 1) * 0x9E3779B97F4A7C15L;
     bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
     bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;

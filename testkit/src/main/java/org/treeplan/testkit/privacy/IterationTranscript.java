@@ -141,13 +141,13 @@ final class IterationTranscript {
                             .formatted(
                                 peer,
                                 received.stream().map(Reading::role).distinct().sorted().toList());
-                require(
+                requireInvariant(
                     movers.size() >= run.getRequest().tree().minMovers(),
                     () -> subject.get() + "a sum of " + movers.size() + " movers");
-                require(
+                requireInvariant(
                     Arrays.stream(sum).noneMatch(covered::get),
                     () -> subject.get() + "overlapping sums");
-                require(
+                requireInvariant(
                     countRepliesInWholeBatches(sum) >= sum.length,
                     () -> subject.get() + "a part of a batch");
                 Arrays.stream(sum).forEach(covered::set);
@@ -179,7 +179,7 @@ final class IterationTranscript {
     int cohort = envelope.scope().cohort();
     if (masks.parts().isEmpty()) {
       int replyCount = getReplies(listsByCohort, cohort).length;
-      require(
+      requireInvariant(
           replyCount >= run.getRequest().tree().minMovers()
               || Arrays.stream(ReplyLayout.getStatistics(masks.words()))
                   .allMatch(word -> word == 0),
@@ -194,7 +194,7 @@ final class IterationTranscript {
               getReplies(requestedReplies, request));
       readings.add(reading);
       long checksum = computeChecksum(masks.words());
-      require(checksum != 0, () -> "holder " + envelope.from() + " has zero masks");
+      requireInvariant(checksum != 0, () -> "holder " + envelope.from() + " has zero masks");
       Map<Content, Long> checksums =
           maskChecksums.computeIfAbsent(request, unused -> new HashMap<>());
       checksums.put(reading.content(), checksum);
@@ -208,7 +208,7 @@ final class IterationTranscript {
   }
 
   private void requireChecksum(long checksum, Reading reading, ToLongFunction<ReplyTruth> addend) {
-    require(
+    requireInvariant(
         checksum == Arrays.stream(reading.replies()).mapToObj(replies::get).mapToLong(addend).sum(),
         () ->
             "the %s for peer %d is not the sum of its %d replies"
@@ -258,7 +258,7 @@ final class IterationTranscript {
         repliesByKey.get(key), () -> "no replies are recorded for " + key);
   }
 
-  private void require(boolean condition, Supplier<String> message) {
+  private void requireInvariant(boolean condition, Supplier<String> message) {
     Violation.require(
         condition,
         PRIVATE,
