@@ -15,6 +15,12 @@ final class LatencyEstimator {
   private static final long MIN_LATENCY_NANOS = 8_000_000;
   private static final long MAX_LATENCY_NANOS = 5_000_000_000L;
 
+  /**
+   * Silence may also mean that the polled homes are offline, so it raises the estimate only this
+   * far.
+   */
+  private static final long MAX_UNMEASURED_LATENCY_NANOS = 800_000_000;
+
   /** Long enough for a home that takes 5 s to reply. */
   private static final long LONG_MEMBER_TIMEOUT_NANOS = 6_000_000_000L;
 
@@ -55,6 +61,8 @@ final class LatencyEstimator {
       long median = samples[(samples.length - 1) / 2];
       // The upper bound discards the handshakes of the first iteration at once.
       next = Math.min(next, Math.min((latencyNanos + median) / 2, 3 * median / 2));
+    } else {
+      next = Math.max(latencyNanos, Math.min(next, MAX_UNMEASURED_LATENCY_NANOS));
     }
     latencyNanos = Math.max(MIN_LATENCY_NANOS, Math.min(next, MAX_LATENCY_NANOS));
   }

@@ -1,9 +1,7 @@
 package org.treeplan.protocol.root;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,7 +23,6 @@ import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
-import org.treeplan.protocol.topology.Team;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.protocol.tree.Collector;
 import org.treeplan.protocol.tree.Failover;
@@ -41,7 +38,6 @@ final class TreeDriver {
   private static final double ITERATIONS_PER_MEMBER = 0.4;
 
   private static final int MAX_LAYOUT_ATTEMPTS = 64;
-  private static final int RECENT_ITERATION_COUNT = 4;
 
   /**
    * What an iteration asks for.
@@ -61,7 +57,7 @@ final class TreeDriver {
   private final AgentContext context;
   private final IntFunction<Collector> rootCollectors;
   private final LatencyEstimator latency;
-  private final Deque<BitSet> recentAttendance = new ArrayDeque<>();
+  private final AgentHealth agentHealth = new AgentHealth();
   private int layout;
   private int layoutIterationCount;
   private Topology topology;
@@ -145,12 +141,7 @@ final class TreeDriver {
               }
               IterationResult result =
                   new IterationResult(scope.iteration(), iterationTopology, report, offeredDeltas);
-              if (order.polled().isEmpty()) {
-                recentAttendance.addFirst(result.attendance());
-                if (recentAttendance.size() > RECENT_ITERATION_COUNT) {
-                  recentAttendance.removeLast();
-                }
-              }
+              agentHealth.recordAttendance(order.kind(), result.attendance());
               BitSet failed = report.failedCohorts();
               report.batches().stream()
                   .filter(batch -> batch.latencyNanos() > 0 && !failed.get(batch.cohort()))
@@ -160,9 +151,12 @@ final class TreeDriver {
               failed.stream()
                   .forEach(
                       cohort -> {
+                        agentHealth.recordFailure(
+                            iterationTopology.getTeam(
+                                cohort, orders.get(cohort).team(), scope.root()));
                         IntUnaryOperator health =
                             team ->
-                                countResponsive(
+                                agentHealth.computeScore(
                                     iterationTopology.getTeam(cohort, team, scope.root()));
                         if (order.onStandby()) {
                           iterationTeams.get(cohort).replaceStandby(health);
@@ -295,15 +289,6 @@ final class TreeDriver {
                         .collect(BitSet::new, BitSet::set, BitSet::or));
     return new AgentMessage.CohortOrder(
         order.onStandby() ? team.getStandby() : team.getActive(), tokenVersions[cohort], polled);
-  }
-
-  /** Returns how many of a team's agents have recently replied as members of their own cohorts. */
-  private int countResponsive(Team team) {
-    return (int)
-        IntStream.of(team.collector(), team.firstHolder(), team.secondHolder())
-            .filter(
-                agent -> recentAttendance.stream().anyMatch(attendance -> attendance.get(agent)))
-            .count();
   }
 
   private void resetCohorts() {
