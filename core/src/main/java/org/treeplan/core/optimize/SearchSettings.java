@@ -8,7 +8,7 @@ import org.treeplan.core.validation.Arguments;
  * What a run minimizes, how, and for how long.
  *
  * @param maxIterations the iteration limit, counted from the start or the last resumption
- * @param comfortPhase whether to lower the local costs once the global cost has converged
+ * @param comfortPhase whether to lower the local costs once the peak is nearly optimal
  */
 public record SearchSettings(
     Objective objective, int maxIterations, boolean comfortPhase, Method method) {

@@ -7,7 +7,7 @@ import org.treeplan.protocol.topology.Roster;
  *
  * @param key identifies the run in messages and key derivation; unlike {@code id}, it is not reused
  *     after the ledger is restored from a backup
- * @param repeat whether an earlier run exists for the same date
+ * @param repeat whether an earlier run exists for the same date, or a restore may have lost one
  */
 public record RunSpec(
     long key,

@@ -14,7 +14,10 @@ import org.treeplan.core.validation.Arguments;
  * @param cohortSize agents per tree node; a small roster is still split into two cohorts
  * @param minMovers the fewest nonzero deltas in a sum that may be opened
  * @param seed determines cohorts and role holders
- * @param subtreeFeedback whether members decide after their subtree instead of all in parallel
+ * @param subtreeFeedback whether members decide after their subtree instead of all in parallel,
+ *     which lets them react to its change. Off by default because it adds sequential hops and saves
+ *     no iterations of the private search; turn it on for classic runs
+ *     (journal/0010-price-controller.md)
  * @param relays whether members reach their collector through relays instead of directly
  * @param closeFraction the share of replies at which a step closes before its timeout
  */
