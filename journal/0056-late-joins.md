@@ -27,5 +27,5 @@ the declared energy up to whole kWh left enough slack.
 | Unchanged | All late homes admitted in 3 of 5 simulated runs (600 and 2,000 agents, 20 to 25% late) |
 | Standard profile 5% above the declared energy | 5 of 5, each at the first trial, so this is the margin's gain alone. It overstates the total by 5% of the absent homes' energy |
 | Retry a rejected batch after half of the remaining time | Kept, for near misses. Its gain was not measured |
-| One repeat run from the daily schedule | Kept. It is the only remedy when the plans really need more energy than was declared. It loses homes that have gone offline since, so it needs more waiting than offline homes |
+| One repeat run from the daily schedule | Built, then removed: an outage during that run replaced an optimized result with its round 0 ([0080](0080-final-check.md)). A repeat is the only remedy when the plans really need more energy than was declared, so the log and `status` advise the operator to open one |
 | Withhold the last 1% of improvement while homes are missing | Not built: it leaves a worse round in force if the tree fails before the cutoff |

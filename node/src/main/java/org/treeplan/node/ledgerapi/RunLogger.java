@@ -80,7 +80,7 @@ final class RunLogger {
   private void warnIfJoinsRejected(RunStatus run) {
     if (run.health().hasRejectedJoins() && runsWithRejectedJoins.add(run.id())) {
       LOG.warn(
-          "Run {} cannot admit {} late homes without a higher cost. Unless the schedule opens a repeat run, open one with 'treeplan run --date {}'",
+          "Run {} cannot admit {} late homes without a higher cost. To include them, repeat the day with 'treeplan run --date {}'",
           run.id(),
           run.waitingCount(),
           run.request().date());

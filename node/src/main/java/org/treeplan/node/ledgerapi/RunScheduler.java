@@ -1,7 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
@@ -15,7 +14,6 @@ import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -25,8 +23,6 @@ import org.treeplan.protocol.runtime.RefusedException;
 final class RunScheduler {
   /** The suffix is the version of the stored JSON. */
   private static final String SETTING_KEY = "schedule.v1";
-
-  private static final Duration MIN_REPEAT_DURATION = Duration.ofMinutes(5);
 
   private final Ledger ledger;
   private final ClusterConfig cluster;
@@ -42,7 +38,7 @@ final class RunScheduler {
   CompletableFuture<DailySchedule.View> storeSchedule(DailySchedule schedule) {
     Instant now = clock.instant();
     RunRequest request =
-        createRequest(schedule, schedule.findNextOccurrence(now, cluster.timeZone()), now, false);
+        createRequest(schedule, schedule.findNextOccurrence(now, cluster.timeZone()), now);
     return storeSetting(Json.format(schedule), Optional.of(request));
   }
 
@@ -96,41 +92,23 @@ final class RunScheduler {
     if (view.schedule() == null || next == null || now.isBefore(next.openAt().toInstant())) {
       return Optional.empty();
     }
-    RunRequest request = createRequest(view.schedule(), next, now, false);
-    Optional<RunStatus> run = findRun(state, request);
-    if (run.isEmpty()) {
-      return Optional.of(request);
-    }
-    if (!needsRepeat(run.get(), now)) {
-      return Optional.empty();
-    }
-    return Optional.of(createRequest(view.schedule(), next, now, true))
-        .filter(repeat -> findRun(state, repeat).isEmpty());
+    return Optional.of(createRequest(view.schedule(), next, now))
+        .filter(request -> !hasRun(state, request));
   }
 
-  /** A repeat run gains the waiting homes, but loses the joined homes that are now offline. */
-  private static boolean needsRepeat(RunStatus run, Instant now) {
-    return run.health().hasRejectedJoins()
-        && run.waitingCount() > run.joinedCount() - run.health().replyCount()
-        && now.plus(MIN_REPEAT_DURATION).toEpochMilli() <= run.request().cutoffMillis();
-  }
-
-  private static Optional<RunStatus> findRun(LedgerState state, RunRequest request) {
+  private static boolean hasRun(LedgerState state, RunRequest request) {
     return state.listRuns().stream()
-        .filter(run -> run.request().nonce() == request.nonce())
-        .filter(run -> run.phase() != RunPhase.ABANDONED)
-        .findAny();
+        .anyMatch(
+            run -> run.request().nonce() == request.nonce() && run.phase() != RunPhase.ABANDONED);
   }
 
   private RunRequest createRequest(
-      DailySchedule schedule, DailySchedule.Occurrence occurrence, Instant now, boolean isRepeat) {
+      DailySchedule schedule, DailySchedule.Occurrence occurrence, Instant now) {
     OpenRunBody body =
         Json.MAPPER.convertValue(
             Objects.requireNonNullElseGet(schedule.options(), RunOptions::new), OpenRunBody.class);
     body.date = occurrence.date();
-    // A repeat run becomes final before the first run, so that a home sees only one final
-    // selection.
-    body.cutoff = occurrence.cutoff().minusMinutes(isRepeat ? 1 : 0);
+    body.cutoff = occurrence.cutoff();
     // A run that opens late, after an outage, still lets homes join before round 0.
     body.startAt =
         RunRequests.selectLater(
@@ -138,10 +116,7 @@ final class RunScheduler {
                 RunRequests.computeJoinDeadline(now, body.cutoff.toInstant()))
             .atOffset(ZoneOffset.UTC);
     return RunRequests.createRequest(
-        body,
-        RunRequests.deriveNonce((isRepeat ? "repeat " : "schedule ") + body.date),
-        cluster,
-        now);
+        body, RunRequests.deriveNonce("schedule " + body.date), cluster, now);
   }
 
   private CompletableFuture<DailySchedule.View> storeSetting(

@@ -100,20 +100,17 @@ class DailyScheduleTest {
         .contains("treeplan_schedule_overdue 0.0");
   }
 
-  @ParameterizedTest
-  @CsvSource({"14:40,true,14:59 15:00", "14:40,false,15:00", "14:56,true,15:00"})
-  void opensOneRepeatRunAfterRejectedJoins(
-      String time, boolean hasRejectedJoins, String expectedCutoffs) {
+  /** A second run would replace the result even if an outage left it at round 0. */
+  @Test
+  void opensNoRepeatRunAfterRejectedJoins() {
     replica.advanceClock("2027-01-11T12:00:00+01:00");
     replica.advanceClock("2027-01-11T14:30:00+01:00");
-    replica.reportHealth(new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, hasRejectedJoins));
+    replica.reportHealth(new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, true));
 
-    replica.advanceClock("2027-01-11T" + time + ":00+01:00");
-    replica.advanceClock("2027-01-11T" + time + ":10+01:00");
+    replica.advanceClock("2027-01-11T14:40:00+01:00");
+    replica.advanceClock("2027-01-11T15:00:00+01:00");
 
-    assertThat(replica.getJson("/v1/runs").findValuesAsText("cutoff"))
-        .map(cutoff -> cutoff.substring(11, 16))
-        .containsExactly(expectedCutoffs.split(" "));
+    assertThat(replica.listRunIds("")).containsExactly("2027-01-12-1");
   }
 
   @Test
