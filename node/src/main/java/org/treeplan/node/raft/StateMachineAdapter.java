@@ -101,7 +101,8 @@ final class StateMachineAdapter extends BaseStateMachine {
       byte[] payload = assemblePayload(envelope);
       Message reply = Message.EMPTY;
       if (payload != null) {
-        if (envelope.kind() == EntryKind.SNAPSHOT) {
+        // A request that was resent during a long snapshot must not cause another one.
+if (envelope.kind() == EntryKind.SNAPSHOT && bytesSinceSnapshot.get() >= snapshots.getSnapshotBytes() / 1000) {
           snapshots.writeSnapshot(delegate, position);
           bytesSinceSnapshot.set(0);
         }

@@ -20,7 +20,8 @@ import org.treeplan.protocol.wire.MalformedDataException;
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
- * snapshot: | version (1 byte) | length, Head | run count | length, run | length, run | ...
+ * snapshot: | version (1 byte) | length, Head | run count | run | run | ...
+ * run:      | length, run without backups | block count | length, backups | ...
  * </pre>
  */
 public final class LedgerFormat {
@@ -30,7 +31,12 @@ public final class LedgerFormat {
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
+
+/** A block is buffered whole, and the backups of 1,000,000 agents take 430 MB. */
+private static final int BACKUPS_PER_BLOCK = 1024;
+
+private static final Codec<Reply.Backups> BACKUPS = Codec.of(Reply.Backups.class);
   private static final Codec<Command> COMMAND = Codec.of(Command.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
   private static final Codec<RunRecord.Snapshot> RUN = Codec.of(RunRecord.Snapshot.class);
@@ -53,7 +59,11 @@ public final class LedgerFormat {
     writeBlock(output, HEAD.encode(snapshot.head()));
     output.writeInt(snapshot.runs().size());
     for (RunRecord.Snapshot run : snapshot.runs()) {
-      writeBlock(output, RUN.encode(run));
+      writeBlock(output, RUN.encode(run.withBackups(List.of())));
+int backupCount = run.backups().size();
+output.writeInt((backupCount + BACKUPS_PER_BLOCK - 1) / BACKUPS_PER_BLOCK);
+for (int first = 0; first < backupCount; first += BACKUPS_PER_BLOCK) { int end = Math.min(backupCount, first + BACKUPS_PER_BLOCK);
+writeBlock(output, BACKUPS.encode(new Reply.Backups(run.backups().subList(first, end)))); }
     }
     output.flush();
   }
@@ -64,7 +74,10 @@ public final class LedgerFormat {
     Head head = HEAD.decode(input.readNBytes(input.readInt()));
     List<RunRecord.Snapshot> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      runs.add(RUN.decode(input.readNBytes(input.readInt())));
+      RunRecord.Snapshot run = RUN.decode(input.readNBytes(input.readInt()));
+List<Command.Backup> backups = new ArrayList<>();
+for (int blockCount = input.readInt(); blockCount > 0; blockCount--) { backups.addAll(BACKUPS.decode(input.readNBytes(input.readInt())).backups()); }
+runs.add(run.withBackups(backups));
     }
     return new Snapshot(head, runs);
   }

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.ledger;
 
+import org.treeplan.protocol.registry.Registry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class LedgerNode {
   private final Network<Message> network;
   private final LongSupplier wallClockMillis;
   private final HostRequests requests;
+private final BackupPacer backupPacer = new BackupPacer();
   private final Map<Long, RunSupervisor> supervisors = new HashMap<>();
   private final Map<Integer, Long> watchNanosByHost = new HashMap<>();
   private List<Message.RunSummary> announcedRuns = List.of();
@@ -42,6 +44,8 @@ public final class LedgerNode {
     this.network = network;
     this.wallClockMillis = wallClockMillis;
     this.requests = new HostRequests(ledger, wallClockMillis);
+// A run may have become final just before this replica restarted.
+backupPacer.recordFinalization(wallClockMillis.getAsLong());
   }
 
   /** Starts supervising runs. Thread-safe. */
@@ -126,8 +130,9 @@ public final class LedgerNode {
                     .toList());
     List<Message.RunSummary> unfinished =
         current.stream().filter(run -> run.phase().isActive()).toList();
-    supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList());
+    if (supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList())) { backupPacer.recordFinalization(nowMillis); }
     for (Message.RunSummary run : unfinished) {
+backupPacer.recordUnfinishedRun(state.readRuns(runs -> runs.getByKey(run.run()).getSpec().request().cutoffMillis()), nowMillis);
       supervisors
           .computeIfAbsent(
               run.run(),
@@ -160,7 +165,9 @@ public final class LedgerNode {
   }
 
   private void sendRunList(int host) {
+boolean isBackupDue = backupPacer.isBackupDue(host, state.readRegistry(Registry::getHostCount), wallClockMillis.getAsLong());
+List<Message.RunSummary> runs = announcedRuns.stream().filter(run -> isBackupDue || run.phase() != RunPhase.FINAL).toList();
     network.send(
-        host, new Message.RunList(announcedRuns, announcedRunCount, wallClockMillis.getAsLong()));
+        host, new Message.RunList(runs, announcedRunCount, wallClockMillis.getAsLong()));
   }
 }

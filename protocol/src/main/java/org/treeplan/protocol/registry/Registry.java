@@ -330,4 +330,7 @@ public final class Registry {
         agentId,
         expected ? "not" : "already");
   }
+
+/** Includes removed hosts. */
+public int getHostCount() { return hosts.size(); }
 }
