@@ -102,7 +102,8 @@ final class StateMachineAdapter extends BaseStateMachine {
       Message reply = Message.EMPTY;
       if (payload != null) {
         // A request that was resent during a long snapshot must not cause another one.
-if (envelope.kind() == EntryKind.SNAPSHOT && bytesSinceSnapshot.get() >= snapshots.getSnapshotBytes() / 1000) {
+        if (envelope.kind() == EntryKind.SNAPSHOT
+            && bytesSinceSnapshot.get() >= snapshots.getSnapshotBytes() / 1000) {
           snapshots.writeSnapshot(delegate, position);
           bytesSinceSnapshot.set(0);
         }

@@ -13,14 +13,20 @@ final class BackupPacer {
   private long lastUrgentMillis;
 
   void recordUnfinishedRun(long cutoffMillis, long nowMillis) {
-    if (cutoffMillis - nowMillis < URGENT_MILLIS) { lastUrgentMillis = nowMillis; }
+    if (cutoffMillis - nowMillis < URGENT_MILLIS) {
+      lastUrgentMillis = nowMillis;
+    }
   }
 
-  void recordFinalization(long nowMillis) { lastUrgentMillis = nowMillis; }
+  void recordFinalization(long nowMillis) {
+    lastUrgentMillis = nowMillis;
+  }
 
   /** Hosts become due evenly between one and two spreads after the last urgent run. */
   boolean isBackupDue(int host, int hostCount, long nowMillis) {
     long spreadMillis = Math.min(MAX_SPREAD_MILLIS, SPREAD_MILLIS_PER_HOST * hostCount);
-    return hostCount <= MAX_UNPACED_HOSTS || nowMillis - lastUrgentMillis >= spreadMillis + spreadMillis * (host % hostCount) / hostCount;
+    return hostCount <= MAX_UNPACED_HOSTS
+        || nowMillis - lastUrgentMillis
+            >= spreadMillis + spreadMillis * (host % hostCount) / hostCount;
   }
 }

@@ -33,10 +33,10 @@ public final class LedgerFormat {
 
   private static final byte VERSION = 3;
 
-/** A block is buffered whole, and the backups of 1,000,000 agents take 430 MB. */
-private static final int BACKUPS_PER_BLOCK = 1024;
+  /** A block is buffered whole, and the backups of 1,000,000 agents take 430 MB. */
+  private static final int BACKUPS_PER_BLOCK = 1024;
 
-private static final Codec<Reply.Backups> BACKUPS = Codec.of(Reply.Backups.class);
+  private static final Codec<Reply.Backups> BACKUPS = Codec.of(Reply.Backups.class);
   private static final Codec<Command> COMMAND = Codec.of(Command.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
   private static final Codec<RunRecord.Snapshot> RUN = Codec.of(RunRecord.Snapshot.class);
@@ -60,10 +60,12 @@ private static final Codec<Reply.Backups> BACKUPS = Codec.of(Reply.Backups.class
     output.writeInt(snapshot.runs().size());
     for (RunRecord.Snapshot run : snapshot.runs()) {
       writeBlock(output, RUN.encode(run.withBackups(List.of())));
-int backupCount = run.backups().size();
-output.writeInt((backupCount + BACKUPS_PER_BLOCK - 1) / BACKUPS_PER_BLOCK);
-for (int first = 0; first < backupCount; first += BACKUPS_PER_BLOCK) { int end = Math.min(backupCount, first + BACKUPS_PER_BLOCK);
-writeBlock(output, BACKUPS.encode(new Reply.Backups(run.backups().subList(first, end)))); }
+      int backupCount = run.backups().size();
+      output.writeInt((backupCount + BACKUPS_PER_BLOCK - 1) / BACKUPS_PER_BLOCK);
+      for (int first = 0; first < backupCount; first += BACKUPS_PER_BLOCK) {
+        int end = Math.min(backupCount, first + BACKUPS_PER_BLOCK);
+        writeBlock(output, BACKUPS.encode(new Reply.Backups(run.backups().subList(first, end))));
+      }
     }
     output.flush();
   }
@@ -75,9 +77,11 @@ writeBlock(output, BACKUPS.encode(new Reply.Backups(run.backups().subList(first,
     List<RunRecord.Snapshot> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       RunRecord.Snapshot run = RUN.decode(input.readNBytes(input.readInt()));
-List<Command.Backup> backups = new ArrayList<>();
-for (int blockCount = input.readInt(); blockCount > 0; blockCount--) { backups.addAll(BACKUPS.decode(input.readNBytes(input.readInt())).backups()); }
-runs.add(run.withBackups(backups));
+      List<Command.Backup> backups = new ArrayList<>();
+      for (int blockCount = input.readInt(); blockCount > 0; blockCount--) {
+        backups.addAll(BACKUPS.decode(input.readNBytes(input.readInt())).backups());
+      }
+      runs.add(run.withBackups(backups));
     }
     return new Snapshot(head, runs);
   }

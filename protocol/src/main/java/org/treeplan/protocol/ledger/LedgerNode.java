@@ -1,6 +1,5 @@
 package org.treeplan.protocol.ledger;
 
-import org.treeplan.protocol.registry.Registry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -29,7 +29,7 @@ public final class LedgerNode {
   private final Network<Message> network;
   private final LongSupplier wallClockMillis;
   private final HostRequests requests;
-private final BackupPacer backupPacer = new BackupPacer();
+  private final BackupPacer backupPacer = new BackupPacer();
   private final Map<Long, RunSupervisor> supervisors = new HashMap<>();
   private final Map<Integer, Long> watchNanosByHost = new HashMap<>();
   private List<Message.RunSummary> announcedRuns = List.of();
@@ -44,8 +44,8 @@ private final BackupPacer backupPacer = new BackupPacer();
     this.network = network;
     this.wallClockMillis = wallClockMillis;
     this.requests = new HostRequests(ledger, wallClockMillis);
-// A run may have become final just before this replica restarted.
-backupPacer.recordFinalization(wallClockMillis.getAsLong());
+    // A run may have become final just before this replica restarted.
+    backupPacer.recordFinalization(wallClockMillis.getAsLong());
   }
 
   /** Starts supervising runs. Thread-safe. */
@@ -130,9 +130,13 @@ backupPacer.recordFinalization(wallClockMillis.getAsLong());
                     .toList());
     List<Message.RunSummary> unfinished =
         current.stream().filter(run -> run.phase().isActive()).toList();
-    if (supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList())) { backupPacer.recordFinalization(nowMillis); }
+    if (supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList())) {
+      backupPacer.recordFinalization(nowMillis);
+    }
     for (Message.RunSummary run : unfinished) {
-backupPacer.recordUnfinishedRun(state.readRuns(runs -> runs.getByKey(run.run()).getSpec().request().cutoffMillis()), nowMillis);
+      backupPacer.recordUnfinishedRun(
+          state.readRuns(runs -> runs.getByKey(run.run()).getSpec().request().cutoffMillis()),
+          nowMillis);
       supervisors
           .computeIfAbsent(
               run.run(),
@@ -165,9 +169,11 @@ backupPacer.recordUnfinishedRun(state.readRuns(runs -> runs.getByKey(run.run()).
   }
 
   private void sendRunList(int host) {
-boolean isBackupDue = backupPacer.isBackupDue(host, state.readRegistry(Registry::getHostCount), wallClockMillis.getAsLong());
-List<Message.RunSummary> runs = announcedRuns.stream().filter(run -> isBackupDue || run.phase() != RunPhase.FINAL).toList();
-    network.send(
-        host, new Message.RunList(runs, announcedRunCount, wallClockMillis.getAsLong()));
+    boolean isBackupDue =
+        backupPacer.isBackupDue(
+            host, state.readRegistry(Registry::getHostCount), wallClockMillis.getAsLong());
+    List<Message.RunSummary> runs =
+        announcedRuns.stream().filter(run -> isBackupDue || run.phase() != RunPhase.FINAL).toList();
+    network.send(host, new Message.RunList(runs, announcedRunCount, wallClockMillis.getAsLong()));
   }
 }

@@ -49,7 +49,21 @@ final class RunRecord {
       long startedAtMillis,
       long finalizedAtMillis,
       List<Command.Backup> backups,
-      boolean isAbandoned) {Snapshot withBackups(List<Command.Backup> replacement) { return new Snapshot(spec, standardTotal, history, tokens, claim, checkpoint, startedAtMillis, finalizedAtMillis, replacement, isAbandoned); } }
+      boolean isAbandoned) {
+    Snapshot withBackups(List<Command.Backup> replacement) {
+      return new Snapshot(
+          spec,
+          standardTotal,
+          history,
+          tokens,
+          claim,
+          checkpoint,
+          startedAtMillis,
+          finalizedAtMillis,
+          replacement,
+          isAbandoned);
+    }
+  }
 
   private final long[] standardTotal;
   private final RunHistory history;

@@ -331,6 +331,8 @@ public final class Registry {
         expected ? "not" : "already");
   }
 
-/** Includes removed hosts. */
-public int getHostCount() { return hosts.size(); }
+  /** Includes removed hosts. */
+  public int getHostCount() {
+    return hosts.size();
+  }
 }
