@@ -10,8 +10,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.calendar.StandardProfile;
@@ -21,7 +23,9 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -31,6 +35,7 @@ import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 
@@ -205,6 +210,41 @@ class LedgerStateTest {
   void refusesUnknownFormatVersion() {
     assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {9})))
         .hasMessageContaining("version is 9");
+  }
+
+  @Test
+  void servesAHostOnlyForItsOwnAgents() {
+    HostRequests requests = new HostRequests(new Ledger(new LocalLog(), state), () -> nowMillis);
+    for (Request request :
+        List.of(
+            createCommit(1, 10, 0, createTotal(90, 30), 1),
+            new Command.ClaimEpoch(run, 1, 5, 12),
+            new Command.StoreBackups(run, List.of(new Command.Backup(5, new byte[1]))),
+            new Query.GetBackups(run, new int[] {5}),
+            new Query.GetJoin(run, 5))) {
+      assertThatThrownBy(requests.serveRequest(1, request)::join)
+          .hasMessageContaining("agent 5 is not on host 1");
+      assertThat(requests.serveRequest(0, request)).isCompleted();
+    }
+    assertThatThrownBy(requests.serveRequest(0, createOpenCommand(2))::join)
+        .hasMessageContaining("may not send this OpenRun");
+  }
+
+  private final class LocalLog implements ReplicatedLog {
+    @Override
+    public CompletableFuture<byte[]> append(byte[] command) {
+      return CompletableFuture.completedFuture(state.apply(command, nowMillis));
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> awaitReadBarrier() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean isLeader() {
+      return true;
+    }
   }
 
   private void assertRefused(Command command, String cause) {
