@@ -127,6 +127,10 @@ final class IterationTranscript {
    */
   List<OpenedSum> verifyOpenableSums() {
     List<OpenedSum> sums = new ArrayList<>();
+    Map<Integer, List<int[]>> batchesByFirstReply =
+        batches.stream()
+            .filter(batch -> batch.length > 0)
+            .collect(Collectors.groupingBy(batch -> batch[0]));
     readings.stream()
         .collect(Collectors.groupingBy(Reading::peer))
         .forEach(
@@ -148,7 +152,7 @@ final class IterationTranscript {
                     Arrays.stream(sum).noneMatch(covered::get),
                     () -> subject.get() + "overlapping sums");
                 requireInvariant(
-                    countRepliesInWholeBatches(sum) >= sum.length,
+                    countRepliesInWholeBatches(sum, batchesByFirstReply) >= sum.length,
                     () -> subject.get() + "a part of a batch");
                 Arrays.stream(sum).forEach(covered::set);
                 sums.add(new OpenedSum(firstScope.kind(), peer, movers));
@@ -157,8 +161,11 @@ final class IterationTranscript {
     return sums;
   }
 
-  private int countRepliesInWholeBatches(int[] sum) {
-    return batches.stream()
+  private static int countRepliesInWholeBatches(
+      int[] sum, Map<Integer, List<int[]>> batchesByFirstReply) {
+    return Arrays.stream(sum)
+        .mapToObj(reply -> batchesByFirstReply.getOrDefault(reply, List.of()))
+        .flatMap(List::stream)
         .filter(
             batch -> Arrays.stream(batch).allMatch(reply -> Arrays.binarySearch(sum, reply) >= 0))
         .mapToInt(batch -> batch.length)
