@@ -15,11 +15,16 @@ import org.treeplan.core.validation.Arguments;
  * @param minMovers the fewest nonzero deltas in a sum that may be opened
  * @param seed determines cohorts and role holders
  * @param subtreeFeedback whether members decide after their subtree instead of all in parallel,
- *     which lets them react to its change. Off by default because it adds sequential hops and saves
- *     no iterations of the private search; turn it on for classic runs
- *     (journal/0010-price-controller.md)
- * @param relays whether members reach their collector through relays instead of directly
- * @param closeFraction the share of replies at which a step closes before its timeout
+ *     which lets them react to its change. Off by default because it doubles an iteration's latency
+ *     and saves no iterations of the private search; turn it on for classic runs
+ *     (journal/0008-trade-offs.md)
+ * @param relays whether members reach their collector through relays. Direct collection saves a
+ *     tenth of an iteration's latency and up to a fifth of its CPU. It is off by default because a
+ *     collector then sends hundreds of KB per iteration; turn it on if every host is a server
+ *     (journal/0008-trade-offs.md)
+ * @param closeFraction the share of replies at which an early iteration's step closes before its
+ *     timeout. 1 includes every reply that meets the timeout, but is not the default because
+ *     stragglers then slow every iteration; use it for classic runs (journal/0008-trade-offs.md)
  */
 public record TreeSettings(
     int fanout,
