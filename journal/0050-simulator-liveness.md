@@ -32,3 +32,7 @@ last gain.
 
 **What remains** is joins in tiny trees. All joins form one pool, so one bad role on its path costs an attempt of 2-3 s,
 and each redraw of the cohorts brings new roles to try.
+
+**The price of the floor.** With under 20 s to optimize, iterations with the 1.25 s floor took most of the window: 10 of
+12 such runs under the standard faults ended above a 1% gap. In a window that short, slow homes now wait until the first 16
+iterations are done. Applying that rule to every run failed 3 of 1,500 seeds, so longer windows are unchanged.

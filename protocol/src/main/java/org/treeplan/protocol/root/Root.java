@@ -49,6 +49,7 @@ final class Root {
   /** A root that can send but not receive would keep its lease, so it resigns after 3 s. */
   private static final int MAX_UNANSWERED_HEARTBEATS = 60;
 
+  private static final long SHORT_WINDOW_MILLIS = 20_000;
   private static final long MIN_ADMISSION_RETRY_NANOS = 5_000_000_000L;
 
   /** Plain I-EPOS waits for every agent, so its timeouts only detect failures. */
@@ -235,7 +236,7 @@ final class Root {
     long step = beginStep();
     LatencyEstimator latency = tree.getLatency();
     Timing timing =
-        remainingLongIterations > 0 || absences.claimOverdueTurn()
+        remainingLongIterations > 0 || (canWaitForSlowHomes() && absences.claimOverdueTurn())
             ? latency.createLongTiming(epoch.getSlowMemberLimitNanos())
             : latency.createTiming(
                 iterationCount < EARLY_ITERATION_COUNT ? request.tree().closeFraction() : 1);
@@ -264,6 +265,13 @@ final class Root {
           }
           finishStep(step);
         });
+  }
+
+  /** In a short run, iterations with long timeouts must not displace the early ones. */
+  private boolean canWaitForSlowHomes() {
+    long windowMillis =
+        epoch.getContext().getSpec().getFinalizeAtMillis() - request.startAtMillis();
+    return iterationCount >= EARLY_ITERATION_COUNT || windowMillis >= SHORT_WINDOW_MILLIS;
   }
 
   private void applyMoves(IterationResult result) {
