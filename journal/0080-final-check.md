@@ -50,7 +50,15 @@ A client history cannot show what agents learn, so the evidence for privacy insi
 | 68bba5f | 3,000 | 803 | Those of 804 and 805 | 25,538 | 395 | 0.30% | pass |
 | d9fbed7 | 3,000 | 806 | Those of 801 and 802 | 20,641 | 408 | 0.42% | pass |
 
-This check did not cover separate machines or power loss.
+On d242276, one run of 40,000 agents used 19 one-core VMs (3 replicas, 16 hosts) with a 60 ms round trip. While it
+optimized and `check` recorded, these faults occurred within 112 s:
+
+- Power loss, which drops unsynced writes: all replicas, then all hosts, then each replica, the leader last.
+- A 5 s pause of each half of the hosts.
+- Three partitions, the last with the leader in the minority.
+
+The history of 3,383 calls passed, and a second sweep summed all 41 rounds. The run was final in epoch 16, with every
+agent joined and a certified gap of 0.18%. The ledger took 20 s to answer after losing power on all replicas.
 
 ## Findings
 
