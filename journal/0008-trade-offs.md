@@ -31,6 +31,7 @@ Under the standard faults: seconds to 1%, or in parentheses the final gap of a r
 | --- | --- | --- |
 | loopback; 25 s | 1.43 | 1.73 |
 | 40 ms; 25 s | 3.90 | 5.63 |
+| 40 ms; 40 s, default `max_iterations` | 5.09, 3.27 | 5.13 |
 | 40 ms; 15 s, default `max_iterations` | (4.1%), 7.82, (1.6%) | (2.2%), (1.6%), (1.4%) |
 | loopback; 8 s, after 8 s of joining | (2.8%), 1.33, (1.5%) | (2.4%), (3.4%), (3.3%) |
 
