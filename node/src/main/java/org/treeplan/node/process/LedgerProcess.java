@@ -14,6 +14,7 @@ import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.ledgerapi.LedgerApi;
 import org.treeplan.node.raft.RaftConfig;
 import org.treeplan.node.raft.RatisLog;
+import org.treeplan.node.storage.FileBuffer;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
@@ -48,7 +49,10 @@ public final class LedgerProcess {
     credentials =
         Credentials.readForPeer(directory, Certificates.getReplicaPeer(config.replicaIndex()));
     authority = CertificateAuthority.read(directory);
-    state = new LedgerState(InitialRegistry.read(directory).createRegistry());
+    state =
+        new LedgerState(
+            InitialRegistry.read(directory).createRegistry(),
+            () -> new FileBuffer(settings.dataDirectory()));
   }
 
   /** Returns once the HTTP API is served. It responds 503 until the log has recovered. */

@@ -131,7 +131,8 @@ final class HostRequests {
           }
           Query.GetBackups backups = (Query.GetBackups) query;
           Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));
-          return new Reply.Backups(runs.getByKey(backups.run()).getBackups(backups.agents()));
+          return new Reply.Backups(
+              runs.getByKey(backups.run()).getBackupTable().getBackups(backups.agents()));
         });
   }
 

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
@@ -27,16 +28,12 @@ import org.treeplan.protocol.wire.MalformedDataException;
 public final class LedgerFormat {
   record Head(Registry.Snapshot registry, List<Command.PutSetting> settings, boolean isRestored) {}
 
-  record Snapshot(Head head, List<RunRecord.Snapshot> runs) {}
+  record Snapshot(Head head, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
   private static final byte VERSION = 3;
 
-  /** A block is buffered whole, and the backups of 1,000,000 agents take 430 MB. */
-  private static final int BACKUPS_PER_BLOCK = 1024;
-
-  private static final Codec<Reply.Backups> BACKUPS = Codec.of(Reply.Backups.class);
   private static final Codec<Command> COMMAND = Codec.of(Command.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
   private static final Codec<RunRecord.Snapshot> RUN = Codec.of(RunRecord.Snapshot.class);
@@ -58,30 +55,24 @@ public final class LedgerFormat {
     output.writeByte(VERSION);
     writeBlock(output, HEAD.encode(snapshot.head()));
     output.writeInt(snapshot.runs().size());
-    for (RunRecord.Snapshot run : snapshot.runs()) {
-      writeBlock(output, RUN.encode(run.withBackups(List.of())));
-      int backupCount = run.backups().size();
-      output.writeInt((backupCount + BACKUPS_PER_BLOCK - 1) / BACKUPS_PER_BLOCK);
-      for (int first = 0; first < backupCount; first += BACKUPS_PER_BLOCK) {
-        int end = Math.min(backupCount, first + BACKUPS_PER_BLOCK);
-        writeBlock(output, BACKUPS.encode(new Reply.Backups(run.backups().subList(first, end))));
-      }
+    for (RunRecord run : snapshot.runs()) {
+      writeBlock(output, RUN.encode(run.createSnapshot()));
+      run.getBackupTable().writeBlocks(output);
     }
     output.flush();
   }
 
-  static Snapshot readSnapshot(InputStream stream) throws IOException {
+  static Snapshot readSnapshot(InputStream stream, Supplier<AppendBuffer> bufferFactory)
+      throws IOException {
     DataInputStream input = new DataInputStream(stream);
     requireVersion(input.readByte());
     Head head = HEAD.decode(input.readNBytes(input.readInt()));
-    List<RunRecord.Snapshot> runs = new ArrayList<>();
+    List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       RunRecord.Snapshot run = RUN.decode(input.readNBytes(input.readInt()));
-      List<Command.Backup> backups = new ArrayList<>();
-      for (int blockCount = input.readInt(); blockCount > 0; blockCount--) {
-        backups.addAll(BACKUPS.decode(input.readNBytes(input.readInt())).backups());
-      }
-      runs.add(run.withBackups(backups));
+      BackupTable backups = new BackupTable(bufferFactory);
+      backups.readBlocks(input);
+      runs.add(new RunRecord(run, backups));
     }
     return new Snapshot(head, runs);
   }

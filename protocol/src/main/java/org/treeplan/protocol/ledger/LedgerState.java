@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
@@ -31,12 +32,20 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** The latest heartbeat of each run. Advisory and not replicated. */
   private final Map<Long, Message.Heartbeat> heartbeats = new HashMap<>();
 
+  private final Supplier<AppendBuffer> bufferFactory;
   private Registry registry;
-  private RunCatalog runs = new RunCatalog(false);
+  private RunCatalog runs;
 
   /** Creates the state before the first command. All replicas start from equal registries. */
-  public LedgerState(Registry initialRegistry) {
+  public LedgerState(Registry initialRegistry, Supplier<AppendBuffer> bufferFactory) {
+    this.bufferFactory = bufferFactory;
     registry = initialRegistry;
+    runs = new RunCatalog(bufferFactory, false);
+  }
+
+  /** Creates a state that keeps encrypted backups on the heap. */
+  public LedgerState(Registry initialRegistry) {
+    this(initialRegistry, HeapBuffer::new);
   }
 
   @Override
@@ -51,6 +60,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return LedgerFormat.REPLY.encode(reply);
   }
 
+  /** Writes without the lock, so that queries continue. No command is applied meanwhile. */
   @Override
   public void writeSnapshot(OutputStream output) throws IOException {
     LedgerFormat.writeSnapshot(createSnapshot(), output);
@@ -58,12 +68,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
-    LedgerFormat.Snapshot snapshot = LedgerFormat.readSnapshot(input);
+    LedgerFormat.Snapshot snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
     registry = new Registry(snapshot.head().registry());
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
-    runs = new RunCatalog(snapshot.head().isRestored());
-    snapshot.runs().forEach(run -> runs.add(new RunRecord(run)));
+    runs.getAll().forEach(run -> run.getBackupTable().clear());
+    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
+    snapshot.runs().forEach(runs::add);
   }
 
   /** Returns all runs, oldest first. */
@@ -129,7 +140,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .toList();
     return new LedgerFormat.Snapshot(
         new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored()),
-        runs.getAll().stream().map(RunRecord::createSnapshot).toList());
+        List.copyOf(runs.getAll()));
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {
@@ -153,7 +164,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {
-        run.storeBackups(store.backups());
+        run.getBackupTable().addBackups(store.backups());
       }
     }
     return new Reply.Done();

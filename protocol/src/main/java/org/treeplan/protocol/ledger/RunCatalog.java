@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.registry.Registry;
@@ -34,11 +35,13 @@ final class RunCatalog {
   private static final long MAX_RETAINED_BYTES = 256L << 20;
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
+  private final Supplier<AppendBuffer> bufferFactory;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  RunCatalog(boolean isRestored) {
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
+    this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
 
@@ -128,7 +131,8 @@ final class RunCatalog {
                 nowMillis,
                 request.withAgentCount((int) roster.streamAgents().count()),
                 roster),
-            standardTotal);
+            standardTotal,
+            new BackupTable(bufferFactory));
     add(run);
     isRestored = false;
     return run;
@@ -148,7 +152,7 @@ final class RunCatalog {
       boolean overBudget = retainedBytes > MAX_RETAINED_BYTES;
       retainedBytes += run.estimateBytes();
       if (!inUse) {
-        run.discardBackups();
+        run.getBackupTable().clear();
       }
       if (overBudget || ageMillis > ROUND_RETENTION_MILLIS) {
         run.discardEarlierRounds();

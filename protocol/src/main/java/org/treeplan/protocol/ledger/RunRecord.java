@@ -3,13 +3,9 @@ package org.treeplan.protocol.ledger;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
@@ -39,6 +35,7 @@ final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
 
+  /** The stored form. {@code backups} is always empty, because they follow it in blocks. */
   record Snapshot(
       RunSpec spec,
       long[] standardTotal,
@@ -49,25 +46,11 @@ final class RunRecord {
       long startedAtMillis,
       long finalizedAtMillis,
       List<Command.Backup> backups,
-      boolean isAbandoned) {
-    Snapshot withBackups(List<Command.Backup> replacement) {
-      return new Snapshot(
-          spec,
-          standardTotal,
-          history,
-          tokens,
-          claim,
-          checkpoint,
-          startedAtMillis,
-          finalizedAtMillis,
-          replacement,
-          isAbandoned);
-    }
-  }
+      boolean isAbandoned) {}
 
   private final long[] standardTotal;
   private final RunHistory history;
-  private final Map<Integer, Command.Backup> backups = new TreeMap<>();
+  private final BackupTable backups;
   private RunSpec spec;
 
   /** Replaced, never modified, so that replies and snapshots can share it. */
@@ -80,7 +63,7 @@ final class RunRecord {
   private boolean isAbandoned;
 
   /** Opens a run whose standard profiles sum to {@code standardTotal}. */
-  RunRecord(RunSpec spec, long[] standardTotal) {
+  RunRecord(RunSpec spec, long[] standardTotal, BackupTable backups) {
     this(
         new Snapshot(
             spec,
@@ -92,10 +75,11 @@ final class RunRecord {
             0,
             0,
             List.of(),
-            false));
+            false),
+        backups);
   }
 
-  RunRecord(Snapshot snapshot) {
+  RunRecord(Snapshot snapshot, BackupTable backups) {
     spec = snapshot.spec();
     standardTotal = snapshot.standardTotal();
     history = snapshot.history().copy();
@@ -105,7 +89,7 @@ final class RunRecord {
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
     isAbandoned = snapshot.isAbandoned();
-    snapshot.backups().forEach(backup -> backups.put(backup.agent(), backup));
+    this.backups = backups;
   }
 
   Snapshot createSnapshot() {
@@ -118,7 +102,7 @@ final class RunRecord {
         checkpoint,
         startedAtMillis,
         finalizedAtMillis,
-        List.copyOf(backups.values()),
+        List.of(),
         isAbandoned);
   }
 
@@ -279,12 +263,8 @@ final class RunRecord {
     discardSelections();
   }
 
-  void storeBackups(List<Command.Backup> added) {
-    added.forEach(backup -> backups.put(backup.agent(), backup));
-  }
-
-  List<Command.Backup> getBackups(int[] agents) {
-    return Arrays.stream(agents).mapToObj(backups::get).filter(Objects::nonNull).toList();
+  BackupTable getBackupTable() {
+    return backups;
   }
 
   RunStatus getStatus(TreeHealth health) {
@@ -391,10 +371,6 @@ final class RunRecord {
 
   long estimateBytes() {
     return history.estimateBytes() + (2L * Long.BYTES + 1) * tokens.getSize();
-  }
-
-  void discardBackups() {
-    backups.clear();
   }
 
   void discardEarlierRounds() {

@@ -1,0 +1,55 @@
+package org.treeplan.node.storage;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.treeplan.protocol.ledger.AppendBuffer;
+
+/** An {@link AppendBuffer} in an unlinked file, which the kernel frees even after a crash. */
+public final class FileBuffer implements AppendBuffer {
+  /** Not a channel, which an interrupt of any reader would close. */
+  private final RandomAccessFile file;
+
+  public FileBuffer(Path directory) {
+    try {
+      Path path = Files.createTempFile(directory, "buffer", null);
+      file = new RandomAccessFile(path.toFile(), "rw");
+      Files.delete(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void append(byte[] bytes) {
+    try {
+      file.seek(file.length());
+      file.write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized byte[] read(long offset, int length) {
+    byte[] bytes = new byte[length];
+    try {
+      file.seek(offset);
+      file.readFully(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

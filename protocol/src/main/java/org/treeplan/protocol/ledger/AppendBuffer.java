@@ -1,0 +1,15 @@
+package org.treeplan.protocol.ledger;
+
+/**
+ * Append-only storage for bulk data that the log and the snapshot can rebuild, so it need not
+ * survive the process. Thread-safe. Methods throw {@link java.io.UncheckedIOException}.
+ */
+public interface AppendBuffer extends AutoCloseable {
+  void append(byte[] bytes);
+
+  byte[] read(long offset, int length);
+
+  /** Releases the storage. */
+  @Override
+  void close();
+}

@@ -1,0 +1,123 @@
+package org.treeplan.protocol.ledger;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.wire.Codec;
+
+/**
+ * The encrypted backups of one run, about 400 bytes per agent. They are kept in an {@link
+ * AppendBuffer} as the blocks of {@link LedgerFormat}, and the heap has one offset per agent. See
+ * journal/0066-backup-load.md. Reads may be concurrent with each other, but not with a change.
+ */
+final class BackupTable {
+  private static final Codec<Reply.Backups> BLOCK = Codec.of(Reply.Backups.class);
+  private static final int COPY_BYTES = 256 << 10;
+
+  private final Supplier<AppendBuffer> bufferFactory;
+  private final CRC32C checksum = new CRC32C();
+  private @Nullable AppendBuffer buffer;
+
+  /** By agent number: the offset after the length field of its block, or 0 without a backup. */
+  private long[] offsets = {};
+
+  private long byteCount;
+  private int blockCount;
+
+  BackupTable(Supplier<AppendBuffer> bufferFactory) {
+    this.bufferFactory = bufferFactory;
+  }
+
+  /**
+   * Keeps only the first backup of each agent, which bounds the buffer. Encryption is
+   * deterministic, so a later one is a repetition.
+   */
+  void addBackups(List<Command.Backup> backups) {
+    List<Command.Backup> added = new ArrayList<>();
+    for (Command.Backup backup : backups) {
+      int agent = backup.agent();
+      if (agent >= offsets.length) {
+        offsets = Arrays.copyOf(offsets, agent + agent / 8 + 1);
+      }
+      if (offsets[agent] == 0) {
+        offsets[agent] = byteCount + Integer.BYTES;
+        added.add(backup);
+      }
+    }
+    if (added.isEmpty()) {
+      return;
+    }
+    byte[] body = BLOCK.encode(new Reply.Backups(added));
+    byte[] block =
+        ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array();
+    if (buffer == null) {
+      buffer = bufferFactory.get();
+    }
+    buffer.append(block);
+    checksum.update(block);
+    byteCount += block.length;
+    blockCount++;
+  }
+
+  /** Returns the stored backups of the ascending {@code agents}, in any order. */
+  List<Command.Backup> getBackups(int[] agents) {
+    return Arrays.stream(agents)
+        .filter(agent -> agent < offsets.length && offsets[agent] > 0)
+        .mapToLong(agent -> offsets[agent])
+        .distinct()
+        .mapToObj(this::readBlock)
+        .flatMap(List::stream)
+        .filter(backup -> Arrays.binarySearch(agents, backup.agent()) >= 0)
+        .toList();
+  }
+
+  /** Throws if the buffer is corrupt, so that the damage cannot replace an intact snapshot. */
+  void writeBlocks(DataOutputStream output) throws IOException {
+    output.writeInt(blockCount);
+    CRC32C copied = new CRC32C();
+    for (long offset = 0; offset < byteCount; offset += COPY_BYTES) {
+      byte[] bytes = readBytes(offset, (int) Math.min(COPY_BYTES, byteCount - offset));
+      copied.update(bytes);
+      output.write(bytes);
+    }
+    if (copied.getValue() != checksum.getValue()) {
+      throw new IOException("checksum mismatch in the temporary file of encrypted backups");
+    }
+  }
+
+  void readBlocks(DataInputStream input) throws IOException {
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      addBackups(BLOCK.decode(input.readNBytes(input.readInt())).backups());
+    }
+  }
+
+  void clear() {
+    if (buffer != null) {
+      buffer.close();
+    }
+    buffer = null;
+    offsets = new long[0];
+    checksum.reset();
+    byteCount = 0;
+    blockCount = 0;
+  }
+
+  private List<Command.Backup> readBlock(long offset) {
+    int length = ByteBuffer.wrap(readBytes(offset - Integer.BYTES, Integer.BYTES)).getInt();
+    return BLOCK.decode(readBytes(offset, length)).backups();
+  }
+
+  private byte[] readBytes(long offset, int length) {
+    return Objects.requireNonNull(buffer).read(offset, length);
+  }
+}

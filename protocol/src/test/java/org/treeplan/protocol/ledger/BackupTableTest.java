@@ -1,0 +1,100 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.message.Command;
+
+class BackupTableTest {
+  private final BackupTable table = new BackupTable(FakeBuffer::new);
+  private int openBufferCount;
+  private boolean isCorrupt;
+
+  @Test
+  void returnsOnlyTheRequestedBackupsAfterASnapshot() throws IOException {
+    table.addBackups(createBackups(7, 8, 9));
+    table.addBackups(createBackups(0, 1));
+    BackupTable loaded = new BackupTable(HeapBuffer::new);
+    loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
+    assertThat(loaded.getBackups(new int[] {0, 2, 7, 9, 1000}))
+        .usingRecursiveFieldByFieldElementComparator()
+        .containsExactlyInAnyOrderElementsOf(createBackups(0, 7, 9));
+  }
+
+  @Test
+  void storesARepeatedBackupOnce() throws IOException {
+    table.addBackups(createBackups(1, 2));
+    table.addBackups(createBackups(2, 3, 3));
+    byte[] expected = writeBlocks();
+    table.addBackups(createBackups(1, 3));
+    assertThat(writeBlocks()).isEqualTo(expected);
+    assertThat(table.getBackups(new int[] {1, 2, 3})).hasSize(3);
+  }
+
+  @Test
+  void holdsABufferOnlyWhileItHasBackups() throws IOException {
+    byte[] expected = writeBlocks();
+    assertThat(openBufferCount).isZero();
+    table.addBackups(createBackups(1));
+    table.clear();
+    assertThat(openBufferCount).isZero();
+    assertThat(table.getBackups(new int[] {1})).isEmpty();
+    assertThat(writeBlocks()).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesToSnapshotACorruptBuffer() {
+    table.addBackups(createBackups(1));
+    isCorrupt = true;
+    assertThatThrownBy(this::writeBlocks).hasMessageContaining("checksum mismatch");
+  }
+
+  private byte[] writeBlocks() throws IOException {
+    var output = new ByteArrayOutputStream();
+    table.writeBlocks(new DataOutputStream(output));
+    return output.toByteArray();
+  }
+
+  /** Five of these backups exceed one copy buffer. */
+  private static List<Command.Backup> createBackups(int... agents) {
+    return Arrays.stream(agents)
+        .mapToObj(
+            agent -> {
+              byte[] ciphertext = new byte[60_000];
+              Arrays.fill(ciphertext, (byte) agent);
+              return new Command.Backup(agent, ciphertext);
+            })
+        .toList();
+  }
+
+  private final class FakeBuffer implements AppendBuffer {
+    private final HeapBuffer delegate = new HeapBuffer();
+
+    FakeBuffer() {
+      openBufferCount++;
+    }
+
+    @Override
+    public void append(byte[] bytes) {
+      delegate.append(bytes);
+    }
+
+    @Override
+    public byte[] read(long offset, int length) {
+      return isCorrupt ? new byte[length] : delegate.read(offset, length);
+    }
+
+    @Override
+    public void close() {
+      openBufferCount--;
+    }
+  }
+}
