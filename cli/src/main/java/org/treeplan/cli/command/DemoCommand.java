@@ -33,7 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Arguments.requireRange("--agents", agentCount, 1, GenerateCommand.MAX_AGENT_COUNT);
+    Arguments.requireRange("--agents", agentCount, 1, PopulationOptions.MAX_AGENT_COUNT);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       ProgressLog.printStep("Generating " + agentCount + " homes");
       Path planDirectory = cleanup.createTemporaryDirectory();

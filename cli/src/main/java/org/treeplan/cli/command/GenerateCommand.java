@@ -8,12 +8,11 @@ import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.HostShare;
 import org.treeplan.core.validation.Arguments;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "generate", description = "Write synthetic homes as plan files in kW.")
 public final class GenerateCommand implements Callable<Integer> {
-  static final int MAX_AGENT_COUNT = 2_000_000;
-
   @Option(
       names = "--output",
       required = true,
@@ -21,17 +20,7 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Directory for the plan files. No file is overwritten.")
   private Path outputDirectory = Path.of("");
 
-  @Option(
-      names = "--agents",
-      paramLabel = "N",
-      description = "Size of the population (default: ${DEFAULT-VALUE}).")
-  private int agentCount = 40_000;
-
-  @Option(
-      names = "--seed",
-      paramLabel = "N",
-      description = "Seed of the population (default: ${DEFAULT-VALUE}).")
-  private long seed = 1;
+  @Mixin private PopulationOptions population = new PopulationOptions();
 
   @Option(
       names = "--hosts",
@@ -47,11 +36,12 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Arguments.requireRange("--agents", agentCount, 1, MAX_AGENT_COUNT);
+    int agentCount = population.getAgentCount();
     Arguments.requireRange("--hosts", hostCount, 1, agentCount);
     Arguments.requireRange("--host-index", hostIndex, 0, hostCount - 1);
     HostShare share = HostShare.of(agentCount, hostCount, hostIndex);
-    PlanFileWriter.writeHomes(outputDirectory, seed, IntStream.range(share.start(), share.end()));
+    PlanFileWriter.writeHomes(
+        outputDirectory, population.getSeed(), IntStream.range(share.start(), share.end()));
     System.out.printf(
         "Wrote the plan files of agents %s to %s in kW to %s%n",
         share.start(), share.end() - 1, outputDirectory);

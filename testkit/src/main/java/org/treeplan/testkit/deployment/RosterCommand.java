@@ -3,32 +3,23 @@ package org.treeplan.testkit.deployment;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.treeplan.cli.command.PopulationOptions;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "roster",
     description = "Print the homes of 'generate' with their daily energy, for 'init --csv'.")
 public final class RosterCommand implements Callable<Integer> {
-  @Option(
-      names = "--agents",
-      paramLabel = "N",
-      description = "Size of the population (default: ${DEFAULT-VALUE}).")
-  private int agentCount = 40_000;
-
-  @Option(
-      names = "--seed",
-      paramLabel = "N",
-      description = "Seed of the population (default: ${DEFAULT-VALUE}).")
-  private long seed = 1;
+  @Mixin private PopulationOptions population = new PopulationOptions();
 
   @Override
   public Integer call() {
     System.out.print(
-        IntStream.range(0, agentCount)
+        IntStream.range(0, population.getAgentCount())
             .parallel()
             .mapToObj(this::formatRow)
             .collect(Collectors.joining("\n", "agent_id,daily_kwh\n", "\n")));
@@ -36,7 +27,7 @@ public final class RosterCommand implements Callable<Integer> {
   }
 
   private String formatRow(int index) {
-    PlanSet plans = HomeGenerator.generateHome(seed, index);
+    PlanSet plans = HomeGenerator.generateHome(population.getSeed(), index);
     return index
         + ","
         + StandardProfile.estimateDailyWattHours(plans.getWatts(plans.getDefaultIndex())) / 1000;
