@@ -8,7 +8,6 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.io.EndPoint;
@@ -51,21 +50,12 @@ public final class HttpServer implements Closeable {
               config.http.prefer405over404 = true;
               config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
               configureJetty(config, address, sslContext);
-              registerCommonRoutes(config.routes, api);
-              api.registerRoutes(config.routes);
+              registerRoutes(config.routes, api);
             }));
   }
 
   public int getPort() {
     return javalin.port();
-  }
-
-  /** Returns every route in the form {@code GET /v1/runs/{id}}. */
-  public List<String> listRoutes() {
-    return javalin.unsafe.internalRouter.allHttpHandlers().stream()
-        .filter(route -> route.endpoint.method.isHttpMethod())
-        .map(route -> route.endpoint.method.name() + " " + route.endpoint.path)
-        .toList();
   }
 
   @Override
@@ -111,7 +101,7 @@ public final class HttpServer implements Closeable {
         });
   }
 
-  private static void registerCommonRoutes(RoutesConfig routes, HttpApi api) {
+  static void registerRoutes(RoutesConfig routes, HttpApi api) {
     routes.exception(Exception.class, Problem::sendError);
     routes.exception(HttpResponseException.class, Problem::sendError);
     routes.before(
@@ -127,5 +117,6 @@ public final class HttpServer implements Closeable {
             context
                 .contentType("application/yaml; charset=utf-8")
                 .result(Resources.readText(api.getOpenApiResource())));
+    api.registerRoutes(routes);
   }
 }

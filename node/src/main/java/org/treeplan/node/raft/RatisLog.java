@@ -50,7 +50,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final BarrierBatcher<Receipt> barriers;
   private final Executor callbackExecutor = createExecutor("raft-callback", CALLBACK_THREAD_COUNT);
   private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
-  private final CompletableFuture<@Nullable Void> ready = new CompletableFuture<>();
   private final CompletableFuture<IOException> failure = new CompletableFuture<>();
   private final Thread supervisor = new Thread(this::superviseReplica, "raft-supervisor");
   private volatile boolean closed;
@@ -134,11 +133,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   public boolean isLeader() {
     return !closed && replica.getRole() == ReplicaHealth.Role.LEADER;
-  }
-
-  /** Completes once this replica has passed its first read barrier; fails if it stops before. */
-  public CompletableFuture<@Nullable Void> awaitReady() {
-    return ready;
   }
 
   /** Completes when a fatal error has stopped the replica. The process should then exit. */
@@ -231,9 +225,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       StateMachineAdapter stateMachine = replica.getStateMachine();
       while (!replica.getFailure().isDone()) {
         replica.requireAlive();
-        if (!ready.isDone()) {
-          var unused = awaitReadBarrier().thenRun(() -> ready.complete(null));
-        }
         if (policy.isSnapshotDue(
                 stateMachine.getBytesSinceSnapshot(),
                 stateMachine.getStateMachineStorage().getSnapshotBytes())
@@ -251,7 +242,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         new IOException(
             "Ledger replica " + config.replicaIndex() + " " + getHealth().detail(),
             replica.getFailure().join());
-    ready.completeExceptionally(error);
     if (!closed) {
       LOG.error("{}", error.getMessage(), error.getCause());
       var unused = failure.completeAsync(() -> error, callbackExecutor);

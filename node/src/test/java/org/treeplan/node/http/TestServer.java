@@ -3,6 +3,7 @@ package org.treeplan.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.Javalin;
 import io.swagger.v3.oas.models.OpenAPI;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ import org.treeplan.node.tls.Tls;
 public final class TestServer implements AutoCloseable {
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.create();
 
+  private final HttpApi api;
   private final HttpServer server;
   private final HttpClient client =
       HttpClient.newBuilder()
@@ -29,6 +31,7 @@ public final class TestServer implements AutoCloseable {
           .build();
 
   public TestServer(HttpApi api) {
+    this.api = api;
     server =
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -66,8 +69,17 @@ public final class TestServer implements AutoCloseable {
                 item.readOperationsMap()
                     .keySet()
                     .forEach(method -> documented.add(method + " " + path)));
-    assertThat(documented).containsExactlyInAnyOrderElementsOf(server.listRoutes());
+    assertThat(documented).containsExactlyInAnyOrderElementsOf(listRoutes());
     return result.getOpenAPI();
+  }
+
+  /** Returns every route in the form {@code GET /v1/runs/{id}}. */
+  private List<String> listRoutes() {
+    Javalin javalin = Javalin.create(config -> HttpServer.registerRoutes(config.routes, api));
+    return javalin.unsafe.internalRouter.allHttpHandlers().stream()
+        .filter(route -> route.endpoint.method.isHttpMethod())
+        .map(route -> route.endpoint.method.name() + " " + route.endpoint.path)
+        .toList();
   }
 
   /** Asserts status 200 and returns the body. */

@@ -31,7 +31,6 @@ class RatisLogTest {
     try (var cluster = new TestCluster(directory, 3)) {
       cluster.startReplicas();
       for (int index = 0; index < 3; index++) {
-        cluster.getLog(index).awaitReady().get();
         long beforeMillis = System.currentTimeMillis();
         cluster.commitCommands(index);
         cluster.assertConfirmedCommands();
