@@ -2,7 +2,6 @@ package org.treeplan.protocol.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -10,44 +9,8 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.runtime.Network;
-import org.treeplan.protocol.runtime.Scheduler;
 
 class LedgerClientTest {
-  private static final class FakeNode implements Scheduler, Network<Message> {
-    final List<Integer> peers = new ArrayList<>();
-    long lastRequestId;
-    long retryDelayNanos;
-    Runnable retry = () -> {};
-
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      retryDelayNanos = delayNanos;
-      retry = task;
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public void send(int peer, Message message) {
-      peers.add(peer);
-      lastRequestId = ((Message.LedgerRequest) message).id();
-    }
-
-    @Override
-    public List<Integer> getReplicas() {
-      return List.of(-1, -2, -3);
-    }
-  }
-
   private final FakeNode node = new FakeNode();
   private final LedgerClient client = new LedgerClient(node, node, new SplittableRandom(1));
 
@@ -66,7 +29,8 @@ class LedgerClientTest {
     node.retry.run();
     int firstReplica = node.peers.get(0);
     int secondReplica = node.peers.get(1);
-    client.receive(secondReplica, new Message.LedgerResponse(node.lastRequestId, new Reply.Done()));
+    client.receive(
+        secondReplica, new Message.LedgerResponse(node.getLastRequest().id(), new Reply.Done()));
     client.call(new Query.GetProgress(1), reply -> {});
     client.call(new Query.GetHosts(new int[] {0}), reply -> {});
 
