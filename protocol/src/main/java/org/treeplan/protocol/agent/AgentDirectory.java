@@ -11,7 +11,7 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.Scheduler;
 
-/** Looks up public keys at the ledger, combining the lookups of a short interval into one query. */
+/** Looks up public keys at the ledger, combining the lookups of a short interval. */
 public final class AgentDirectory {
   private static final long BATCH_INTERVAL_NANOS = 100_000_000;
 
@@ -32,10 +32,13 @@ public final class AgentDirectory {
       batchResult =
           CompletableFuture.supplyAsync(
                   this::takeBatch, task -> scheduler.schedule(BATCH_INTERVAL_NANOS, task))
-              .thenCompose(query -> ledger.fetch(query, Reply.Agents.class))
+              .thenCompose(
+                  agents ->
+                      ledger.fetchPages(
+                          agents, Query.GetAgents::new, Reply.Agents.class, Reply.Agents::agents))
               .thenApply(
-                  reply ->
-                      reply.agents().stream()
+                  agents ->
+                      agents.stream()
                           .collect(Collectors.toMap(Reply.PublicAgent::number, agent -> agent)));
     }
     batch.addAll(numbers);
@@ -44,9 +47,9 @@ public final class AgentDirectory {
             numbers.stream().map(number -> Objects.requireNonNull(agents.get(number))).toList());
   }
 
-  private Query takeBatch() {
-    Query query = new Query.GetAgents(batch.stream().mapToInt(Integer::intValue).toArray());
+  private int[] takeBatch() {
+    int[] numbers = batch.stream().mapToInt(Integer::intValue).toArray();
     batch.clear();
-    return query;
+    return numbers;
   }
 }

@@ -1,11 +1,14 @@
 package org.treeplan.protocol.agent;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -71,6 +74,26 @@ public final class LedgerClient {
           }
         });
     return result;
+  }
+
+  /** Looks up {@code numbers} in consecutive queries of at most {@link Query#MAX_LOOKUP_COUNT}. */
+  public <R extends Reply, T> CompletableFuture<List<T>> fetchPages(
+      int[] numbers,
+      Function<int[], Query> createQuery,
+      Class<R> replyType,
+      Function<R, List<T>> getItems) {
+    List<T> items = new ArrayList<>();
+    CompletableFuture<?> fetched = CompletableFuture.completedFuture(items);
+    for (int first = 0; first < numbers.length; first += Query.MAX_LOOKUP_COUNT) {
+      int end = Math.min(numbers.length, first + Query.MAX_LOOKUP_COUNT);
+      Query query = createQuery.apply(Arrays.copyOfRange(numbers, first, end));
+      fetched =
+          fetched
+              .thenCompose(unused -> fetch(query, replyType))
+              .thenApply(getItems)
+              .thenAccept(items::addAll);
+    }
+    return fetched.thenApply(unused -> items);
   }
 
   public void receive(int replica, Message.LedgerResponse response) {

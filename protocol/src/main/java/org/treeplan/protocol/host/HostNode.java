@@ -105,8 +105,8 @@ public final class HostNode implements HostQueries {
   }
 
   public CompletableFuture<List<HostRecord>> findHosts(int[] hosts) {
-    return callOnScheduler(() -> ledger.fetch(new Query.GetHosts(hosts), Reply.Hosts.class))
-        .thenApply(Reply.Hosts::hosts);
+    return callOnScheduler(
+        () -> ledger.fetchPages(hosts, Query.GetHosts::new, Reply.Hosts.class, Reply.Hosts::hosts));
   }
 
   @Override

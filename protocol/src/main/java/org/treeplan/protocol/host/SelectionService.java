@@ -1,8 +1,8 @@
 package org.treeplan.protocol.host;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +34,6 @@ final class SelectionService {
   private final LedgerClient ledger;
   private final PlanSource plans;
   private final Map<Integer, AgentIdentity> identities = new HashMap<>();
-  private final int[] agents;
   private final LruCache<Long, Map<Integer, SelectionReader>> readersByRun = new LruCache<>(1);
 
   /** Has an entry while a query is in flight, with the callers that arrived after it was sent. */
@@ -48,7 +47,6 @@ final class SelectionService {
     this.ledger = ledger;
     this.plans = plans;
     identities.forEach(identity -> this.identities.put(identity.getNumber(), identity));
-    agents = identities.stream().mapToInt(AgentIdentity::getNumber).sorted().toArray();
   }
 
   /**
@@ -138,7 +136,7 @@ final class SelectionService {
   private CompletableFuture<Resolved> fetchSelections(RoundSelector selector) {
     Optional<Resolved> cached = finalRound;
     return ledger
-        .fetch(new Query.GetTokens(selector, agents, cached.map(Resolved::run)), Reply.class)
+        .fetch(new Query.GetTokens(selector, cached.map(Resolved::run)), Reply.class)
         .thenCompose(
             reply ->
                 reply instanceof Reply.Tokens tokens
@@ -161,27 +159,34 @@ final class SelectionService {
   }
 
   private CompletableFuture<Resolved> resolveTokens(Reply.Tokens round) {
-    Selection[] selections = new Selection[round.agents().length];
-    Arrays.setAll(
-        selections,
-        i ->
-            getReader(round.run(), round.request(), round.agents()[i])
+    Map<Integer, Selection> selections = new LinkedHashMap<>();
+    for (int i = 0; i < round.agents().length; i++) {
+      int agent = round.agents()[i];
+      if (identities.containsKey(agent)) {
+        selections.put(
+            agent,
+            getReader(round.run(), round.request(), agent)
                 .resolve(round.tokens().get(i), round.dailyWattHours()[i]));
+      }
+    }
     int[] unresolved =
-        Arrays.stream(selections)
+        selections.values().stream()
             .filter(selection -> round.isFinal() && selection.kind() == Selection.Kind.UNRESOLVED)
             .mapToInt(Selection::agent)
             .toArray();
-    CompletableFuture<Reply.Backups> stored =
-        unresolved.length == 0
-            ? CompletableFuture.completedFuture(new Reply.Backups(List.of()))
-            : ledger.fetch(new Query.GetBackups(round.run(), unresolved), Reply.Backups.class);
+    CompletableFuture<List<Command.Backup>> stored =
+        ledger.fetchPages(
+            unresolved,
+            page -> new Query.GetBackups(round.run(), page),
+            Reply.Backups.class,
+            Reply.Backups::backups);
     return stored.thenApply(
-        reply -> {
-          for (Command.Backup backup : reply.backups()) {
-            selections[Arrays.binarySearch(round.agents(), backup.agent())] =
+        backups -> {
+          for (Command.Backup backup : backups) {
+            selections.put(
+                backup.agent(),
                 getReader(round.run(), round.request(), backup.agent())
-                    .decryptBackup(backup.ciphertext());
+                    .decryptBackup(backup.ciphertext()));
           }
           return new Resolved(
               round.run(),
@@ -190,7 +195,7 @@ final class SelectionService {
                   round.request(),
                   round.round(),
                   round.isFinal(),
-                  List.of(selections)));
+                  List.copyOf(selections.values())));
         });
   }
 

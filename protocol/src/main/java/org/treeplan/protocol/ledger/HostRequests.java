@@ -1,9 +1,9 @@
 package org.treeplan.protocol.ledger;
 
 import static org.treeplan.protocol.runtime.RefusedException.Reason.FORBIDDEN;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -38,6 +38,11 @@ final class HostRequests {
   }
 
   CompletableFuture<Reply> serveRequest(int host, Request request) {
+    if (countLookups(request) > Query.MAX_LOOKUP_COUNT) {
+      return CompletableFuture.completedFuture(
+          new Reply.Refused(
+              INVALID, "the query exceeds the limit of " + Query.MAX_LOOKUP_COUNT + " numbers"));
+    }
     if (request instanceof Query.Linearizable query) {
       return ledger.read(unused -> answerQuery(host, query));
     }
@@ -46,6 +51,16 @@ final class HostRequests {
     }
     return readLocalFirst(() -> authorizeCommand(host, (Command) request))
         .thenCompose(ledger::execute);
+  }
+
+  private static int countLookups(Request request) {
+    if (request instanceof Query.GetAgents query) {
+      return query.agents().length;
+    }
+    if (request instanceof Query.GetBackups query) {
+      return query.agents().length;
+    }
+    return request instanceof Query.GetHosts query ? query.hosts().length : 0;
   }
 
   /** A refusal may be due to a stale local state, so it counts only after a read barrier. */
@@ -146,13 +161,11 @@ final class HostRequests {
       return new Reply.Done();
     }
     RosterIndex roster = rosters.getRoster(spec);
-    List<AgentRecord> agents =
-        Arrays.stream(query.agents())
+    int[] numbers =
+        state
+            .readRegistry(registry -> registry.streamAgentNumbers(host))
             .filter(agent -> roster.findIndex(agent) >= 0)
-            .mapToObj(this::getAgent)
-            .filter(agent -> agent.host() == host)
-            .toList();
-    int[] numbers = agents.stream().mapToInt(AgentRecord::number).toArray();
+            .toArray();
     return new Reply.Tokens(
         spec.key(),
         spec.id(),
@@ -160,7 +173,10 @@ final class HostRequests {
         round.number(),
         round.isFinal(),
         numbers,
-        agents.stream().mapToLong(AgentRecord::dailyWattHours).toArray(),
+        Arrays.stream(numbers)
+            .mapToObj(this::getAgent)
+            .mapToLong(AgentRecord::dailyWattHours)
+            .toArray(),
         run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray()));
   }
 

@@ -4,6 +4,9 @@ import java.util.Optional;
 
 /** A host's read of the ledger. Agents are named by agent number. */
 public sealed interface Query extends Request {
+  /** The most agent or host numbers in one query. It bounds the memory of a pending reply. */
+  int MAX_LOOKUP_COUNT = 4096;
+
   /** A query that waits for a read barrier. The others are served from one replica's state. */
   sealed interface Linearizable extends Query {}
 
@@ -18,10 +21,10 @@ public sealed interface Query extends Request {
   record GetRootState(long run) implements Linearizable {}
 
   /**
-   * The reply is {@link Reply.Done} if {@code selector} names the final round of {@code cachedRun}.
+   * Asks for the tokens of the sender's agents. The reply is {@link Reply.Done} if {@code selector}
+   * names the final round of {@code cachedRun}.
    */
-  record GetTokens(RoundSelector selector, int[] agents, Optional<Long> cachedRun)
-      implements Linearizable {}
+  record GetTokens(RoundSelector selector, Optional<Long> cachedRun) implements Linearizable {}
 
   record GetJoin(long run, int agent) implements Linearizable {}
 

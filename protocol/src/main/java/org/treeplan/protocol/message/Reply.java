@@ -52,7 +52,7 @@ public sealed interface Reply {
       TreeHealth lastHealth)
       implements Reply {}
 
-  /** The tokens of those queried agents that are on the run's roster. */
+  /** The tokens of the host's agents that are on the run's roster. */
   record Tokens(
       long run,
       String runId,

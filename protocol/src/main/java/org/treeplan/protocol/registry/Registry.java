@@ -150,6 +150,12 @@ public final class Registry {
         .toList();
   }
 
+  /** Returns the ascending agent numbers of an enrolled {@code host}, including removed ones. */
+  public IntStream streamAgentNumbers(int host) {
+    HostEntry entry = hosts.get(host);
+    return IntStream.range(entry.firstAgent(), entry.getEndAgent());
+  }
+
   public int getAgentCount() {
     return agentsById.size();
   }

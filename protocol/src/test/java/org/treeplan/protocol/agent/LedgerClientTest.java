@@ -2,8 +2,10 @@ package org.treeplan.protocol.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -21,6 +23,25 @@ class LedgerClientTest {
     client.call(new Command.StoreBackups(1, List.of()), reply -> {});
 
     assertThat(node.retryDelayNanos).isGreaterThan(10 * queryDelayNanos);
+  }
+
+  @Test
+  void splitsALargeLookupIntoConsecutiveQueries() {
+    int[] numbers = IntStream.rangeClosed(0, Query.MAX_LOOKUP_COUNT).toArray();
+    var result =
+        client.fetchPages(numbers, Query.GetAgents::new, Reply.Agents.class, Reply.Agents::agents);
+    for (int expectedSize : new int[] {Query.MAX_LOOKUP_COUNT, 1}) {
+      Message.LedgerRequest request = node.getLastRequest();
+      int[] page = ((Query.GetAgents) request.request()).agents();
+      assertThat(page).hasSize(expectedSize);
+      List<Reply.PublicAgent> agents =
+          Arrays.stream(page)
+              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], 0))
+              .toList();
+      client.receive(-1, new Message.LedgerResponse(request.id(), new Reply.Agents(agents)));
+    }
+    assertThat(result.getNow(List.of()).stream().mapToInt(Reply.PublicAgent::number).toArray())
+        .isEqualTo(numbers);
   }
 
   @Test

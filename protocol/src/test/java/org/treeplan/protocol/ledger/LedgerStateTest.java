@@ -230,6 +230,32 @@ class LedgerStateTest {
         .hasMessageContaining("may not send this OpenRun");
   }
 
+  @Test
+  void returnsOnlyTheTokensOfTheQueryingHost() {
+    HostRequests requests = new HostRequests(new Ledger(new LocalLog(), state), () -> nowMillis);
+    Query query =
+        new Query.GetTokens(
+            new Query.RoundSelector(RUN_ID, false, Optional.empty()), Optional.empty());
+    assertThat(((Reply.Tokens) requests.serveRequest(1, query).join()).agents())
+        .isEqualTo(IntStream.range(30, 60).toArray());
+  }
+
+  @Test
+  void refusesALookupAboveTheLimit() {
+    HostRequests requests = new HostRequests(new Ledger(new LocalLog(), state), () -> nowMillis);
+    int[] numbers = new int[Query.MAX_LOOKUP_COUNT + 1];
+    assertThat(
+            Stream.of(
+                    new Query.GetAgents(numbers),
+                    new Query.GetHosts(numbers),
+                    new Query.GetBackups(run, numbers))
+                .map(query -> requests.serveRequest(0, query).join()))
+        .hasOnlyElementsOfType(Reply.Refused.class);
+    assertThat(
+            requests.serveRequest(0, new Query.GetAgents(new int[Query.MAX_LOOKUP_COUNT])).join())
+        .isInstanceOf(Reply.Agents.class);
+  }
+
   private final class LocalLog implements ReplicatedLog {
     @Override
     public CompletableFuture<byte[]> append(byte[] command) {
