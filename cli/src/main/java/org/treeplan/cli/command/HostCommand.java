@@ -44,6 +44,7 @@ public final class HostCommand implements Callable<Integer> {
   private void importPlans(List<AgentConfig> agents, PlanStore store) throws IOException {
     for (LocalDate date : dates) {
       importDate(Objects.requireNonNull(planFiles), date, agents, store);
+      store.unloadIdleDates();
     }
   }
 

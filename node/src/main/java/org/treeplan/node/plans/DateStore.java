@@ -129,9 +129,13 @@ final class DateStore {
   /** Frees the memory of this date unless it was used since the previous call. */
   synchronized void unloadIfIdle() {
     if (!isRecentlyUsed) {
-      versionsByAgent = null;
+      unloadVersions();
     }
     isRecentlyUsed = false;
+  }
+
+  synchronized void unloadVersions() {
+    versionsByAgent = null;
   }
 
   /** Omits a file once its only agent has submitted again. */

@@ -35,6 +35,7 @@ public final class PlanStore implements PlanSource {
   private final Path directory;
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
+  private volatile String latestJoinDate = "";
 
   public PlanStore(Path directory) throws IOException {
     this.directory = directory;
@@ -59,6 +60,10 @@ public final class PlanStore implements PlanSource {
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date) {
+    if (date.compareTo(latestJoinDate) > 0) {
+      latestJoinDate = date;
+      unloadDatesBefore(LocalDate.parse(date).minusDays(1));
+    }
     return Optional.ofNullable(dates.get(date)).flatMap(store -> store.pinLatestVersion(agent));
   }
 
@@ -148,6 +153,16 @@ public final class PlanStore implements PlanSource {
         DurableFiles.deleteRecursively(path);
       }
     }
+  }
+
+  /** Bounds the heap when runs follow each other faster than {@link #unloadIdleDates} is called. */
+  private void unloadDatesBefore(LocalDate firstRetained) {
+    dates.forEach(
+        (date, store) -> {
+          if (LocalDate.parse(date).isBefore(firstRetained)) {
+            store.unloadVersions();
+          }
+        });
   }
 
   private synchronized DateStore openDate(String date) {

@@ -187,6 +187,16 @@ class PlanStoreTest {
   }
 
   @Test
+  void aJoinUnloadsTheDatesBeforeThePreviousDay() throws IOException {
+    submitPlans(1, 5);
+    PlanSet loaded = store.getVersions(1, DATE).get(0);
+    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(1).toString());
+    assertThat(store.getVersions(1, DATE).get(0)).isSameAs(loaded);
+    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(2).toString());
+    assertThat(store.getVersions(1, DATE).get(0)).isNotSameAs(loaded);
+  }
+
+  @Test
   void concurrentWritesAndUnloadsKeepEachNewestVersion() throws IOException {
     IntStream.range(0, 8)
         .parallel()
