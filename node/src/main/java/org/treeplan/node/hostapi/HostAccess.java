@@ -30,8 +30,11 @@ final class HostAccess {
 
   /** Returns the agent of the path parameter {@code agent}, or responds 401, 403 or 404. */
   AgentConfig authorizeAgent(Context context) {
-    int principal = authenticateRequest(context);
-    String id = context.pathParam("agent");
+    return authorizeAgent(Requests.getBearerToken(context), context.pathParam("agent"));
+  }
+
+  AgentConfig authorizeAgent(String token, String id) {
+    int principal = authenticateToken(token);
     AgentConfig agent = agentsById.get(id);
     if (principal != ALL_AGENTS && (agent == null || agent.number() != principal)) {
       throw new RefusedException(Reason.FORBIDDEN, "the token does not belong to agent " + id);
@@ -44,14 +47,13 @@ final class HostAccess {
 
   /** Responds 401 or 403 unless the request has the host's token. */
   void authorizeHost(Context context) {
-    if (authenticateRequest(context) != ALL_AGENTS) {
+    if (authenticateToken(Requests.getBearerToken(context)) != ALL_AGENTS) {
       throw new RefusedException(Reason.FORBIDDEN, "this route requires the host's token");
     }
   }
 
-  private int authenticateRequest(Context context) {
-    return Requests.authenticateBearer(
-        context,
-        token -> Optional.ofNullable(agentNumbersByToken.get(Fingerprints.hashToken(token))));
+  private int authenticateToken(String token) {
+    return Requests.requirePrincipal(
+        Optional.ofNullable(agentNumbersByToken.get(Fingerprints.hashToken(token))));
   }
 }

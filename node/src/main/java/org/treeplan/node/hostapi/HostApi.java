@@ -8,12 +8,14 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.protocol.host.HostQueries;
@@ -34,30 +36,41 @@ public final class HostApi implements HttpApi {
   private final HostConfig config;
   private final HostQueries host;
   private final PlanStore store;
+  private final HostAccess access;
+  private final SelectionRoutes selections;
 
   public HostApi(HostConfig config, HostQueries host, PlanStore store) {
     this.config = config;
     this.host = host;
     this.store = store;
+    access = new HostAccess(config);
+    selections = new SelectionRoutes(config.agents(), host, store);
   }
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    var access = new HostAccess(config);
     var plans = new PlanRoutes(config.cluster(), host, store);
-    var selections = new SelectionRoutes(config.agents(), host, store);
     routes.put(
         "/v1/agents/{agent}/plans/{date}",
         context -> plans.putPlans(context, access.authorizeAgent(context)));
-    routes.get(
-        "/v1/agents/{agent}/selection/{date}",
-        context -> selections.getSelection(context, access.authorizeAgent(context)));
     routes.get(
         "/v1/runs/{id}/selections",
         context -> {
           access.authorizeHost(context);
           selections.listSelections(context);
         });
+  }
+
+  @Override
+  public List<DirectRoute> createDirectRoutes() {
+    return List.of(
+        new DirectRoute(
+            "/v1/agents/{agent}/selection/{date}",
+            (token, parameters, executor) ->
+                selections.getSelection(
+                    access.authorizeAgent(token, Objects.requireNonNull(parameters.get("agent"))),
+                    Objects.requireNonNull(parameters.get("date")),
+                    executor)));
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +70,9 @@ final class SelectionRoutes {
     this.store = store;
   }
 
-  void getSelection(Context context, AgentConfig agent) {
-    String date = Requests.parseDate("date", context.pathParam("date")).toString();
-    streamJson(context, host.getSelectionsForDate(date), round -> describeSelection(agent, round));
+  CompletableFuture<SelectedPlan> getSelection(AgentConfig agent, String date, Executor executor) {
+    var query = host.getSelectionsForDate(Requests.parseDate("date", date).toString());
+    return query.handleAsync((round, error) -> describeSelection(agent, query.join()), executor);
   }
 
   void listSelections(Context context) {

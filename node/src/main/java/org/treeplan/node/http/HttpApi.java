@@ -2,12 +2,17 @@ package org.treeplan.node.http;
 
 import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes, health and metrics that an {@link HttpServer} serves. */
 public interface HttpApi {
   /** Adds the routes. Each handler authenticates through {@link Requests#authenticateBearer}. */
   void registerRoutes(RoutesConfig routes);
+
+  default List<DirectRoute> createDirectRoutes() {
+    return List.of();
+  }
 
   /** Returns the absolute class path name of the document served at {@code /openapi.yaml}. */
   String getOpenApiResource();

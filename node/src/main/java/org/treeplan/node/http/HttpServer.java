@@ -8,10 +8,12 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -26,6 +28,8 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
  */
 public final class HttpServer implements Closeable {
   static final Key<Executor> EXECUTOR = new Key<>("executor");
+  static final Map<String, String> COMMON_HEADERS =
+      Map.of("Cache-Control", "no-store", "X-Content-Type-Options", "nosniff");
 
   private static final int MIN_THREADS = 2;
   private static final int MAX_THREADS = 16;
@@ -50,6 +54,11 @@ public final class HttpServer implements Closeable {
               config.http.prefer405over404 = true;
               config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
               configureJetty(config, address, sslContext);
+              // Javalin appends its own handler to a sequence.
+              config.jetty.modifyServer(
+                  server ->
+                      server.setHandler(
+                          new Handler.Sequence(api.createDirectRoutes().toArray(Handler[]::new))));
               registerRoutes(config.routes, api);
             }));
   }
@@ -104,11 +113,7 @@ public final class HttpServer implements Closeable {
   static void registerRoutes(RoutesConfig routes, HttpApi api) {
     routes.exception(Exception.class, Problem::sendError);
     routes.exception(HttpResponseException.class, Problem::sendError);
-    routes.before(
-        context ->
-            context
-                .header("Cache-Control", "no-store")
-                .header("X-Content-Type-Options", "nosniff"));
+    routes.before(context -> COMMON_HEADERS.forEach(context::header));
     routes.get("/health", context -> Requests.sendJson(context, api.checkHealth()));
     routes.get("/metrics", new MetricsHandler(api));
     routes.get(

@@ -7,6 +7,7 @@ import io.javalin.http.HttpStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -17,24 +18,37 @@ public record Problem(String type, String title, int status, String detail) {
 
   /** Responds with the problem that corresponds to {@code error}. */
   static void sendError(Throwable error, Context context) {
+    Problem problem = of(error, context.method() + " " + context.path());
+    problem.putHeaders(context::header);
+    context.status(problem.status()).result(Json.format(problem).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Logs an unexpected {@code error} together with {@code route}. */
+  static Problem of(Throwable error, String route) {
     if ((error instanceof CompletionException || error instanceof ExecutionException)
         && error.getCause() != null) {
-      sendError(error.getCause(), context);
-    } else if (error instanceof RefusedException refusal) {
-      sendProblem(context, getStatus(refusal.getReason()), refusal.getMessage());
-    } else if (error instanceof HttpResponseException response) {
-      sendProblem(
-          context,
-          HttpStatus.forStatus(response.getStatus()),
-          String.valueOf(response.getMessage()));
-    } else {
-      LOG.error(
-          "{} {} failed; report this stack trace as a bug",
-          context.method(),
-          context.path(),
-          error);
-      sendProblem(
-          context, HttpStatus.INTERNAL_SERVER_ERROR, "internal error; see the server's log");
+      return of(error.getCause(), route);
+    }
+    if (error instanceof RefusedException refusal) {
+      return of(getStatus(refusal.getReason()), refusal.getMessage());
+    }
+    if (error instanceof HttpResponseException response) {
+      return of(HttpStatus.forStatus(response.getStatus()), String.valueOf(response.getMessage()));
+    }
+    LOG.error("{} failed; report this stack trace as a bug", route, error);
+    return of(HttpStatus.INTERNAL_SERVER_ERROR, "internal error; see the server's log");
+  }
+
+  private static Problem of(HttpStatus status, String detail) {
+    return new Problem("about:blank", status.getMessage(), status.getCode(), detail);
+  }
+
+  void putHeaders(BiConsumer<String, String> headers) {
+    headers.accept(Header.CONTENT_TYPE, "application/problem+json");
+    if (status == HttpStatus.UNAUTHORIZED.getCode()) {
+      headers.accept(Header.WWW_AUTHENTICATE, "Bearer");
+    } else if (status == HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
+      headers.accept(Header.RETRY_AFTER, "1");
     }
   }
 
@@ -46,19 +60,5 @@ public record Problem(String type, String title, int status, String detail) {
       case CONFLICT -> HttpStatus.CONFLICT;
       case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
     };
-  }
-
-  private static void sendProblem(Context context, HttpStatus status, String detail) {
-    if (status == HttpStatus.UNAUTHORIZED) {
-      context.header(Header.WWW_AUTHENTICATE, "Bearer");
-    } else if (status == HttpStatus.SERVICE_UNAVAILABLE) {
-      context.header(Header.RETRY_AFTER, "1");
-    }
-    context
-        .status(status)
-        .contentType("application/problem+json")
-        .result(
-            Json.format(new Problem("about:blank", status.getMessage(), status.getCode(), detail))
-                .getBytes(StandardCharsets.UTF_8));
   }
 }

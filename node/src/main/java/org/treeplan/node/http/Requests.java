@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -40,7 +41,10 @@ public final class Requests {
 
   /** Returns the bearer token, or responds 401 if there is none. */
   public static String getBearerToken(Context context) {
-    String header = context.header(Header.AUTHORIZATION);
+    return parseBearerToken(context.header(Header.AUTHORIZATION));
+  }
+
+  static String parseBearerToken(@Nullable String header) {
     if (header == null
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       throw new UnauthorizedResponse("the header 'Authorization: Bearer <token>' is missing");

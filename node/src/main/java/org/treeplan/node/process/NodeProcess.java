@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.HttpServer;
 import org.treeplan.node.tls.Certificates;
@@ -86,6 +88,11 @@ public final class NodeProcess implements AutoCloseable {
           public void registerRoutes(RoutesConfig routes) {
             api.registerRoutes(routes);
             extraRoutes.accept(routes);
+          }
+
+          @Override
+          public List<DirectRoute> createDirectRoutes() {
+            return api.createDirectRoutes();
           }
 
           @Override

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Tls;
@@ -76,9 +77,12 @@ public final class TestServer implements AutoCloseable {
   /** Returns every route in the form {@code GET /v1/runs/{id}}. */
   private List<String> listRoutes() {
     Javalin javalin = Javalin.create(config -> HttpServer.registerRoutes(config.routes, api));
-    return javalin.unsafe.internalRouter.allHttpHandlers().stream()
-        .filter(route -> route.endpoint.method.isHttpMethod())
-        .map(route -> route.endpoint.method.name() + " " + route.endpoint.path)
+    Stream<String> servletRoutes =
+        javalin.unsafe.internalRouter.allHttpHandlers().stream()
+            .filter(route -> route.endpoint.method.isHttpMethod())
+            .map(route -> route.endpoint.method.name() + " " + route.endpoint.path);
+    return Stream.concat(
+            servletRoutes, api.createDirectRoutes().stream().map(DirectRoute::toString))
         .toList();
   }
 
