@@ -94,7 +94,7 @@ public final class HostProcess {
                 linkFaults));
     HostEnvironment environment =
         new HostEnvironment(
-            scheduler, transport, new KeystreamRandom(), store, agentFaults, new TopologyCache());
+            scheduler, transport, new KeystreamRandom(), store, agentFaults, TopologyCache::new);
     BinaryOperator<byte[]> keyAgreement = NativeKeyAgreement.createFunction();
     HostNode node =
         new HostNode(

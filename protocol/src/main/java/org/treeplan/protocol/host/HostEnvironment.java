@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Message;
@@ -12,6 +13,7 @@ import org.treeplan.protocol.runtime.Scheduler;
  * All that a {@link HostNode} takes from its process or from the simulator.
  *
  * @param random must be cryptographically secure outside the simulator
+ * @param topologies called once per run, so that a cache need not outlive its run
  */
 public record HostEnvironment(
     Scheduler scheduler,
@@ -19,4 +21,4 @@ public record HostEnvironment(
     RandomGenerator random,
     PlanSource plans,
     AgentFaults faults,
-    TopologyCache topologies) {}
+    Supplier<TopologyCache> topologies) {}

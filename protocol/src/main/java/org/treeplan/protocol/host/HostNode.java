@@ -226,7 +226,7 @@ public final class HostNode implements HostQueries {
   private void finishLoading(long key, Reply reply) {
     List<Consumer<HostedRun>> queued = Objects.requireNonNull(loadingRuns.remove(key));
     if (reply instanceof Reply.Spec loaded) {
-      TopologyCache topologies = environment.topologies();
+      TopologyCache topologies = environment.topologies().get();
       RunContext context =
           new RunContext(
               loaded.spec(),

@@ -60,7 +60,7 @@ class HostedRunTest {
             new SplittableRandom(1),
             (agent, date) -> List.of(),
             recorder,
-            new TopologyCache()),
+            TopologyCache::new),
         0,
         List.of(new AgentIdentity(0, new byte[AgentIdentity.SECRET_BYTES], 1, Keys::agreeSecret)));
   }

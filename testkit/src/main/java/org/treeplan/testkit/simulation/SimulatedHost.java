@@ -37,7 +37,7 @@ public final class SimulatedHost extends Machine {
             simulation.getRandom().split(),
             disk,
             simulation.getAgentFaults(),
-            simulation.getTopologies());
+            simulation::getTopologies);
     node =
         new HostNode(
             environment,
