@@ -167,7 +167,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     .toList());
   }
 
-  /** Makes every replica write a snapshot at the same index, so that their delays overlap. */
+  /** Makes every replica write a snapshot at the same index, so that recovery can reuse it. */
   CompletableFuture<Receipt> requestSnapshot() {
     return router.submit(new Submission(EntryKind.SNAPSHOT, new byte[0]), Duration.ofMinutes(1));
   }

@@ -1,8 +1,9 @@
 package org.treeplan.node.raft;
 
 /**
- * Decides when the leader orders a snapshot. Writing one delays commands, so it waits for an idle
- * log unless the log has reached its size limit. Called from one thread, once per second.
+ * Decides when the leader orders a snapshot. Writing one competes with the log for the disk, so it
+ * waits for an idle log unless the log has reached its size limit. Called from one thread, once per
+ * second.
  */
 final class SnapshotPolicy {
   private static final long IDLE_LIMIT_BYTES = 16 << 20;

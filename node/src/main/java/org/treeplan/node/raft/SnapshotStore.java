@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
@@ -22,16 +21,18 @@ import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
 /**
- * Stores snapshots in three steps: the state machine thread writes one to the page cache, a
- * background thread syncs it, and the state machine thread publishes it by renaming.
+ * Stores snapshots in three steps: the state machine thread captures one, a background thread
+ * writes and syncs it, and the state machine thread publishes it by renaming.
  */
 final class SnapshotStore extends SimpleStateMachineStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
   private static final int BUFFER_BYTES = 1 << 16;
 
+  private record Capture(ReplicatedLog.Snapshot snapshot, LogPosition position) {}
+
   private final LogDirectory log;
   private final Path stagingDirectory;
-  private final AtomicReference<@Nullable Path> writtenFile = new AtomicReference<>();
+  private volatile @Nullable Capture unwrittenCapture;
   private volatile @Nullable Path syncedFile;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile boolean awaitsReload;
@@ -60,29 +61,38 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     return latest == null ? 0 : latest.getFile().getPath().toFile().length();
   }
 
-  void writeSnapshot(ReplicatedLog.StateMachine state, LogPosition position) throws IOException {
+  /** Captures {@code state}, or returns false if the previous capture is not yet written. */
+  boolean captureSnapshot(ReplicatedLog.StateMachine state, LogPosition position) {
+    if (unwrittenCapture != null) {
+      return false;
+    }
+    unwrittenCapture = new Capture(state.captureSnapshot(), position);
+    return true;
+  }
+
+  private Path writeSnapshot(ReplicatedLog.Snapshot snapshot, LogPosition position)
+      throws IOException {
     long startNanos = System.nanoTime();
     Path file =
         Files.createDirectories(stagingDirectory)
             .resolve(getSnapshotFileName(position.term(), position.index()));
     try (var output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES)) {
-      state.writeSnapshot(output);
+      snapshot.writeTo(output);
     }
     LOG.info(
         "Wrote a snapshot of {} bytes at index {} in {} ms",
         Files.size(file),
         position.index(),
         (System.nanoTime() - startNanos) / 1_000_000);
-    Path superseded = writtenFile.getAndSet(file);
-    if (superseded != null) {
-      Files.delete(superseded);
-    }
+    return file;
   }
 
-  /** Syncs a written snapshot, and returns whether one is ready for {@link #publishSnapshot}. */
+  /** Stores a captured snapshot, and returns whether one is ready for {@link #publishSnapshot}. */
   boolean syncSnapshot() throws IOException {
-    Path file = syncedFile == null ? writtenFile.getAndSet(null) : null;
-    if (file != null) {
+    Capture capture = unwrittenCapture;
+    if (capture != null && syncedFile == null) {
+      Path file = writeSnapshot(capture.snapshot(), capture.position());
+      unwrittenCapture = null;
       MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
       DurableFiles.syncFile(file);
       syncedFile = file;

@@ -101,10 +101,10 @@ final class StateMachineAdapter extends BaseStateMachine {
       byte[] payload = assemblePayload(envelope);
       Message reply = Message.EMPTY;
       if (payload != null) {
-        // A request that was resent during a long snapshot must not cause another one.
+        // A resent request must not cause another snapshot.
         if (envelope.kind() == EntryKind.SNAPSHOT
-            && bytesSinceSnapshot.get() >= snapshots.getSnapshotBytes() / 1000) {
-          snapshots.writeSnapshot(delegate, position);
+            && bytesSinceSnapshot.get() >= snapshots.getSnapshotBytes() / 1000
+            && snapshots.captureSnapshot(delegate, position)) {
           bytesSinceSnapshot.set(0);
         }
         byte[] result =
@@ -118,7 +118,7 @@ final class StateMachineAdapter extends BaseStateMachine {
       }
       updateLastAppliedTermIndex(position.term(), position.index());
       return CompletableFuture.completedFuture(reply);
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       failureHandler.accept(e);
       // A failed future would make Ratis continue with the next entry.
       throw new IllegalStateException("cannot apply the log entry at " + position, e);

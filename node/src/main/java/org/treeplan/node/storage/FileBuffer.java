@@ -12,6 +12,8 @@ public final class FileBuffer implements AppendBuffer {
   /** Not a channel, which an interrupt of any reader would close. */
   private final RandomAccessFile file;
 
+  private int referenceCount = 1;
+
   public FileBuffer(Path directory) {
     try {
       Path path = Files.createTempFile(directory, "buffer", null);
@@ -45,9 +47,16 @@ public final class FileBuffer implements AppendBuffer {
   }
 
   @Override
+  public synchronized void retain() {
+    referenceCount++;
+  }
+
+  @Override
   public synchronized void close() {
     try {
-      file.close();
+      if (--referenceCount == 0) {
+        file.close();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,12 +2,12 @@ package org.treeplan.node.raft;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.runtime.ReplicatedLog;
@@ -20,6 +20,10 @@ final class CommandSet implements ReplicatedLog.StateMachine {
       LedgerFormat.encodeCommand(new Command.MarkRestored());
 
   volatile boolean isRestored;
+
+  /** Writing a snapshot blocks until this completes. */
+  volatile CompletableFuture<Boolean> snapshotGate = CompletableFuture.completedFuture(true);
+
   private BitSet ids = new BitSet();
   private long leaderTimeMillis;
 
@@ -53,8 +57,12 @@ final class CommandSet implements ReplicatedLog.StateMachine {
   }
 
   @Override
-  public synchronized void writeSnapshot(OutputStream output) throws IOException {
-    output.write(ids.toByteArray());
+  public synchronized ReplicatedLog.Snapshot captureSnapshot() {
+    byte[] bytes = ids.toByteArray();
+    return output -> {
+      snapshotGate.join();
+      output.write(bytes);
+    };
   }
 
   @Override

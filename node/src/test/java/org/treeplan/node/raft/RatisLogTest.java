@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -25,6 +26,28 @@ import org.treeplan.protocol.runtime.RefusedException;
 @Timeout(120)
 class RatisLogTest {
   @TempDir Path directory;
+
+  @ClusterTest
+  void servesWhileASnapshotIsWritten() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      cluster.startReplicas();
+      cluster.commitCommands(0);
+      var gate = new CompletableFuture<Boolean>();
+      cluster.getState(0).snapshotGate = gate;
+      try {
+        cluster.getLog(0).requestSnapshot().get();
+        TestCluster.waitUntil(() -> gate.getNumberOfDependents() > 0);
+        cluster.commitCommands(0);
+        cluster.assertConfirmedCommands();
+      } finally {
+        gate.complete(true);
+      }
+      TestCluster.waitUntil(() -> cluster.listFiles(0, "snapshot").size() == 2);
+      cluster.stopReplicas();
+      cluster.startReplicas();
+      cluster.assertConfirmedCommands();
+    }
+  }
 
   @ClusterTest
   void everyReplicaAppendsAndReads() throws Exception {

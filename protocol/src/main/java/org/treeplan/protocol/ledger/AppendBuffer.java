@@ -9,7 +9,10 @@ public interface AppendBuffer extends AutoCloseable {
 
   byte[] read(long offset, int length);
 
-  /** Releases the storage. */
+  /** Adds a reference to the one that the creator holds. */
+  void retain();
+
+  /** Removes a reference. Removing the last one releases the storage. */
   @Override
   void close();
 }

@@ -10,15 +10,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.wire.Codec;
 
 /**
  * The encrypted backups of one run, about 400 bytes per agent. They are kept in an {@link
  * AppendBuffer} as the blocks of {@link LedgerFormat}, and the heap has one offset per agent. See
- * journal/0066-backup-load.md. Reads may be concurrent with each other, but not with a change.
+ * journal/0066-backup-load.md. Not thread-safe.
  */
 final class BackupTable {
   private static final Codec<Reply.Backups> BLOCK = Codec.of(Reply.Backups.class);
@@ -81,18 +83,25 @@ final class BackupTable {
         .toList();
   }
 
-  /** Throws if the buffer is corrupt, so that the damage cannot replace an intact snapshot. */
-  void writeBlocks(DataOutputStream output) throws IOException {
-    output.writeInt(blockCount);
-    CRC32C copied = new CRC32C();
-    for (long offset = 0; offset < byteCount; offset += COPY_BYTES) {
-      byte[] bytes = readBytes(offset, (int) Math.min(COPY_BYTES, byteCount - offset));
-      copied.update(bytes);
-      output.write(bytes);
-    }
-    if (copied.getValue() != checksum.getValue()) {
-      throw new IOException("checksum mismatch in the temporary file of encrypted backups");
-    }
+  /** Writing the result throws if the buffer is corrupt, so damage replaces no intact snapshot. */
+  ReplicatedLog.Snapshot captureBlocks() {
+    AppendBuffer source = buffer == null ? new HeapBuffer() : buffer;
+    source.retain();
+    int capturedBlockCount = blockCount;
+    long endOffset = byteCount;
+    long expectedChecksum = checksum.getValue();
+    return output -> {
+      new DataOutputStream(output).writeInt(capturedBlockCount);
+      var checked = new CheckedOutputStream(output, new CRC32C());
+      try (source) {
+        for (long offset = 0; offset < endOffset; offset += COPY_BYTES) {
+          checked.write(source.read(offset, (int) Math.min(COPY_BYTES, endOffset - offset)));
+        }
+      }
+      if (checked.getChecksum().getValue() != expectedChecksum) {
+        throw new IOException("checksum mismatch in the temporary file of encrypted backups");
+      }
+    };
   }
 
   void readBlocks(DataInputStream input) throws IOException {

@@ -16,5 +16,8 @@ final class HeapBuffer extends ByteArrayOutputStream implements AppendBuffer {
   }
 
   @Override
+  public void retain() {}
+
+  @Override
   public void close() {}
 }

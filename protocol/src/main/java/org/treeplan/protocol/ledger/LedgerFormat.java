@@ -4,7 +4,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.wire.Codec;
 import org.treeplan.protocol.wire.MalformedDataException;
 
@@ -28,7 +28,7 @@ import org.treeplan.protocol.wire.MalformedDataException;
 public final class LedgerFormat {
   record Head(Registry.Snapshot registry, List<Command.PutSetting> settings, boolean isRestored) {}
 
-  record Snapshot(Head head, List<RunRecord> runs) {}
+  record Content(Head head, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
@@ -50,19 +50,24 @@ public final class LedgerFormat {
     return COMMAND.decode(entry, 1, entry.length);
   }
 
-  static void writeSnapshot(Snapshot snapshot, OutputStream stream) throws IOException {
-    DataOutputStream output = new DataOutputStream(stream);
-    output.writeByte(VERSION);
-    writeBlock(output, HEAD.encode(snapshot.head()));
-    output.writeInt(snapshot.runs().size());
-    for (RunRecord run : snapshot.runs()) {
-      writeBlock(output, RUN.encode(run.createSnapshot()));
-      run.getBackupTable().writeBlocks(output);
-    }
-    output.flush();
+  static ReplicatedLog.Snapshot captureSnapshot(Content state) {
+    List<RunRecord.Snapshot> runs = state.runs().stream().map(RunRecord::createSnapshot).toList();
+    List<ReplicatedLog.Snapshot> backups =
+        state.runs().stream().map(run -> run.getBackupTable().captureBlocks()).toList();
+    return stream -> {
+      DataOutputStream output = new DataOutputStream(stream);
+      output.writeByte(VERSION);
+      writeBlock(output, HEAD.encode(state.head()));
+      output.writeInt(runs.size());
+      for (int index = 0; index < runs.size(); index++) {
+        writeBlock(output, RUN.encode(runs.get(index)));
+        backups.get(index).writeTo(output);
+      }
+      output.flush();
+    };
   }
 
-  static Snapshot readSnapshot(InputStream stream, Supplier<AppendBuffer> bufferFactory)
+  static Content readSnapshot(InputStream stream, Supplier<AppendBuffer> bufferFactory)
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
     requireVersion(input.readByte());
@@ -74,7 +79,7 @@ public final class LedgerFormat {
       backups.readBlocks(input);
       runs.add(new RunRecord(run, backups));
     }
-    return new Snapshot(head, runs);
+    return new Content(head, runs);
   }
 
   private static void writeBlock(DataOutputStream output, byte[] block) throws IOException {

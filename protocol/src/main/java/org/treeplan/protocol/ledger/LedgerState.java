@@ -2,7 +2,6 @@ package org.treeplan.protocol.ledger;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,15 +59,21 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return LedgerFormat.REPLY.encode(reply);
   }
 
-  /** Writes without the lock, so that queries continue. No command is applied meanwhile. */
   @Override
-  public void writeSnapshot(OutputStream output) throws IOException {
-    LedgerFormat.writeSnapshot(createSnapshot(), output);
+  public synchronized ReplicatedLog.Snapshot captureSnapshot() {
+    List<Command.PutSetting> entries =
+        settings.entrySet().stream()
+            .map(entry -> new Command.PutSetting(entry.getKey(), entry.getValue()))
+            .toList();
+    return LedgerFormat.captureSnapshot(
+        new LedgerFormat.Content(
+            new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored()),
+            List.copyOf(runs.getAll())));
   }
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
-    LedgerFormat.Snapshot snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
+    LedgerFormat.Content snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
     registry = new Registry(snapshot.head().registry());
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
@@ -131,16 +136,6 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   synchronized RunStatus getStatus(RunRecord run) {
     return run.getStatus(
         findHeartbeat(run).map(Message.Heartbeat::health).orElse(TreeHealth.UNKNOWN));
-  }
-
-  private synchronized LedgerFormat.Snapshot createSnapshot() {
-    List<Command.PutSetting> entries =
-        settings.entrySet().stream()
-            .map(entry -> new Command.PutSetting(entry.getKey(), entry.getValue()))
-            .toList();
-    return new LedgerFormat.Snapshot(
-        new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored()),
-        List.copyOf(runs.getAll()));
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {

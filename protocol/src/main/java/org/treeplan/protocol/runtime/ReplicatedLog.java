@@ -8,12 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The consensus log under the ledger, as one replica sees it. Thread-safe. */
 public interface ReplicatedLog {
+  /** A past state. It holds resources until it is written, exactly once and on any thread. */
+  interface Snapshot {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   /** The deterministic state that every replica builds from the log. Calls are serial. */
   interface StateMachine {
     /** Applies a committed command, which the leader stamped with its wall clock. */
     byte[] apply(byte[] command, long leaderTimeMillis);
 
-    void writeSnapshot(OutputStream output) throws IOException;
+    /** Returns the current state without copying its bulk data. */
+    Snapshot captureSnapshot();
+
+    default void writeSnapshot(OutputStream output) throws IOException {
+      captureSnapshot().writeTo(output);
+    }
 
     /** Replaces the whole state. */
     void readSnapshot(InputStream input) throws IOException;

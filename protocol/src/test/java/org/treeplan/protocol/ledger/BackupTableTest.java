@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.treeplan.protocol.message.Command;
 
 class BackupTableTest {
   private final BackupTable table = new BackupTable(FakeBuffer::new);
-  private int openBufferCount;
+  private int referenceCount;
   private boolean isCorrupt;
 
   @Test
@@ -42,12 +41,26 @@ class BackupTableTest {
   @Test
   void holdsABufferOnlyWhileItHasBackups() throws IOException {
     byte[] expected = writeBlocks();
-    assertThat(openBufferCount).isZero();
+    assertThat(referenceCount).isZero();
     table.addBackups(createBackups(1));
     table.clear();
-    assertThat(openBufferCount).isZero();
+    assertThat(referenceCount).isZero();
     assertThat(table.getBackups(new int[] {1})).isEmpty();
     assertThat(writeBlocks()).isEqualTo(expected);
+  }
+
+  @Test
+  void aCaptureIsUnaffectedByLaterChanges() throws IOException {
+    table.addBackups(createBackups(1));
+    byte[] expected = writeBlocks();
+    var capture = table.captureBlocks();
+    table.addBackups(createBackups(2));
+    table.clear();
+    assertThat(referenceCount).isOne();
+    var output = new ByteArrayOutputStream();
+    capture.writeTo(output);
+    assertThat(output.toByteArray()).isEqualTo(expected);
+    assertThat(referenceCount).isZero();
   }
 
   @Test
@@ -59,7 +72,7 @@ class BackupTableTest {
 
   private byte[] writeBlocks() throws IOException {
     var output = new ByteArrayOutputStream();
-    table.writeBlocks(new DataOutputStream(output));
+    table.captureBlocks().writeTo(output);
     return output.toByteArray();
   }
 
@@ -79,7 +92,7 @@ class BackupTableTest {
     private final HeapBuffer delegate = new HeapBuffer();
 
     FakeBuffer() {
-      openBufferCount++;
+      referenceCount++;
     }
 
     @Override
@@ -93,8 +106,13 @@ class BackupTableTest {
     }
 
     @Override
+    public void retain() {
+      referenceCount++;
+    }
+
+    @Override
     public void close() {
-      openBufferCount--;
+      referenceCount--;
     }
   }
 }
