@@ -27,6 +27,7 @@ public final class LedgerClient {
 
   private static final long LOOKUP_RETRY_NANOS = 1_000_000_000;
   private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
+  private static final long RETRY_NANOS_PER_JOINER = 2_000;
 
   private final Scheduler scheduler;
   private final Network<Message> network;
@@ -138,10 +139,15 @@ public final class LedgerClient {
                 Math.min(retryNanos * 3 / 2, MAX_RETRY_NANOS)));
   }
 
-  /** All hosts send these requests at once, so early retries multiply the load that delays them. */
+  /**
+   * These requests are large or simultaneous, so early retries add to the load that delays them.
+   */
   private static long getMinRetryNanos(Request request) {
     if (request instanceof Command.StoreBackups) {
       return BACKUP_RETRY_NANOS;
+    }
+    if (request instanceof Command.RecordJoins joins) {
+      return RETRY_NANOS_PER_JOINER * joins.batch().tokens().ciphertexts().length;
     }
     return isLookup(request) ? LOOKUP_RETRY_NANOS : 0;
   }

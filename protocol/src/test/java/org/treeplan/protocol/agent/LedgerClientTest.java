@@ -3,6 +3,7 @@ package org.treeplan.protocol.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -11,18 +12,25 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.JoinBatch;
+import org.treeplan.protocol.token.TokenUpdate;
 
 class LedgerClientTest {
   private final FakeNode node = new FakeNode();
   private final LedgerClient client = new LedgerClient(node, node, new SplittableRandom(1));
 
   @Test
-  void backupIsRetriedMuchLaterThanAQueryOfTheRoot() {
+  void bulkCommandsAreRetriedMuchLaterThanAQueryOfTheRoot() {
     client.call(new Query.GetProgress(1), reply -> {});
     long queryDelayNanos = node.retryDelayNanos;
     client.call(new Command.StoreBackups(1, List.of()), reply -> {});
 
     assertThat(node.retryDelayNanos).isGreaterThan(10 * queryDelayNanos);
+    BitSet joiners = new BitSet();
+    joiners.set(0, 1 << 20);
+    var tokens = new TokenUpdate(1, joiners, new byte[1 << 20], new long[1 << 20]);
+    client.call(new Command.RecordJoins(1, 1, new JoinBatch(new long[0], tokens)), reply -> {});
+    assertThat(node.retryDelayNanos).isGreaterThan(4 * queryDelayNanos);
   }
 
   @Test
