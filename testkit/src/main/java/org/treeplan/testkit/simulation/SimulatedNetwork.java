@@ -21,6 +21,9 @@ public final class SimulatedNetwork {
   /** TCP and TLS 1.3 take one round trip each. */
   private static final int HANDSHAKE_ROUND_TRIPS = 2;
 
+  /** On slow machines, the time in which both ends of a new connection look each other up. */
+  private static final long MAX_LOOKUP_NANOS = 300 * EventQueue.MILLISECOND;
+
   /**
    * Faults that apply to each message between two machines independently.
    *
@@ -47,6 +50,7 @@ public final class SimulatedNetwork {
   private final long[] uplinkFreeNanos;
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
   private final List<Filter> filters = new ArrayList<>();
+  private final Map<Integer, ProcessorModel> processorsByPeer = new HashMap<>();
   private Noise noise = Noise.NONE;
 
   SimulatedNetwork(
@@ -61,6 +65,13 @@ public final class SimulatedNetwork {
 
   public void setNoise(Noise noise) {
     this.noise = noise;
+  }
+
+  /** Gives every machine one slow core. By default, computation takes no simulated time. */
+  public void limitProcessors() {
+    for (int peer = -shape.replicaCount(); peer < shape.hostCount(); peer++) {
+      processorsByPeer.put(peer, new ProcessorModel(random));
+    }
   }
 
   public void addFilter(Filter filter, long durationNanos) {
@@ -129,19 +140,27 @@ public final class SimulatedNetwork {
     long nowNanos = events.getNanos();
     Connection connection = new Connection(sender.getProcess(), receiver.getProcess());
     Long earliestNanos = lastArrivalNanos.get(connection);
+    ProcessorModel processor = processorsByPeer.get(sender.getPeer());
+    long departureNanos =
+        processor == null
+            ? nowNanos
+            : processor.enqueueOutput(nowNanos, byteCount, earliestNanos == null);
     if (earliestNanos == null) {
       if (shape.isBehindNat(receiver.getPeer())) {
         return OptionalLong.empty();
       }
       earliestNanos =
-          nowNanos + HANDSHAKE_ROUND_TRIPS * link.roundTripNanos() + link.roundTripNanos() / 2;
+          departureNanos
+              + (processor == null ? 0 : random.nextLong(MAX_LOOKUP_NANOS))
+              + HANDSHAKE_ROUND_TRIPS * link.roundTripNanos()
+              + link.roundTripNanos() / 2;
       lastArrivalNanos.put(
           new Connection(/* sender= */ connection.receiver(), /* receiver= */ connection.sender()),
           earliestNanos);
     }
     int uplink = sender.getPeer() + shape.replicaCount();
     uplinkFreeNanos[uplink] =
-        Math.max(nowNanos, uplinkFreeNanos[uplink])
+        Math.max(departureNanos, uplinkFreeNanos[uplink])
             + (sender.getPeer() < 0 ? LinkModel.DATA_CENTER : link)
                 .computeTransmissionNanos(byteCount);
     long arrivalNanos =
@@ -160,9 +179,20 @@ public final class SimulatedNetwork {
         delayNanos,
         () -> {
           Message message = CODEC.decode(bytes);
-          simulation.notifyObservers(
-              observer -> observer.onDeliver(from, receiver.getPeer(), message));
-          receiver.receive(from, message);
+          Runnable delivery =
+              () -> {
+                simulation.notifyObservers(
+                    observer -> observer.onDeliver(from, receiver.getPeer(), message));
+                receiver.receive(from, message);
+              };
+          ProcessorModel processor = processorsByPeer.get(receiver.getPeer());
+          if (processor == null) {
+            delivery.run();
+          } else {
+            long nowNanos = events.getNanos();
+            process.schedule(
+                processor.enqueueInput(nowNanos, bytes.length, message) - nowNanos, delivery);
+          }
         });
   }
 }

@@ -36,6 +36,7 @@ public final class NamedScenarios {
     STANDARD,
     DEEP_TREE,
     HOME_LINKS,
+    SMALL_MACHINES,
     SHORT_RUN;
 
     public boolean isRandom() {
@@ -47,6 +48,7 @@ public final class NamedScenarios {
   private static final long CUTOFF_NANOS = 300 * SECOND;
   private static final int SHORT_ITERATION_COUNT = 4;
   private static final int MAX_HOST_COUNT = 100;
+  private static final int AGENTS_PER_SMALL_MACHINE = 40;
 
   /** The messages that a collector sends or receives in a move iteration, in order. */
   private static final List<Class<?>> COLLECTOR_STEPS =
@@ -68,18 +70,26 @@ public final class NamedScenarios {
   private NamedScenarios(Name name, long seed, int agentCount) {
     this.agentCount = agentCount;
     boolean atHome = name == Name.HOME_LINKS;
+    boolean onSmallMachines = name == Name.SMALL_MACHINES;
+    int standInHostCount =
+        onSmallMachines
+            ? agentCount / AGENTS_PER_SMALL_MACHINE
+            : Math.min(agentCount, MAX_HOST_COUNT);
     cluster =
         new CheckedCluster(
             seed,
             new ClusterShape(
                 agentCount,
-                atHome ? agentCount : Math.min(agentCount, MAX_HOST_COUNT),
+                atHome ? agentCount : standInHostCount,
                 0,
                 3,
                 HomeGenerator.SLOT_COUNT,
                 atHome ? LinkModel.HOME : LinkModel.DATA_CENTER));
     simulation = cluster.getSimulation();
     random = simulation.getRandom().split();
+    if (onSmallMachines) {
+      simulation.getNetwork().limitProcessors();
+    }
     // A small roster keeps two levels below the root, and the default ratio of movers to members.
     int cohortSize =
         name == Name.DEEP_TREE
@@ -145,7 +155,7 @@ public final class NamedScenarios {
             envelope -> injectFault(Fault.HOST_INBOUND_LOSS, envelope.scope().root(), 20 * SECOND));
         runAfterRounds(5, envelope -> injectFault(Fault.POWER_LOSS, 0, 10 * SECOND));
       }
-      case STANDARD -> {
+      case STANDARD, SMALL_MACHINES -> {
         rotateStragglers();
         addChurn();
         failRootChild(step, 2, Fault.AGENT_CRASH, 5 * SECOND);
