@@ -21,7 +21,7 @@ import org.treeplan.testkit.history.Operation.RunState;
 
 /** Ends a history with every replica's rounds, and every host's selections for the same rounds. */
 final class Sweep {
-  private static final int THREAD_COUNT = 32;
+  private static final int THREAD_COUNT = 128;
   private static final int RETRY_DELAY_MILLIS = 200;
 
   private final Deployment deployment;
