@@ -10,7 +10,7 @@ final class Frames {
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   /** Incremented with every incompatible change to the framing or to a message record. */
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** The first frame in each direction: a 16-bit magic number and the version. */
   static final int HELLO = 0xD450_0000 | VERSION;

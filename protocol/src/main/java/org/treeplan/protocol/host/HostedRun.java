@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.topology.Topology;
 
 /** A host's agents in one unfinished run. */
@@ -22,7 +24,7 @@ final class HostedRun {
   private static final Logger LOG = LoggerFactory.getLogger(HostedRun.class);
 
   private static final int STANDBY_ROOT_COUNT = 8;
-  private static final int MAX_STANDBY_ROOT_PEERS = 128;
+  private static final int MAX_STANDBY_ROOT_PEERS = 320;
 
   private final RunContext run;
   private final int firstIndex;
@@ -30,6 +32,7 @@ final class HostedRun {
   /** By roster index minus {@link #firstIndex}; null for the agents of other hosts. */
   private final @Nullable AgentRoles[] agents;
 
+  private final LruCache<Integer, int[]> peerHostsByLayout = new LruCache<>(1);
   private final Set<Integer> invitedAgents = new TreeSet<>();
 
   HostedRun(RunContext run, HostEnvironment environment, List<AgentIdentity> identities) {
@@ -79,10 +82,20 @@ final class HostedRun {
 
   /**
    * Opens the connections of {@code layout} that cannot be opened on demand: from agents that
-   * cannot be dialed to their pollers, and from the first root candidates to their peers, since 100
+   * cannot be dialed to their pollers, and for the first root candidates and standby teams, since
    * handshakes would delay a takeover.
    */
   void openConnections(int layout) {
+    for (int host : peerHostsByLayout.computeIfAbsent(layout, this::listPeerHosts)) {
+      run.network().send(host, new Message.KeepAlive());
+    }
+  }
+
+  void stop() {
+    Arrays.stream(agents).filter(Objects::nonNull).forEach(AgentRoles::stop);
+  }
+
+  private int[] listPeerHosts(int layout) {
     Topology topology = run.topologies().getTopology(run.spec(), layout);
     IntStream pollers =
         IntStream.range(firstIndex, firstIndex + agents.length)
@@ -93,14 +106,12 @@ final class HostedRun {
             .map(topology::getRootCandidate)
             .filter(root -> findRoles(root) != null)
             .flatMap(root -> topology.streamRootPeers(root).limit(MAX_STANDBY_ROOT_PEERS));
-    IntStream.concat(pollers, rootPeers)
+    return Stream.of(
+            pollers, rootPeers, topology.streamParentPeers(agent -> findRoles(agent) != null))
+        .flatMapToInt(peers -> peers)
         .map(run.roster()::getHost)
         .distinct()
-        .forEach(host -> run.network().send(host, new Message.KeepAlive()));
-  }
-
-  void stop() {
-    Arrays.stream(agents).filter(Objects::nonNull).forEach(AgentRoles::stop);
+        .toArray();
   }
 
   private @Nullable AgentRoles findRoles(int agent) {

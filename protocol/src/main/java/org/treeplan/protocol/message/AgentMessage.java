@@ -15,7 +15,7 @@ import org.treeplan.protocol.token.TokenUpdate;
  */
 public sealed interface AgentMessage {
   /**
-   * Parent to child collector: starts an iteration, and through the token versions tells the
+   * Parent to child collector: starts an iteration, and through the token checksums tells the
    * decision of the previous one.
    *
    * @param orders one per cohort of the child's subtree, its own first
@@ -41,16 +41,15 @@ public sealed interface AgentMessage {
   /**
    * The root's instructions for one cohort.
    *
-   * @param tokenVersion identifies the cohort's working tokens; the id of the iteration that last
-   *     changed them, if one did
+   * @param tokenChecksum identifies the cohort's working tokens; 0 if the iteration needs none
    * @param polled the members to poll; empty for all that can reply
    */
-  record CohortOrder(int team, long tokenVersion, Optional<BitSet> polled) {}
+  record CohortOrder(int team, long tokenChecksum, Optional<BitSet> polled) {}
 
   /** Collector to root, on a miss in its token cache. */
   record TokenRequest() implements AgentMessage {}
 
-  record CohortTokens(long version, TokenTable tokens) implements AgentMessage {}
+  record CohortTokens(TokenTable tokens) implements AgentMessage {}
 
   /** Collector to relay, with one token per polled member. */
   record RelayPoll(
@@ -86,17 +85,20 @@ public sealed interface AgentMessage {
    */
   record MaskSum(BitSet parts, long[] words) implements AgentMessage {}
 
-  /** Collector to holder: asks for the body masks of its own cohort or of its children's pools. */
+  /**
+   * Collector to holder: asks for the body masks of its own cohort or of its children's pools. A
+   * part is named by its lowest cohort.
+   */
   record OpenParts(BitSet parts) implements AgentMessage {}
 
   /** Collector to holder: these parts stay masked, so their masks go to the parent's holder. */
   record ForwardParts(BitSet parts, int parentTeam) implements AgentMessage {}
 
   /** Holder to the holder on the same side of the parent cohort. */
-  record PooledMask(int childCohort, long[] words) implements AgentMessage {}
+  record PooledMask(int part, long[] words) implements AgentMessage {}
 
   /**
-   * Child to parent collector.
+   * Child to parent collector. The reports of one iteration cover disjoint sets of cohorts.
    *
    * @param pool what is still masked; at the root, a pool whose masks were requested in vain
    * @param batches one per cohort that reported; tokens only where a proposal or the pool needs
@@ -105,6 +107,7 @@ public sealed interface AgentMessage {
    * @param statisticsCount the members whose statistics are in {@code header}
    * @param lateReplyCount replies of roles that just missed a timeout of the previous iteration
    * @param failedCohorts cohorts whose team should be replaced
+   * @param isLast whether the sender reports nothing further in this iteration
    */
   record Report(
       int cohort,
@@ -114,7 +117,8 @@ public sealed interface AgentMessage {
       long[] header,
       int statisticsCount,
       int lateReplyCount,
-      BitSet failedCohorts)
+      BitSet failedCohorts,
+      boolean isLast)
       implements AgentMessage {}
 
   /** An approved sum of whole batches. It is accepted or dropped together with their tokens. */

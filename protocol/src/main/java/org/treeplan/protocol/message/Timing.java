@@ -9,6 +9,28 @@ package org.treeplan.protocol.message;
  */
 public record Timing(long memberTimeoutNanos, long hopTimeoutNanos, double closeFraction) {
   /**
+   * A step that can close early, with its grace period in hop timeouts. A reply that is higher in
+   * the tree has passed more machines that can stall, so it gets more time.
+   */
+  public enum Step {
+    MEMBERS(0.2),
+    RELAYS(0.4),
+    PARTIAL_REPORT(0.15),
+    POOLS(0.25),
+    TREE(0.55);
+
+    private final double graceHops;
+
+    Step(double graceHops) {
+      this.graceHops = graceHops;
+    }
+  }
+
+  public boolean closesEarly() {
+    return closeFraction < 1;
+  }
+
+  /**
    * Returns whether reply number {@code replyCount} is the one that reaches {@code closeFraction}.
    */
   public boolean reachesFraction(int replyCount, int expectedCount) {
@@ -16,8 +38,8 @@ public record Timing(long memberTimeoutNanos, long hopTimeoutNanos, double close
   }
 
   /** Returns how long a step stays open after {@code closeFraction} of its replies have arrived. */
-  public long getGraceNanos() {
-    return hopTimeoutNanos / 2;
+  public long getGraceNanos(Step step) {
+    return (long) (step.graceHops * hopTimeoutNanos);
   }
 
   /** Returns how long a collector may take to poll its members and open their sum. */

@@ -21,15 +21,6 @@ final class AbsenceMonitor {
    */
   private static final double STRAGGLER_SHARE = 0.05;
 
-  /**
-   * A search that has not converged takes a long iteration when the remaining time falls to this
-   * share.
-   */
-  private static final double OVERDUE_SHARE = 0.75;
-
-  /** With an offline home, a long iteration itself uses up to 15% of the remaining time. */
-  private static final double REPEATED_OVERDUE_SHARE = 0.6;
-
   /** How often homes that woke the root, and then missed their turn, may wake it again. */
   private static final int MAX_RETRY_COUNT = 3;
 
@@ -45,9 +36,6 @@ final class AbsenceMonitor {
   private int probeCount;
   private int retryCount;
 
-  /** The time until the final entry at which a long iteration is next overdue. */
-  private long overdueAtRemainingNanos;
-
   private boolean probing;
   private boolean converged;
 
@@ -59,7 +47,6 @@ final class AbsenceMonitor {
     this.epoch = epoch;
     this.tree = tree;
     this.onProbed = onProbed;
-    overdueAtRemainingNanos = (long) (OVERDUE_SHARE * epoch.getNanosUntilFinal());
   }
 
   void recordIteration(BitSet joined, BitSet attendance) {
@@ -70,14 +57,9 @@ final class AbsenceMonitor {
     converged = false;
   }
 
-  /** Returns whether the next iteration should wait for homes that have had no turn yet. */
-  boolean claimOverdueTurn() {
-    long remainingNanos = epoch.getNanosUntilFinal();
-    if (remainingNanos >= overdueAtRemainingNanos || absent.stream().allMatch(everReplied::get)) {
-      return false;
-    }
-    overdueAtRemainingNanos = (long) (REPEATED_OVERDUE_SHARE * remainingNanos);
-    return true;
+  /** Returns whether a joined home has had no turn yet. */
+  boolean hasUnheardHomes() {
+    return !absent.stream().allMatch(everReplied::get);
   }
 
   /** Starts probing, and returns whether every absent home has failed to answer a probe. */

@@ -28,7 +28,11 @@ import org.treeplan.protocol.token.TokenUpdate;
 final class JoinLoop {
   private static final long MIN_INTERVAL_NANOS = 50_000_000;
   private static final long MAX_INTERVAL_NANOS = 30_000_000_000L;
-  private static final long FIRST_TIMEOUT_NANOS = 2_000_000_000;
+
+  /** With stragglers an attempt lasts its whole timeout, so the first ones are short. */
+  private static final long FIRST_TIMEOUT_NANOS = 250_000_000;
+
+  private static final long FIRST_LATE_TIMEOUT_NANOS = 2_000_000_000;
   private static final long MAX_CLOSING_NANOS = 60_000_000_000L;
   private static final int RESERVE_FACTOR = 2;
   private static final int MAX_LATE_DEFERRALS = 3;
@@ -44,7 +48,7 @@ final class JoinLoop {
   private BitSet maskedJoiners = new BitSet();
   private IterationKind kind;
   private long intervalNanos = MIN_INTERVAL_NANOS;
-  private long timeoutLimitNanos = FIRST_TIMEOUT_NANOS;
+  private long timeoutLimitNanos;
   private CountRange deferredCounts = CountRange.EMPTY;
   private int lateDeferralCount;
 
@@ -75,6 +79,8 @@ final class JoinLoop {
     unjoined.set(0, epoch.getContext().getRoster().getSize());
     recordedBatches.forEach(batch -> unjoined.andNot(batch.tokens().agents()));
     closingNanos = Math.min(MAX_CLOSING_NANOS, epoch.getNanosUntilStart() / 2);
+    timeoutLimitNanos =
+        epoch.getNanosUntilStart() > 0 ? FIRST_TIMEOUT_NANOS : FIRST_LATE_TIMEOUT_NANOS;
     // An earlier root may have opened a batch without recording it.
     kind =
         epoch.getContext().getSpec().repeat() || epoch.getNumber() > 1
@@ -147,7 +153,7 @@ final class JoinLoop {
                     isLate ? epoch.getSlowMemberLimitNanos() : getRemainingNanos() / 5));
     // With one slow role an attempt lasts its whole timeout, and must still end before the start.
     if (!isLate && 2 * timing.getChildTimeoutNanos(tree.getHeight(), false) > getRemainingNanos()) {
-      timing = tree.getLatency().createTiming(1);
+      timing = tree.getLatency().createLongTiming(0);
     }
     tree.startIteration(
         new TreeDriver.Order(

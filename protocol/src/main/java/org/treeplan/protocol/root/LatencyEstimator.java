@@ -30,6 +30,9 @@ final class LatencyEstimator {
   private static final double TOLERATED_LATE_REPLIES_PER_COHORT = 0.1;
   private static final double MAX_SLACK = 3;
 
+  /** Grace periods end an iteration that closes early, so its timeouts can be generous. */
+  private static final double EARLY_CLOSING_SLACK = 2.5;
+
   private long latencyNanos;
 
   /** Stretches the timeouts while latencies are so uneven that many roles just miss them. */
@@ -69,9 +72,10 @@ final class LatencyEstimator {
 
   /** Returns timeouts that leave out stragglers. */
   Timing createTiming(double closeFraction) {
+    double scale = closeFraction < 1 ? EARLY_CLOSING_SLACK : slack;
     return new Timing(
-        (long) (MEMBER_TIMEOUT_FACTOR * slack * latencyNanos),
-        (long) (HOP_TIMEOUT_FACTOR * slack * latencyNanos),
+        (long) (MEMBER_TIMEOUT_FACTOR * scale * latencyNanos),
+        (long) (HOP_TIMEOUT_FACTOR * scale * latencyNanos),
         closeFraction);
   }
 
@@ -93,6 +97,9 @@ final class LatencyEstimator {
    */
   Timing createSetupTiming(long stepNanos) {
     long timeoutNanos = Math.max(stepNanos, 4 * latencyNanos);
-    return new Timing(timeoutNanos, timeoutNanos, TreeSettings.DEFAULT_CLOSE_FRACTION);
+    return new Timing(
+        timeoutNanos,
+        Math.max(stepNanos, 3 * latencyNanos / 2),
+        TreeSettings.DEFAULT_CLOSE_FRACTION);
   }
 }

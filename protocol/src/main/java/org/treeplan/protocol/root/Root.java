@@ -34,26 +34,13 @@ import org.treeplan.protocol.tree.Collector;
  * </pre>
  */
 final class Root {
-  /** Iterations with long timeouts after slow homes woke the root. */
-  private static final int LONG_ITERATION_COUNT = 2;
-
-  /**
-   * Only these iterations close on a fraction of the replies. They gain the most and tolerate
-   * losses, whereas the certificate needs full attendance.
-   */
-  private static final int EARLY_ITERATION_COUNT = 16;
-
   /** A root that hears no member in this many iterations is probably cut off, and resigns. */
   private static final int MAX_SILENT_ITERATIONS = 6;
 
   /** A root that can send but not receive would keep its lease, so it resigns after 3 s. */
   private static final int MAX_UNANSWERED_HEARTBEATS = 60;
 
-  private static final long SHORT_WINDOW_MILLIS = 20_000;
   private static final long MIN_ADMISSION_RETRY_NANOS = 5_000_000_000L;
-
-  /** Plain I-EPOS waits for every agent, so its timeouts only detect failures. */
-  private static final long CLASSIC_STEP_TIMEOUT_NANOS = 2_000_000_000;
 
   private final Epoch epoch;
   private final RunRequest request;
@@ -62,6 +49,7 @@ final class Root {
   private final WarmUp warmUp;
   private final JoinLoop joins;
   private final AbsenceMonitor absences;
+  private final MoveTimingPolicy timingPolicy;
   private final IntConsumer restart;
   private int rejectedBatchCount;
   private Controller controller;
@@ -70,7 +58,7 @@ final class Root {
   private @Nullable Committer committer;
 
   private int iterationCount;
-  private int remainingLongIterations;
+
   private int silentIterationCount;
   private int unansweredHeartbeatCount;
 
@@ -97,8 +85,12 @@ final class Root {
     this.restart = restart;
     request = context.getRequest();
     epoch = new Epoch(context, saved.epoch(), saved.progress());
-    tree = new TreeDriver(epoch, rootCollectors, saved.checkpoint(), saved.lastHealth());
+
     state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
+    tree =
+        new TreeDriver(
+            epoch, rootCollectors, state.getTokens(), saved.checkpoint(), saved.lastHealth());
+    timingPolicy = new MoveTimingPolicy(epoch, tree.getLatency());
     warmUp = new WarmUp(epoch, tree);
     joins =
         new JoinLoop(
@@ -132,7 +124,7 @@ final class Root {
   }
 
   void sendTokens(Scope scope, int collector) {
-    tree.sendTokens(scope, collector, state.getTokens());
+    tree.sendTokens(scope, collector);
   }
 
   /** Takes a replica's view of the run, which reveals a newer epoch or the commit of round 0. */
@@ -190,7 +182,7 @@ final class Root {
             this::fetchStart);
       }
     } else if (state.getJoinedCount() > 0
-        && (!controller.isConverged() || remainingLongIterations > 0)) {
+        && (!controller.isConverged() || timingPolicy.hasLongIterations())) {
       startMoves(committer);
     } else if (committer.isIdle()) {
       handleConvergence(committer);
@@ -219,7 +211,7 @@ final class Root {
         .getRecordedBatches()
         .subList(state.getAdmittedBatchCount(), batchCount)
         .forEach(state::admit);
-    tree.invalidateTokens();
+
     if (committer == null || first) {
       controller = createController(Optional.empty());
     } else {
@@ -234,15 +226,7 @@ final class Root {
 
   private void startMoves(Committer rounds) {
     long step = beginStep();
-    LatencyEstimator latency = tree.getLatency();
-    Timing timing =
-        remainingLongIterations > 0 || (canWaitForSlowHomes() && absences.claimOverdueTurn())
-            ? latency.createLongTiming(epoch.getSlowMemberLimitNanos())
-            : latency.createTiming(
-                iterationCount < EARLY_ITERATION_COUNT ? request.tree().closeFraction() : 1);
-    if (request.search().isClassic()) {
-      timing = latency.createSetupTiming(CLASSIC_STEP_TIMEOUT_NANOS);
-    }
+    Timing timing = timingPolicy.createTiming(iterationCount, absences.hasUnheardHomes());
     Signal signal = controller.createSignal(state.copyTotal(), rounds.getProposedTotal());
     tree.startIteration(
         new TreeDriver.Order(
@@ -267,18 +251,11 @@ final class Root {
         });
   }
 
-  /** In a short run, iterations with long timeouts must not displace the early ones. */
-  private boolean canWaitForSlowHomes() {
-    long windowMillis =
-        epoch.getContext().getSpec().getFinalizeAtMillis() - request.startAtMillis();
-    return iterationCount >= EARLY_ITERATION_COUNT || windowMillis >= SHORT_WINDOW_MILLIS;
-  }
-
   private void applyMoves(IterationResult result) {
     silentIterationCount = 0;
     iterationCount++;
-    remainingLongIterations = Math.max(0, remainingLongIterations - 1);
-    tree.recordMoves(result.iteration(), state.applyMoves(result));
+    timingPolicy.recordIteration();
+    state.applyMoves(result);
     absences.recordIteration(state.copyJoinedAgents(), result.attendance());
     long[] header = result.report().header();
     controller.update(
@@ -323,7 +300,7 @@ final class Root {
 
   private void finishProbe(boolean resume) {
     if (resume) {
-      remainingLongIterations = LONG_ITERATION_COUNT;
+      timingPolicy.requestLongIterations();
       if (activeStep == 0) {
         controller.resume();
       }

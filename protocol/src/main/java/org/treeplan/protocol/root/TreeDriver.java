@@ -1,6 +1,5 @@
 package org.treeplan.protocol.root;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,27 +55,31 @@ final class TreeDriver {
   private final Epoch epoch;
   private final AgentContext context;
   private final IntFunction<Collector> rootCollectors;
+  private final TokenTable tokens;
   private final LatencyEstimator latency;
   private final AgentHealth agentHealth = new AgentHealth();
   private int layout;
   private int layoutIterationCount;
   private Topology topology;
   private List<Failover> teams = List.of();
-  private long[] tokenVersions = new long[0];
+
   private int failedCohortCount;
   private int replyCount;
 
   /**
-   * Creates a driver. {@code rootCollectors} gives this agent's collector of cohort 0 in a layout.
+   * Creates a driver. {@code rootCollectors} gives this agent's collector of cohort 0 in a layout,
+   * and {@code tokens} is the live working table.
    */
   TreeDriver(
       Epoch epoch,
       IntFunction<Collector> rootCollectors,
+      TokenTable tokens,
       Optional<RootCheckpoint> checkpoint,
       TreeHealth lastHealth) {
     this.epoch = epoch;
     this.context = epoch.getContext();
     this.rootCollectors = rootCollectors;
+    this.tokens = tokens;
     latency =
         new LatencyEstimator(
             checkpoint
@@ -204,22 +207,12 @@ final class TreeDriver {
             });
   }
 
-  /** Records a move iteration that replaced the tokens of {@code changedCohorts}. */
-  void recordMoves(long iteration, BitSet changedCohorts) {
-    changedCohorts.stream().forEach(cohort -> tokenVersions[cohort] = iteration);
-    layoutIterationCount++;
-  }
-
-  /** Makes every collector fetch its tokens again. */
-  void invalidateTokens() {
-    Arrays.fill(tokenVersions, epoch.allocateId());
-  }
-
   /**
-   * Draws new cohorts if the search has {@code stalled} or the current ones have been opened often
-   * enough, and returns whether it did.
+   * Counts a move iteration, draws new cohorts if the search has {@code stalled} or the current
+   * ones have been opened often enough, and returns whether it did.
    */
   boolean redrawIfNeeded(boolean stalled) {
+    layoutIterationCount++;
     boolean exhausted =
         context.getRequest().tree().minMovers() > 1
             && layoutIterationCount >= ITERATIONS_PER_MEMBER * topology.getMemberCount(0);
@@ -231,13 +224,9 @@ final class TreeDriver {
     return stalled || exhausted;
   }
 
-  void sendTokens(Scope scope, int collector, TokenTable tokens) {
+  void sendTokens(Scope scope, int collector) {
     if (scope.layout() == layout) {
-      context.send(
-          scope,
-          collector,
-          new AgentMessage.CohortTokens(
-              tokenVersions[scope.cohort()], tokens.select(topology.getMembers(scope.cohort()))));
+      context.send(scope, collector, new AgentMessage.CohortTokens(selectTokens(scope.cohort())));
     }
   }
 
@@ -288,16 +277,21 @@ final class TreeDriver {
                         .filter(offset -> agents.get(topology.getMember(cohort, offset)))
                         .collect(BitSet::new, BitSet::set, BitSet::or));
     return new AgentMessage.CohortOrder(
-        order.onStandby() ? team.getStandby() : team.getActive(), tokenVersions[cohort], polled);
+        order.onStandby() ? team.getStandby() : team.getActive(),
+        order.kind().needsTokens() ? selectTokens(cohort).computeChecksum() : 0,
+        polled);
+  }
+
+  private TokenTable selectTokens(int cohort) {
+    return tokens.select(topology.getMembers(cohort));
   }
 
   private void resetCohorts() {
     int cohortCount = topology.getTree().getCohortCount();
     teams =
         Stream.generate(() -> new Failover(Topology.TEAM_COUNT, 0, 1)).limit(cohortCount).toList();
-    tokenVersions = new long[cohortCount];
+
     layoutIterationCount = 0;
-    invalidateTokens();
   }
 
   /**

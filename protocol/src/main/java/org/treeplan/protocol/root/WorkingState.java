@@ -55,10 +55,8 @@ final class WorkingState {
     admittedBatchCount++;
   }
 
-  /**
-   * Applies the approved proposals of an iteration, and returns the cohorts whose tokens changed.
-   */
-  BitSet applyMoves(IterationResult result) {
+  /** Applies the approved proposals of an iteration. */
+  void applyMoves(IterationResult result) {
     BitSet changed = new BitSet();
     for (AgentMessage.Proposal proposal : result.report().proposals()) {
       if (changed.intersects(proposal.cohorts())) {
@@ -69,6 +67,5 @@ final class WorkingState {
       Aggregate.add(total, proposal.delta());
     }
     result.copyTokens(changed, tokens);
-    return changed;
   }
 }

@@ -2,7 +2,10 @@ package org.treeplan.protocol.topology;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,11 @@ public final class Topology {
 
   /** Candidate relays per group. A host behind NAT keeps a connection to each. */
   public static final int RELAY_COUNT = 8;
+
+  /**
+   * The active team, the standby, and the next one, which serves if either has an offline agent.
+   */
+  private static final int FIRST_TEAM_COUNT = 3;
 
   private static final int ANY_SIDE = -1;
   private static final int NO_HOST = -1;
@@ -163,16 +171,38 @@ public final class Topology {
         : IntStream.range(0, TEAM_COUNT).map(team -> drawTeam(cohort, team).collector());
   }
 
-  /** Returns the agents that {@code root} exchanges messages with while the first teams serve. */
+  /**
+   * Returns the agents that {@code root} exchanges messages with while the first teams serve, by
+   * urgency.
+   */
   public IntStream streamRootPeers(int root) {
-    Team team = getTeam(0, 0, root);
     return Stream.of(
-            IntStream.of(team.firstHolder(), team.secondHolder()),
+            streamFirstTeams(0, root)
+                .flatMapToInt(team -> IntStream.of(team.firstHolder(), team.secondHolder())),
             IntStream.range(0, groupCount).map(group -> getRelay(0, group, 0)),
             IntStream.concat(
                     tree.getChildren(0).stream(), IntStream.range(1, tree.getCohortCount()))
-                .map(cohort -> getTeam(cohort, 0, root).collector()))
+                .flatMap(cohort -> streamFirstTeams(cohort, root).mapToInt(Team::collector)))
         .flatMapToInt(agents -> agents);
+  }
+
+  /**
+   * Returns, for the agents of the first teams that match {@code isLocal}, their counterparts in
+   * the parent cohort's first teams.
+   */
+  public IntStream streamParentPeers(IntPredicate isLocal) {
+    int root = getRootCandidate(0);
+    List<ToIntFunction<Team>> roles =
+        List.of(Team::collector, Team::firstHolder, Team::secondHolder);
+    IntStream.Builder peers = IntStream.builder();
+    for (int cohort = 1; cohort < tree.getCohortCount(); cohort++) {
+      for (ToIntFunction<Team> role : roles) {
+        if (streamFirstTeams(cohort, root).mapToInt(role).anyMatch(isLocal)) {
+          streamFirstTeams(tree.getParent(cohort), root).mapToInt(role).forEach(peers);
+        }
+      }
+    }
+    return peers.build();
   }
 
   public int getRootCandidate(int candidate) {
@@ -195,6 +225,10 @@ public final class Topology {
       teams[index] = drawn;
     }
     return drawn;
+  }
+
+  private Stream<Team> streamFirstTeams(int cohort, int root) {
+    return IntStream.range(0, FIRST_TEAM_COUNT).mapToObj(team -> getTeam(cohort, team, root));
   }
 
   private Team drawTeam(int cohort, int team) {

@@ -95,7 +95,7 @@ final class CohortPoll {
     if (missingCount == 0) {
       close();
     } else if (timing.reachesFraction(replyCount, replyCount + missingCount)) {
-      context.schedule(timing.getGraceNanos(), this::close);
+      context.schedule(timing.getGraceNanos(Timing.Step.RELAYS), this::close);
     }
   }
 

@@ -21,17 +21,22 @@ public final class Collector {
     void receiveReport(AgentMessage.Report report, List<long[]> offeredDeltas);
   }
 
+  /** What a collector keeps between iterations. */
+  record Caches(TokenCache tokens, List<Failover> relays, FailureDetector failures) {}
+
   private final AgentContext context;
-  private final TokenCache tokenCache;
-  private final List<Failover> relays;
-  private final FailureDetector failures = new FailureDetector();
+  private final Caches caches;
   private final Map<Integer, CollectorIteration> iterationsByLane = new HashMap<>();
 
-  Collector(AgentContext context, int groupCount) {
+  Collector(AgentContext context, int memberCount, int groupCount) {
     this.context = context;
-    tokenCache = new TokenCache(context);
-    relays =
-        Stream.generate(() -> new Failover(Topology.RELAY_COUNT, 0, 1)).limit(groupCount).toList();
+    caches =
+        new Caches(
+            new TokenCache(context, memberCount),
+            Stream.generate(() -> new Failover(Topology.RELAY_COUNT, 0, 1))
+                .limit(groupCount)
+                .toList(),
+            new FailureDetector());
   }
 
   /** Starts an iteration, which replaces an older one in the same lane. */
@@ -43,28 +48,23 @@ public final class Collector {
       }
       previous.cancel();
     }
-    CollectorIteration iteration =
-        new CollectorIteration(context, scope, down, tokenCache, relays, failures, parent);
+    CollectorIteration iteration = new CollectorIteration(context, scope, down, caches, parent);
     iterationsByLane.put(scope.kind().getLane(), iteration);
     iteration.start();
   }
 
   void receive(Scope scope, int from, AgentMessage message) {
-    failures.recordReply(from, scope.iteration());
+    caches.failures().recordReply(from, scope.iteration());
     CollectorIteration iteration = iterationsByLane.get(scope.kind().getLane());
     if (message instanceof AgentMessage.Down down) {
       receiveDown(scope, from, down);
     } else if (iteration != null
         && message instanceof AgentMessage.CohortTokens tokens
         && from == scope.root()) {
-      tokenCache.store(tokens);
-      iteration.pollMembers();
+      caches.tokens().store(tokens.tokens());
+      iteration.receive(from, message);
     } else if (iteration != null && iteration.getIteration() == scope.iteration()) {
-      if (message instanceof AgentMessage.HolderCold) {
-        iteration.skipColdCohort();
-      } else {
-        iteration.receive(from, message);
-      }
+      iteration.receive(from, message);
     }
   }
 

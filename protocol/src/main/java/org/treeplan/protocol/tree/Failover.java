@@ -1,5 +1,6 @@
 package org.treeplan.protocol.tree;
 
+import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -9,7 +10,12 @@ public final class Failover {
   /** A candidate that was replaced more recently than this is assumed to be still down. */
   private static final long RECOVERY_NANOS = 2_000_000_000L;
 
+  /** A candidate that has never replied gets this long to open its connections. */
+  private static final long SETUP_NANOS = 800_000_000;
+
   private final int candidateCount;
+  private final BitSet repliedCandidates = new BitSet();
+  private OptionalLong replacedNanos = OptionalLong.empty();
   private int active;
   private int standby;
   private int lastDrawn;
@@ -32,6 +38,7 @@ public final class Failover {
   }
 
   public void recordReply(int candidate) {
+    repliedCandidates.set(candidate);
     activeHasReplied |= candidate == active;
   }
 
@@ -40,9 +47,14 @@ public final class Failover {
    * or another candidate has a higher {@code healthScore}.
    */
   public void recordFailure(int candidate, long nowNanos, IntUnaryOperator healthScore) {
-    if (candidate != active) {
+    boolean isConnecting =
+        !repliedCandidates.get(active)
+            && replacedNanos.isPresent()
+            && nowNanos - replacedNanos.getAsLong() < SETUP_NANOS;
+    if (candidate != active || isConnecting) {
       return;
     }
+    replacedNanos = OptionalLong.of(nowNanos);
     int fresh = findHealthiest(healthScore);
     boolean standbySuspected =
         standbyFailedNanos.isPresent()

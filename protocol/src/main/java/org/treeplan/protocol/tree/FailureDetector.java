@@ -43,15 +43,20 @@ final class FailureDetector {
     }
   }
 
+  /** Returns whether {@code agent} has left requests unanswered for longer than a stall lasts. */
+  boolean isSilent(int agent, long nowNanos) {
+    Deque<PendingRequest> unanswered = getUnanswered(agent);
+    return !unanswered.isEmpty()
+        && nowNanos - unanswered.getFirst().sentNanos()
+            >= (unanswered.size() >= MIN_UNANSWERED_COUNT
+                ? MIN_SILENCE_NANOS
+                : SINGLE_REQUEST_SILENCE_NANOS);
+  }
+
   /** Records that a step timed out, and returns whether {@code agent} should be replaced. */
   boolean recordTimeout(IterationKind kind, int agent, long nowNanos) {
     Deque<PendingRequest> unanswered = getUnanswered(agent);
-    boolean failed =
-        !unanswered.isEmpty()
-            && nowNanos - unanswered.getFirst().sentNanos()
-                >= (unanswered.size() >= MIN_UNANSWERED_COUNT
-                    ? MIN_SILENCE_NANOS
-                    : SINGLE_REQUEST_SILENCE_NANOS);
+    boolean failed = isSilent(agent, nowNanos);
     // Joins and probes have long timeouts, so there a late reply is no sign of overload.
     failed |= !kind.needsTokens() && !unanswered.isEmpty() && !slowAgents.add(agent);
     if (failed) {

@@ -63,6 +63,7 @@ final class Holder {
   private final class Session {
     private final Scope scope;
     private final Team team;
+    private final int subtreeEnd;
     private final Map<Integer, long[]> masksByPart = new HashMap<>();
     private final BitSet requestedParts = new BitSet();
     private final List<MaskRequest> pendingRequests = new ArrayList<>();
@@ -70,13 +71,15 @@ final class Holder {
     Session(Scope scope) {
       this.scope = scope;
       team = context.getTeam(scope);
+      subtreeEnd =
+          scope.cohort()
+              + context.getTopology(scope.layout()).getTree().getSubtreeSize(scope.cohort());
     }
 
     void receive(int from, AgentMessage message) {
       if (message instanceof AgentMessage.PooledMask pooled) {
-        if (context.getTopology(scope.layout()).getTree().getParent(pooled.childCohort())
-            == scope.cohort()) {
-          masksByPart.putIfAbsent(pooled.childCohort(), pooled.words());
+        if (pooled.part() > scope.cohort() && pooled.part() < subtreeEnd) {
+          masksByPart.putIfAbsent(pooled.part(), pooled.words());
         }
       } else if (from != team.collector()) {
         return;
@@ -94,9 +97,7 @@ final class Holder {
     }
 
     private void addRequest(BitSet parts, Consumer<long[]> recipient) {
-      if (!parts.isEmpty()
-          && !parts.intersects(requestedParts)
-          && pendingRequests.size() <= context.getRequest().tree().fanout()) {
+      if (!parts.isEmpty() && !parts.intersects(requestedParts) && parts.length() <= subtreeEnd) {
         requestedParts.or(parts);
         pendingRequests.add(new MaskRequest(parts, recipient));
       }
@@ -149,7 +150,7 @@ final class Holder {
       context.send(
           parent,
           context.getTeam(parent).getHolder(team.findSide(context.getIndex())),
-          new AgentMessage.PooledMask(scope.cohort(), sum));
+          new AgentMessage.PooledMask(forward.parts().nextSetBit(0), sum));
       if (scope.kind().isJoin()) {
         context.send(
             scope, team.collector(), new AgentMessage.MaskSum(forward.parts(), new long[1]));

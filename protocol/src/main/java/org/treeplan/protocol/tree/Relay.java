@@ -4,6 +4,7 @@ import java.util.BitSet;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Timing;
 import org.treeplan.protocol.topology.Topology;
 
 /**
@@ -71,7 +72,7 @@ final class Relay {
       close();
     } else if (!closing && poll.timing().reachesFraction(arrivalCount, arrivalNanos.length)) {
       closing = true;
-      context.schedule(poll.timing().getGraceNanos(), this::close);
+      context.schedule(poll.timing().getGraceNanos(Timing.Step.MEMBERS), this::close);
     }
   }
 

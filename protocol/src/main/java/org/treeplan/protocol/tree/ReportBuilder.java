@@ -20,7 +20,7 @@ import org.treeplan.protocol.message.AgentMessage.Report;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.run.TreeSettings;
 
-/** Gathers what a collector receives from its subtree in one iteration, and approves part of it. */
+/** Merges reports from a collector's subtree into one, and approves part of their proposals. */
 final class ReportBuilder {
   private final int cohort;
   private final Function<List<long[]>, List<int[]>> approval;
@@ -38,33 +38,25 @@ final class ReportBuilder {
     this.approval = approval;
   }
 
-  void addChild(Report report) {
-    addHeader(report.header(), report.statisticsCount());
+  void addReport(Report report) {
+    Aggregate.add(header, report.header());
+    statisticsCount += report.statisticsCount();
     batches.addAll(report.batches());
     proposals.addAll(report.proposals());
-    report.pool().ifPresent(pool -> poolsByPart.put(report.cohort(), pool));
+    report.pool().ifPresent(pool -> poolsByPart.put(pool.cohorts().nextSetBit(0), pool));
     childLateReplyCount += report.lateReplyCount();
     failedCohorts.or(report.failedCohorts());
-  }
-
-  void addHeader(long[] opened, int memberCount) {
-    Aggregate.add(header, opened);
-    statisticsCount += memberCount;
   }
 
   void addProposal(Proposal proposal) {
     proposals.add(proposal);
   }
 
-  void addOwnPool(Pool pool) {
-    poolsByPart.put(cohort, pool);
-  }
-
   void markFailed(int failedCohort) {
     failedCohorts.set(failedCohort);
   }
 
-  /** Returns the own cohort and the children whose sums are still masked. */
+  /** Returns the lowest cohort of each sum that is still masked. */
   BitSet getPoolParts() {
     return collectParts(poolsByPart.entrySet());
   }
@@ -106,21 +98,21 @@ final class ReportBuilder {
     return approved;
   }
 
-  int countMembers(Batch ownBatch, BitSet cohorts) {
-    return streamBatches(ownBatch)
+  int countMembers(BitSet cohorts) {
+    return batches.stream()
         .filter(batch -> cohorts.get(batch.cohort()))
         .mapToInt(batch -> batch.members().cardinality())
         .sum();
   }
 
-  Report build(Batch ownBatch, Optional<Pool> pool, int lateReplyCount) {
+  Report build(Optional<Pool> pool, int lateReplyCount, boolean isLast) {
     List<Proposal> approved = approveProposals();
     BitSet carried =
         computeUnion(
             Stream.concat(
                 approved.stream().map(Proposal::cohorts), pool.stream().map(Pool::cohorts)));
     List<Batch> reported =
-        streamBatches(ownBatch)
+        batches.stream()
             .map(batch -> carried.get(batch.cohort()) ? batch : batch.withoutTokens())
             .toList();
     return new Report(
@@ -131,7 +123,8 @@ final class ReportBuilder {
         header,
         statisticsCount,
         lateReplyCount + childLateReplyCount,
-        failedCohorts);
+        failedCohorts,
+        isLast);
   }
 
   private static BitSet collectParts(Collection<Map.Entry<Integer, Pool>> pools) {
@@ -140,9 +133,5 @@ final class ReportBuilder {
 
   private static BitSet computeUnion(Stream<BitSet> sets) {
     return sets.collect(BitSet::new, BitSet::or, BitSet::or);
-  }
-
-  private Stream<Batch> streamBatches(Batch ownBatch) {
-    return Stream.concat(Stream.of(ownBatch), batches.stream());
   }
 }

@@ -36,7 +36,9 @@ public final class TreeRoles {
 
   public Collector getCollector(int cohort) {
     return collectors.computeIfAbsent(
-        cohort, unused -> new Collector(context, topology.getGroupCount()));
+        cohort,
+        unused ->
+            new Collector(context, topology.getMemberCount(cohort), topology.getGroupCount()));
   }
 
   public void receive(Scope scope, int from, AgentMessage message) {

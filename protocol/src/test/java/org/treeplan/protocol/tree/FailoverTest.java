@@ -31,4 +31,14 @@ class FailoverTest {
     failover.recordFailure(0, 0, candidate -> candidate >= 5 ? 3 : 2);
     assertThat(failover.getActive()).isEqualTo(5);
   }
+
+  @Test
+  void givesNewCandidateTimeToConnect() {
+    failover.recordFailure(0, 0, candidate -> 0);
+    failover.recordFailure(1, SECOND_NANOS / 2, candidate -> 0);
+    assertThat(failover.getActive()).isEqualTo(1);
+
+    failover.recordFailure(1, SECOND_NANOS, candidate -> 0);
+    assertThat(failover.getActive()).isEqualTo(2);
+  }
 }

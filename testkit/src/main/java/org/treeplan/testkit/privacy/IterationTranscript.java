@@ -35,6 +35,9 @@ final class IterationTranscript {
   /** A collector's request for the masks of {@code parts}. */
   private record MaskRequest(int cohort, BitSet parts) {}
 
+  /** A pool that a child has passed to {@code cohort}. */
+  private record PoolId(int cohort, int part) {}
+
   private record ReplyId(int agent, ByteBuffer nonce) {}
 
   private final RunTruth run;
@@ -43,7 +46,7 @@ final class IterationTranscript {
   private final List<ReplyTruth> replies = new ArrayList<>();
   private final Map<ReplyId, Integer> replyIndexes = new HashMap<>();
   private final Map<Integer, int[]> listsByCohort = new HashMap<>();
-  private final Map<Integer, int[]> poolsByCohort = new HashMap<>();
+  private final Map<PoolId, int[]> pools = new HashMap<>();
   private final Map<MaskRequest, int[]> requestedReplies = new HashMap<>();
   private final Map<MaskRequest, Map<Content, Long>> maskChecksums = new HashMap<>();
   private final List<int[]> batches = new ArrayList<>();
@@ -82,7 +85,9 @@ final class IterationTranscript {
       requestedReplies.put(
           new MaskRequest(cohort, open.parts()), collectParts(cohort, open.parts()));
     } else if (body instanceof AgentMessage.ForwardParts forward) {
-      poolsByCohort.put(cohort, collectParts(cohort, forward.parts()));
+      pools.put(
+          new PoolId(topology.getTree().getParent(cohort), forward.parts().nextSetBit(0)),
+          collectParts(cohort, forward.parts()));
     } else if (body instanceof AgentMessage.MaskSum masks) {
       recordMaskSum(host, envelope, masks);
     } else if (body instanceof AgentMessage.PooledMask mask) {
@@ -91,7 +96,7 @@ final class IterationTranscript {
               host,
               Role.HOLDER,
               getMaskContent(envelope.scope(), envelope.to()),
-              getReplies(poolsByCohort, mask.childCohort())));
+              getReplies(pools, new PoolId(cohort, mask.part()))));
     } else if (body instanceof AgentMessage.Report report) {
       report
           .pool()
@@ -248,7 +253,11 @@ final class IterationTranscript {
   private int[] collectParts(int cohort, BitSet parts) {
     return parts.stream()
         .flatMap(
-            part -> Arrays.stream(getReplies(part == cohort ? listsByCohort : poolsByCohort, part)))
+            part ->
+                Arrays.stream(
+                    part == cohort
+                        ? getReplies(listsByCohort, part)
+                        : getReplies(pools, new PoolId(cohort, part))))
         .sorted()
         .toArray();
   }
