@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
@@ -33,28 +34,47 @@ final class DeploymentBenchmark {
   void measureScenarios(Workload workload, Figures figures, Random faultSeeds)
       throws IOException, InterruptedException {
     for (Scenario scenario : options.scenarios) {
-      for (int index = 0; index < options.runCount; index++) {
-        skipUsedDates();
-        System.out.print(date + " ");
-        if (scenario == Scenario.FAULTS) {
-          // The date varies the schedules between invocations with the same --seed.
-          var faults =
-              new StandardFaults(
-                  cluster, workload.listAgentIds(), faultSeeds.nextLong() + date.toEpochDay());
-          figures.addRun(
-              "faults",
-              new RunMeasurement(cluster, workload, date, faults, options)
-                  .computeConvergenceFigures());
-        } else {
-          var run = new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options);
-          figures.addRun("runs", run.computeFaultFreeFigures());
-          if (scenario == Scenario.FETCH) {
-            figures.addRun(
-                "fetch",
-                Map.of(
-                    SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult())));
-          }
-        }
+      if (scenario == Scenario.FAULTS) {
+        measureFaultRuns(workload, figures, faultSeeds);
+      } else {
+        measureFaultFreeRuns(workload, figures, scenario == Scenario.FETCH);
+      }
+    }
+  }
+
+  /** Each run is verified while the next one joins. */
+  private void measureFaultRuns(Workload workload, Figures figures, Random faultSeeds)
+      throws IOException, InterruptedException {
+    CompletableFuture<Void> reported = CompletableFuture.completedFuture(null);
+    for (int index = 0; index < options.runCount && !reported.isCompletedExceptionally(); index++) {
+      skipUsedDates();
+      // The date varies the schedules between invocations with the same --seed.
+      var faults =
+          new StandardFaults(
+              cluster, workload.listAgentIds(), faultSeeds.nextLong() + date.toEpochDay());
+      var run = new RunMeasurement(cluster, workload, date, faults, options);
+      reported =
+          reported.thenRunAsync(
+              () -> {
+                Map<String, Double> values = run.computeConvergenceFigures();
+                System.out.print(run.getResult().run().date() + " ");
+                figures.addRun("faults", values);
+              });
+    }
+    reported.join();
+  }
+
+  private void measureFaultFreeRuns(Workload workload, Figures figures, boolean withFetch)
+      throws IOException, InterruptedException {
+    for (int index = 0; index < options.runCount; index++) {
+      skipUsedDates();
+      System.out.print(date + " ");
+      var run = new RunMeasurement(cluster, workload, date, FaultSchedule.NONE, options);
+      figures.addRun("runs", run.computeFaultFreeFigures());
+      if (withFetch) {
+        figures.addRun(
+            "fetch",
+            Map.of(SelectionRush.FIGURE, SelectionRush.measureMillis(cluster, run.getResult())));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
@@ -29,7 +30,10 @@ final class RunMeasurement {
   private final Instant openTime;
   private final SolveResult result;
   private final Duration cpuTime;
-  private final double boundWatts;
+
+  /** Computed in the background, so that a deployment need not idle between runs. */
+  private final CompletableFuture<Double> boundWatts;
+
   private final double hostFetchMillis;
 
   /** Executes the run. It must be the first for {@code date}: a repeat run starts differently. */
@@ -76,12 +80,25 @@ final class RunMeasurement {
     cpuTime =
         cpu.getCpuTime(
             getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
+    List<AgentEntry> offline =
+        selections.stream()
+            .filter(selection -> faults.getOfflineAgentIds().contains(selection.agentId()))
+            .toList();
     boundWatts =
-        workload.computeBound(
-            selections.stream()
-                .filter(selection -> faults.getOfflineAgentIds().contains(selection.agentId()))
-                .toList());
-    findTargetRound().map(run::fetchVerifiedSelections).ifPresent(workload::verifySelections);
+        CompletableFuture.supplyAsync(
+            () -> {
+              double bound = workload.computeBound(offline);
+              findTargetRound(bound)
+                  .map(run::fetchVerifiedSelections)
+                  .ifPresent(workload::verifySelections);
+              return bound;
+            });
+  }
+
+  /** Waits until the first round within the target gap is verified, and throws if it is wrong. */
+  RunMeasurement awaitVerification() {
+    boundWatts.join();
+    return this;
   }
 
   SolveResult getResult() {
@@ -90,7 +107,7 @@ final class RunMeasurement {
 
   /** Returns the figures that apply with and without faults. */
   Map<String, Double> computeConvergenceFigures() {
-    Optional<RoundView> target = findTargetRound();
+    Optional<RoundView> target = findTargetRound(boundWatts.join());
     Map<String, Double> figures = new LinkedHashMap<>();
     figures.put("join_ms", (double) Duration.between(openTime, getStartTime()).toMillis());
     figures.put(
@@ -106,13 +123,13 @@ final class RunMeasurement {
   Map<String, Double> computeFaultFreeFigures() {
     RoundView round = result.getFinalRound();
     Map<String, Double> figures = computeConvergenceFigures();
-    figures.put("excess_percent", 100 * (round.peakWatts() / boundWatts - 1));
+    figures.put("excess_percent", 100 * (round.peakWatts() / boundWatts.join() - 1));
     Long certifiedWatts = round.lowerBoundWatts();
     figures.put(
         "certificate_slack_percent",
         certifiedWatts == null
             ? Double.POSITIVE_INFINITY
-            : 100 * (1 - certifiedWatts / boundWatts));
+            : 100 * (1 - certifiedWatts / boundWatts.join()));
     figures.put("iterations", (double) round.iteration());
     figures.put("fetch_by_host_ms", hostFetchMillis);
     // Only child processes are sampled, and a remote deployment has none.
@@ -125,12 +142,12 @@ final class RunMeasurement {
   }
 
   double computeGapPercent() {
-    return 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts);
+    return 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join());
   }
 
-  private Optional<RoundView> findTargetRound() {
+  private Optional<RoundView> findTargetRound(double bound) {
     return result.rounds().stream()
-        .filter(round -> workload.computeGap(round.peakWatts(), boundWatts) <= TARGET_GAP)
+        .filter(round -> workload.computeGap(round.peakWatts(), bound) <= TARGET_GAP)
         .findFirst();
   }
 

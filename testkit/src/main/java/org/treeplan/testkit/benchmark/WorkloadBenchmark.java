@@ -158,6 +158,6 @@ final class WorkloadBenchmark {
                 new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
       }
     }
-    return new RunMeasurement(cluster, workload, date, faults, options);
+    return new RunMeasurement(cluster, workload, date, faults, options).awaitVerification();
   }
 }
