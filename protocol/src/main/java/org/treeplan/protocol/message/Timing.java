@@ -14,10 +14,10 @@ public record Timing(long memberTimeoutNanos, long hopTimeoutNanos, double close
    */
   public enum Step {
     MEMBERS(0.2),
-    RELAYS(0.4),
-    PARTIAL_REPORT(0.15),
-    POOLS(0.25),
-    TREE(0.55);
+    RELAYS(0.3),
+    PARTIAL_REPORT(0.1),
+    POOLS(0.15),
+    TREE(0.35);
 
     private final double graceHops;
 
