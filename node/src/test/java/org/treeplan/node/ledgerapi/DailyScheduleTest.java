@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.TeamChoice;
 import org.treeplan.protocol.run.TreeHealth;
 
 class DailyScheduleTest {
@@ -105,7 +106,8 @@ class DailyScheduleTest {
   void opensNoRepeatRunAfterRejectedJoins() {
     replica.advanceClock("2027-01-11T12:00:00+01:00");
     replica.advanceClock("2027-01-11T14:30:00+01:00");
-    replica.reportHealth(new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, true));
+    replica.reportHealth(
+        new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, true, TeamChoice.UNKNOWN));
 
     replica.advanceClock("2027-01-11T14:40:00+01:00");
     replica.advanceClock("2027-01-11T15:00:00+01:00");

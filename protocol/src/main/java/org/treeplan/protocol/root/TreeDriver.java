@@ -19,6 +19,7 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.message.Timing;
 import org.treeplan.protocol.run.RootCheckpoint;
+import org.treeplan.protocol.run.TeamChoice;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -91,21 +92,12 @@ final class TreeDriver {
     layout = findLayout(checkpoint.map(RootCheckpoint::layout).orElse(0));
     topology = context.getTopology(layout);
     resetCohorts();
-    checkpoint
-        .filter(saved -> saved.layout() == layout)
-        .ifPresent(
-            saved -> {
-              layoutIterationCount = saved.layoutIterationCount();
-              teams =
-                  IntStream.range(0, teams.size())
-                      .mapToObj(
-                          cohort ->
-                              new Failover(
-                                  Topology.TEAM_COUNT,
-                                  saved.teams()[cohort],
-                                  saved.standbyTeams()[cohort]))
-                      .toList();
-            });
+    Optional<RootCheckpoint> current = checkpoint.filter(saved -> saved.layout() == layout);
+    layoutIterationCount = current.map(RootCheckpoint::layoutIterationCount).orElse(0);
+    Optional.of(lastHealth.teams())
+        .filter(reported -> reported.layout() == layout)
+        .or(() -> current.map(saved -> new TeamChoice(layout, saved.teams(), saved.standbyTeams())))
+        .ifPresent(this::restoreTeams);
   }
 
   LatencyEstimator getLatency() {
@@ -231,14 +223,14 @@ final class TreeDriver {
   }
 
   RootCheckpoint createCheckpoint(Controller.Checkpoint search) {
-    byte[] active = new byte[teams.size()];
-    byte[] standby = new byte[teams.size()];
-    for (int cohort = 0; cohort < active.length; cohort++) {
-      active[cohort] = (byte) teams.get(cohort).getActive();
-      standby[cohort] = (byte) teams.get(cohort).getStandby();
-    }
+    TeamChoice choice = createTeamChoice();
     return new RootCheckpoint(
-        search, layout, layoutIterationCount, active, standby, latency.getLatencyNanos());
+        search,
+        layout,
+        layoutIterationCount,
+        choice.active(),
+        choice.standby(),
+        latency.getLatencyNanos());
   }
 
   TreeHealth getHealth(
@@ -263,7 +255,28 @@ final class TreeDriver {
         latency.getLatencyNanos() / 1000,
         iterationCount,
         converged,
-        hasRejectedJoins);
+        hasRejectedJoins,
+        createTeamChoice());
+  }
+
+  private TeamChoice createTeamChoice() {
+    byte[] active = new byte[teams.size()];
+    byte[] standby = new byte[teams.size()];
+    for (int cohort = 0; cohort < active.length; cohort++) {
+      active[cohort] = (byte) teams.get(cohort).getActive();
+      standby[cohort] = (byte) teams.get(cohort).getStandby();
+    }
+    return new TeamChoice(layout, active, standby);
+  }
+
+  private void restoreTeams(TeamChoice choice) {
+    teams =
+        IntStream.range(0, teams.size())
+            .mapToObj(
+                cohort ->
+                    new Failover(
+                        Topology.TEAM_COUNT, choice.active()[cohort], choice.standby()[cohort]))
+            .toList();
   }
 
   private AgentMessage.CohortOrder createCohortOrder(Order order, int cohort) {

@@ -9,6 +9,7 @@ package org.treeplan.protocol.run;
  * @param maskedJoinerCount joiners whose sum has not been opened yet
  * @param latencyMicros typical time from a collector's poll to its members' replies
  * @param hasRejectedJoins whether a search with the late joiners converged above the committed cost
+ * @param teams spares a new root from finding the failed teams again
  */
 public record TreeHealth(
     int rootAgent,
@@ -20,7 +21,8 @@ public record TreeHealth(
     long latencyMicros,
     int iterationCount,
     boolean converged,
-    boolean hasRejectedJoins) {
+    boolean hasRejectedJoins,
+    TeamChoice teams) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, false);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, false, TeamChoice.UNKNOWN);
 }

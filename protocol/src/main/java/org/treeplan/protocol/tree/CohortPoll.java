@@ -69,7 +69,7 @@ final class CohortPoll {
       if (!members.isEmpty()) {
         missingGroups.set(group);
         candidates[group] = relays.get(group).getActive();
-        failures.recordRequest(getRelay(group), scope.iteration(), startNanos);
+        failures.recordRequest(scope.kind(), getRelay(group), scope.iteration(), startNanos);
         context.send(
             scope,
             getRelay(group),

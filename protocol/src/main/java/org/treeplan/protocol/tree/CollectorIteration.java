@@ -103,7 +103,8 @@ final class CollectorIteration {
 
   private void startChild(int child) {
     int first = child - scope.cohort();
-    failures.recordRequest(getCollector(child), scope.iteration(), context.getNanoTime());
+    failures.recordRequest(
+        scope.kind(), getCollector(child), scope.iteration(), context.getNanoTime());
     context.send(
         getChildScope(child),
         getCollector(child),

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.treeplan.protocol.message.IterationKind;
@@ -20,16 +21,16 @@ final class FailureDetector {
   private static final int MIN_UNANSWERED_COUNT = 2;
   private static final int MAX_UNANSWERED_COUNT = 64;
 
-  private record PendingRequest(long iteration, long sentNanos) {}
+  private record PendingRequest(IterationKind kind, long iteration, long sentNanos) {}
 
   private final Map<Integer, Deque<PendingRequest>> unansweredByAgent = new HashMap<>();
   private final Set<Integer> timedOutAgents = new HashSet<>();
   private final Set<Integer> slowAgents = new HashSet<>();
   private int lateReplyCount;
 
-  void recordRequest(int agent, long iteration, long nowNanos) {
+  void recordRequest(IterationKind kind, int agent, long iteration, long nowNanos) {
     if (getUnanswered(agent).size() < MAX_UNANSWERED_COUNT) {
-      getUnanswered(agent).add(new PendingRequest(iteration, nowNanos));
+      getUnanswered(agent).add(new PendingRequest(kind, iteration, nowNanos));
     }
   }
 
@@ -44,11 +45,15 @@ final class FailureDetector {
   }
 
   /** Returns whether {@code agent} has left requests unanswered for longer than a stall lasts. */
-  boolean isSilent(int agent, long nowNanos) {
-    Deque<PendingRequest> unanswered = getUnanswered(agent);
-    return !unanswered.isEmpty()
-        && nowNanos - unanswered.getFirst().sentNanos()
-            >= (unanswered.size() >= MIN_UNANSWERED_COUNT
+  boolean isSilent(IterationKind kind, int agent, long nowNanos) {
+    // A concurrent join or probe is not overdue merely because it outlasts a move.
+    List<PendingRequest> overdue =
+        getUnanswered(agent).stream()
+            .filter(request -> request.kind().needsTokens() || !kind.needsTokens())
+            .toList();
+    return !overdue.isEmpty()
+        && nowNanos - overdue.get(0).sentNanos()
+            >= (overdue.size() >= MIN_UNANSWERED_COUNT
                 ? MIN_SILENCE_NANOS
                 : SINGLE_REQUEST_SILENCE_NANOS);
   }
@@ -56,7 +61,7 @@ final class FailureDetector {
   /** Records that a step timed out, and returns whether {@code agent} should be replaced. */
   boolean recordTimeout(IterationKind kind, int agent, long nowNanos) {
     Deque<PendingRequest> unanswered = getUnanswered(agent);
-    boolean failed = isSilent(agent, nowNanos);
+    boolean failed = isSilent(kind, agent, nowNanos);
     // Joins and probes have long timeouts, so there a late reply is no sign of overload.
     failed |= !kind.needsTokens() && !unanswered.isEmpty() && !slowAgents.add(agent);
     if (failed) {

@@ -33,7 +33,8 @@ final class HolderRequests {
   /** Freezes the list of replies and opens their header. */
   void openHeader(ReplySum sum, Consumer<long[]> onOpened) {
     for (int side = 0; side < Team.SIDE_COUNT; side++) {
-      failures.recordRequest(team.getHolder(side), scope.iteration(), context.getNanoTime());
+      failures.recordRequest(
+          scope.kind(), team.getHolder(side), scope.iteration(), context.getNanoTime());
     }
     boolean withStatistics = context.getRequest().tree().canOpen(sum.getMembers().cardinality());
     sendRequest(
@@ -82,8 +83,8 @@ final class HolderRequests {
   }
 
   boolean hasSilentHolder() {
-    return failures.isSilent(team.firstHolder(), context.getNanoTime())
-        || failures.isSilent(team.secondHolder(), context.getNanoTime());
+    return failures.isSilent(scope.kind(), team.firstHolder(), context.getNanoTime())
+        || failures.isSilent(scope.kind(), team.secondHolder(), context.getNanoTime());
   }
 
   /** Records that the holders timed out, and returns whether the team should be replaced. */

@@ -42,8 +42,16 @@ class FailureDetectorTest {
         .containsExactly(false, false, false, true);
   }
 
+  @Test
+  void ignoresRunningJoinWhenAMoveTimesOut() {
+    detector.recordRequest(IterationKind.JOIN, AGENT, 1, 0);
+
+    assertThat(LongStream.rangeClosed(2, 3).mapToObj(iteration -> missIteration(iteration, 400)))
+        .containsExactly(false, true);
+  }
+
   private boolean missIteration(long iteration, long durationMillis) {
-    detector.recordRequest(AGENT, iteration, iteration * durationMillis * MILLI_NANOS);
+    detector.recordRequest(kind, AGENT, iteration, iteration * durationMillis * MILLI_NANOS);
     return detector.recordTimeout(kind, AGENT, (iteration + 1) * durationMillis * MILLI_NANOS);
   }
 }
