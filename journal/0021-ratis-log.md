@@ -22,7 +22,7 @@ raise the write buffer and each of the eight outstanding batches per follower to
 **Snapshots are log entries.** Ratis's trigger counts entries, whose sizes here differ by a factor of 20,000, and fires at
 different times on each replica. With an entry the stalls overlap, the leader can wait for an idle period, and the files
 are equal, so recovery reuses them. Only the write to the page cache is on the state machine thread (20 MB: 8-44 ms in
-the samples read; 300 MB: 0.3-2 s); the digest and fsync are not.
+the samples read; 300 MB: 0.3-2 s); the digest and fsync are not. 0066 moved the write off that thread too.
 
 **Forwarding** uses one unary call instead of `RaftClient`, and resends as soon as the local replica sees a new leader. A
 client would wait out its 3 s timeout on a paused leader.

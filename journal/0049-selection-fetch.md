@@ -1,6 +1,6 @@
 # 0049: All homes fetch their selection
 
-The target is 5 s for 40,000 homes, and it is missed. Times are for 16 hosts and 512 new TLS connections, with the client and
+The target is 5 s for 40,000 homes, and it is missed narrowly. Times are for 16 hosts and 512 new TLS connections, with the client and
 3 replicas on the same otherwise idle 32-core machine.
 
 | Version | Seconds |
@@ -26,10 +26,27 @@ The last three are single samples on those 24 cores, where the unchanged fetch t
 | Too few requests share a read barrier | 1,536 connections | 7.8 s |
 | HTTP threads starve the compilers | 3 threads instead of 16 | 12.2 s and 120 s of CPU, under more background load |
 
-## Decision
+## First decision
 
 The binary search stays: the linear scan was up to 8% of the HTTP threads' time, and it grows with the agents per host. The Netty
 client and the cipher preference were reverted, because their gain was not measurable. C1 alone doubles the time to 1%.
 
-Not tried: serving this one route from a Jetty handler without the servlet layer, or warming it up while homes join. The
-benchmark reuses connections, so 40,000 separate TLS handshakes would take longer.
+## Without the servlet layer
+
+A later profile split the CPU time into 124 s for the hosts (40% of it in the compilers), 55 s for a cold client and 26 s for the
+replicas. Each series alternates its versions on an otherwise idle 32-core machine, with
+`benchmark --scenarios fetch --runs 1 --seed 2027`. During the first sample of series 1, other tenants took much of the CPU time.
+
+| Series | Version | Seconds | Kept |
+| --- | --- | --- | --- |
+| 1 | Before (555d794) | 29.5, 6.8, 6.1, 6.3 | |
+| 1 | A client on plain TLS sockets (c7fe2ef) | 22.5, 6.9, 6.3, 5.3 | Yes: no measurable gain, but half the client's CPU time, and no retry hides a 503 |
+| 1 | That client and `DirectRoute` (8823d15) | 5.8, 5.4, 5.1, 5.3 | Yes |
+| 1 | The same, with 10 ms between read barriers | 6.7, 5.6, 5.4, 5.6 | No |
+| 2 | `DirectRoute` (6e62457) | 4.9, 5.4, 5.1 | |
+| 2 | Plan sets compared by identity first | 5.6, 4.9, 5.0 | No |
+| 2 | 4 HTTP threads instead of 16 | 5.2, 5.3, 4.7 | No |
+| 2 | Conscrypt for the server's TLS | 4.5, 5.0, 5.2 | No |
+
+Not tried: warming the route up while homes join, or answering on the selector thread. The benchmark reuses connections, so
+40,000 separate TLS handshakes would take longer.

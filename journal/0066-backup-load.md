@@ -12,5 +12,31 @@ four times.
 | 996 hosts | No quorum for at least 30 s after the final round | All backups came within 4 s, together with the selection queries and their retries | `BackupPacer` | Queries of all hosts succeeded after the next 30 runs |
 
 The pacer is at the ledger because only the ledger knows the host count and the other runs' cutoffs. Its price is a longer
-time in which a lost disk needs the plans again. In those 30 runs it deferred every backup, so the paced upload itself has
-only a unit test. Backups still live on the replicas' heap; moving them to disk is the next step beyond 1,000,000 agents.
+time in which a lost disk needs the plans again. In those 30 runs it deferred every backup.
+
+The paced upload was then run on one machine, with 140 hosts, 40,000 agents and each replica pinned to one core. All hosts
+finished 18-34 s after the final round, partly during the 40,000 selection requests. No request failed, no command was
+logged twice, and 495 of 495 health probes succeeded, the slowest in 0.65 s.
+
+## Off the heap
+
+At 1,000,000 agents a replica's live heap was 796-825 MB after one run. Backups were outside the retention budget, and
+each date that has not passed keeps its own: two with daily runs, and all of them in a benchmark of future dates.
+
+| option | verdict |
+| --- | --- |
+| Count them in the retention budget | Discards backups that were confirmed |
+| Compress before encrypting | The length would reveal something about the plan |
+| Durable files beside the snapshot | Smaller snapshots, but recovery, catch-up, `backup` and `restore` would each need a second transfer, and the format changes |
+| A temporary file that the snapshot and the log rebuild | Chosen: the format stays, and nothing new must be synced |
+
+The file holds the snapshot's own blocks, so a snapshot copies it without decoding. The heap keeps one offset per agent.
+It was 262-283, 303-348 and 363-409 MB after three consecutive runs; what still grows is rounds and tokens, which the
+retention budget limits. Peak RSS was 3.1 GiB with `-Xmx2g`, so the earlier `-Xmx3g` left no room in 4 GiB.
+
+## Snapshots in the background
+
+Wrong guess (0021): that writing to the page cache is always fast. After the third run, on a busy machine, the 1.4 GB snapshot
+stopped all three state machines for 9.0-10.8 s. The state machine thread now only captures references, and the supervisor
+thread writes. In three further runs, with snapshots that took up to 2.4 s, 4,679 of 4,679 health probes succeeded, the
+slowest in 1.1 s.
