@@ -12,15 +12,18 @@ import org.treeplan.core.plan.Aggregate;
  * {@link #update} refers to the preceding {@link #createSignal}. Not thread-safe.
  */
 public final class Controller {
-  private static final double INITIAL_PEAK_DAMPING = 0.19;
   private static final double INITIAL_SMOOTH_DAMPING = 1;
   private static final double MIN_DAMPING = 1e-7;
   private static final int MAX_FORECAST_COUNT = 128;
 
-  /** How fast the damping and the smoothing fall when the root approves more than its target. */
-  private static final double DAMPING_GAIN = 1.4;
+  /** With fewer cohorts, the root has too few proposals for the startup schedule's large steps. */
+  private static final int MIN_STARTUP_COHORT_COUNT = 36;
 
-  private static final double DECAY_GAIN = 1;
+  /** The startup schedule ends below this share of the initial smoothing. */
+  private static final double MIN_STARTUP_SMOOTHING_SHARE = 0.2;
+
+  /** Ends the startup schedule if a floor keeps the smoothing above that share. */
+  private static final int MAX_STARTUP_ITERATIONS = 16;
 
   /** The damping is lowered until a cohort has this many times {@code minMovers} movers. */
   private static final double MOVER_MARGIN = 1.2;
@@ -52,7 +55,6 @@ public final class Controller {
   private final Reshuffler reshuffler;
   private final int cohortCount;
   private final int minMovers;
-  private final Gains gains;
   private final PriceEstimator estimator;
   private final Progress progress;
   private final double[] averagePrices;
@@ -87,15 +89,16 @@ public final class Controller {
             .orElse(objective.getCostFunction());
     reshuffler = new Reshuffler(function, slotCount);
     committedTotal = total.clone();
-    gains = Gains.create(cohortCount);
-    estimator = new PriceEstimator(function, gains, total, checkpoint.map(Checkpoint::prices));
+    Gains initialGains = selectGains(1, 0);
+    estimator =
+        new PriceEstimator(function, initialGains, total, checkpoint.map(Checkpoint::prices));
     progress = new Progress(settings, total, checkpoint.map(Checkpoint::progress));
     averagePrices =
         checkpoint.map(saved -> saved.averagePrices().clone()).orElse(new double[slotCount]);
     damping =
         checkpoint
             .map(Checkpoint::damping)
-            .orElse(function.isPeak() ? INITIAL_PEAK_DAMPING : INITIAL_SMOOTH_DAMPING);
+            .orElse(function.isPeak() ? initialGains.initialDamping() : INITIAL_SMOOTH_DAMPING);
     maxMoverCount = checkpoint.map(Checkpoint::maxMoverCount).orElse(0);
   }
 
@@ -112,6 +115,7 @@ public final class Controller {
 
   public Signal createSignal(long[] total, long[] committedTotal) {
     this.committedTotal = committedTotal.clone();
+    Gains gains = computeGains();
     PriceEstimator.State prices = estimator.getState();
     limitPenalty =
         limitPenalty.map(
@@ -121,18 +125,16 @@ public final class Controller {
     signal =
         new Signal(
             computeAnnouncedTotal(total),
-            estimator.computeApprovalOffset(),
+            estimator.computeApprovalOffset(gains),
             gains.approvalSmoothingShare() * prices.smoothing(),
             Vectors.toFloats(prices.forecast()),
-            prices.forecastNoise(),
+            prices.forecastNoise() + gains.noisePerDamping() * damping * prices.smoothing(),
             1 + cohortCount / MAX_FORECAST_COUNT,
             prices.smoothing(),
             damping,
-            estimator.computeAmplitudeGain(),
+            estimator.computeAmplitudeGain(gains),
             progress.getLocalCostPrice(),
-            settings.objective().isPlainPeak()
-                    && !settings.isClassic()
-                    && (resumed || progress.needsCertificate())
+            isPrivatePlainPeak() && (resumed || progress.needsCertificate())
                 ? Certifier.createWeights(computeAveragePrices())
                 : new int[0],
             limitPenalty);
@@ -141,6 +143,7 @@ public final class Controller {
 
   public void update(IterationOutcome outcome) {
     Signal sent = Objects.requireNonNull(signal, "update was called before createSignal");
+    Gains gains = computeGains();
     Optional<Certificate> certificate =
         sent.boundWeights().length > 0 && outcome.replyCount() > 0
             ? Optional.of(Certifier.computeCertificate(sent, outcome))
@@ -157,10 +160,11 @@ public final class Controller {
     double approvalExcess =
         (outcome.approvedCount() - gains.approvalShare() * proposalCount) / (proposalCount + 1);
     System.arraycopy(computeAveragePrices(), 0, averagePrices, 0, averagePrices.length);
-    updateDamping(outcome, approvalExcess);
+    updateDamping(gains, outcome, approvalExcess);
     estimator.update(
+        gains,
         outcome,
-        DECAY_GAIN * Math.max(approvalExcess, 0),
+        gains.decayGain() * Math.max(approvalExcess, 0),
         SMOOTHING_PER_REGRET_WATT * Certifier.computeRegretWatts(outcome));
     progress.update(outcome, certificate, committedTotal);
     if (settings.method() == SearchSettings.Method.CLASSIC_RESHUFFLED) {
@@ -198,6 +202,24 @@ public final class Controller {
     return progress.getState().certificate();
   }
 
+  private boolean isPrivatePlainPeak() {
+    return settings.objective().isPlainPeak() && !settings.isClassic();
+  }
+
+  /** Reads only checkpointed state, so a new root continues the startup schedule. */
+  private Gains computeGains() {
+    return selectGains(estimator.computeRemainingShare(), progress.getState().iteration());
+  }
+
+  private Gains selectGains(double remainingShare, int iteration) {
+    return isPrivatePlainPeak()
+            && cohortCount >= MIN_STARTUP_COHORT_COUNT
+            && remainingShare >= MIN_STARTUP_SMOOTHING_SHARE
+            && iteration < MAX_STARTUP_ITERATIONS
+        ? Gains.createStartup(remainingShare)
+        : Gains.createSteady(cohortCount);
+  }
+
   /**
    * The slope of the unfairness is infinite where all local costs are equal, as at most default
    * plans, so nobody would move. The first iterations announce a large variance, where it is flat.
@@ -225,7 +247,7 @@ public final class Controller {
   }
 
   /** Raises the damping when proposals overshoot, unless too few movers would be left to open. */
-  private void updateDamping(IterationOutcome outcome, double approvalExcess) {
+  private void updateDamping(Gains gains, IterationOutcome outcome, double approvalExcess) {
     maxMoverCount = Math.max(maxMoverCount, outcome.moverCount());
     double cohortTarget = MOVER_MARGIN * minMovers;
     double moverTarget =
@@ -235,7 +257,8 @@ public final class Controller {
                 * Math.min(cohortCount * cohortTarget, MAX_MOVER_SHARE * maxMoverCount));
     double ratio =
         Math.min(
-            StrictMath.exp(-DAMPING_GAIN * approvalExcess), outcome.moverCount() / moverTarget);
+            StrictMath.exp(-gains.dampingGain() * approvalExcess),
+            outcome.moverCount() / moverTarget);
     damping = Math.max(MIN_DAMPING, damping * Math.max(ratio, gains.minDampingRatio()));
   }
 }

@@ -13,8 +13,6 @@ final class PriceEstimator {
   static final double LOG_PRICE_RANGE = 8;
 
   private static final double INITIAL_SMOOTHING_SHARE = 0.27;
-  private static final double INITIAL_FORECAST_SHARE = 0.08;
-  private static final double INITIAL_DECAY_RATE = 1.0 / 7;
   private static final double MIN_SMOOTHING_PER_PROPOSAL_WATT = 5;
 
   /**
@@ -38,15 +36,13 @@ final class PriceEstimator {
 
   private final boolean isPeak;
   private final CostFunction function;
-  private final Gains gains;
   private final Preconditioner preconditioner = new Preconditioner();
   private State state;
 
   PriceEstimator(CostFunction function, Gains gains, long[] total, Optional<State> saved) {
     this.function = function;
-    this.gains = gains;
     isPeak = function.isPeak();
-    state = saved.orElseGet(() -> createInitialState(Vectors.convertWatts(total)));
+    state = saved.orElseGet(() -> createInitialState(gains, Vectors.convertWatts(total)));
   }
 
   State getState() {
@@ -54,13 +50,13 @@ final class PriceEstimator {
   }
 
   /** Starts at 0: a large site's move is approved only while the residual is as large as it. */
-  double computeAmplitudeGain() {
+  double computeAmplitudeGain(Gains gains) {
     return StrictMath.pow(1 - computeRemainingShare(), gains.amplitudeRampExponent())
         * gains.amplitudeGain()
         / (isPeak ? state.smoothing() : state.spread());
   }
 
-  float[] computeApprovalOffset() {
+  float[] computeApprovalOffset(Gains gains) {
     double[] multiplier = state.multiplier();
     double share = isPeak ? gains.approvalSmoothingShare() : 0;
     return Vectors.toFloats(
@@ -73,7 +69,7 @@ final class PriceEstimator {
    *
    * @param minSmoothing annealing pauses at or below this value
    */
-  void update(IterationOutcome outcome, double extraDecayRate, double minSmoothing) {
+  void update(Gains gains, IterationOutcome outcome, double extraDecayRate, double minSmoothing) {
     double[] watts = Vectors.convertWatts(outcome.total());
     double[] multiplier = state.multiplier().clone();
     double smoothing = state.smoothing();
@@ -100,17 +96,18 @@ final class PriceEstimator {
 
     double floor = Math.max(minSmoothing, 1 + MIN_SMOOTHING_PER_PROPOSAL_WATT * proposalWatts);
     double annealed =
-        smoothing * StrictMath.exp(-attendance * (computeDecayRate() + extraDecayRate));
+        smoothing * StrictMath.exp(-attendance * (computeDecayRate(gains) + extraDecayRate));
     setSmoothing(Math.max(annealed, Math.min(smoothing, floor)));
   }
 
-  private double computeRemainingShare() {
+  /** Returns the smoothing as a share of its initial value. */
+  double computeRemainingShare() {
     return state.smoothing() / (INITIAL_SMOOTHING_SHARE * state.spread());
   }
 
   /** Returns the rate of a power law in the iteration count, as a function of the smoothing. */
-  private double computeDecayRate() {
-    return INITIAL_DECAY_RATE
+  private double computeDecayRate(Gains gains) {
+    return gains.decayRate()
         * gains.annealingExponent()
         * StrictMath.pow(computeRemainingShare(), 1 / gains.annealingExponent());
   }
@@ -156,7 +153,7 @@ final class PriceEstimator {
             old.spread());
   }
 
-  private State createInitialState(double[] watts) {
+  private State createInitialState(Gains gains, double[] watts) {
     double spread = computeSpread(watts);
     double smoothing = INITIAL_SMOOTHING_SHARE * spread;
     double mean = Arrays.stream(watts).average().orElseThrow();
@@ -164,7 +161,8 @@ final class PriceEstimator {
     double[] weights = computeWeights(watts, multiplier, smoothing);
     double[] residual = computeResidual(watts, multiplier, weights);
     double[] forecast = multiplier.clone();
-    Vectors.addScaled(forecast, isPeak ? INITIAL_FORECAST_SHARE : 1, residual);
+    Vectors.addScaled(forecast, isPeak ? gains.initialForecastShare() : 1, residual);
+    Vectors.addScaled(multiplier, gains.initialMultiplierShare(), residual);
     return new State(
         multiplier,
         forecast,
