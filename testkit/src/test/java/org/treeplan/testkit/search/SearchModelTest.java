@@ -53,6 +53,27 @@ class SearchModelTest {
   }
 
   @Test
+  void reachesOnePercentGapInTenIterationsDespiteDropsAndATakeover() {
+    int copyCount = 10;
+    List<PlanSet> plans =
+        Collections.nCopies(copyCount, HOMES).stream().flatMap(List::stream).toList();
+    double bound = copyCount * BOUND;
+    for (int seed = 0; seed < 5; seed++) {
+      SearchModel model =
+          new SearchModel(plans, plans.size(), PEAK, TreeSettings.create(12, 512, 32, seed));
+      double targetWatts = bound + 0.01 * (getPeak(model) - bound);
+      model.setDropRate(0.1);
+      for (int iteration = 0; iteration < 10; iteration++) {
+        if (iteration == seed + 1) {
+          model.restoreController();
+        }
+        model.runIteration();
+      }
+      assertThat(getPeak(model)).as("peak at seed %s", seed).isLessThan(targetWatts);
+    }
+  }
+
+  @Test
   void recoversAfterLateJoinsAndVoidsTheOldCertificate() {
     SearchModel model = createModel(HOMES, HOMES.size() * 2 / 3, PEAK);
     model.runUntilConverged();
