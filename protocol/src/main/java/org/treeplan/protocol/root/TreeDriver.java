@@ -1,5 +1,6 @@
 package org.treeplan.protocol.root;
 
+import java.util.Comparator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,7 @@ final class TreeDriver {
    */
   private static final double ITERATIONS_PER_MEMBER = 0.4;
 
-  private static final int MAX_LAYOUT_ATTEMPTS = 64;
+  private static final int MAX_LAYOUT_ATTEMPTS = 64; private static final int FIRST_TEAM_CHOICES = 8;
 
   /**
    * What an iteration asks for.
@@ -299,10 +300,15 @@ final class TreeDriver {
     return tokens.select(topology.getMembers(cohort));
   }
 
-  private void resetCohorts() {
+  /** Prefers teams without an agent that failed in an earlier layout. */
+private Failover chooseFirstTeams(int cohort) {
+ List<Integer> ranking = IntStream.range(0, FIRST_TEAM_CHOICES).boxed().sorted(Comparator.comparingInt(team -> -agentHealth.computeScore(topology.getTeam(cohort, team, context.getIndex())))).toList();
+ return new Failover(Topology.TEAM_COUNT, ranking.get(0), ranking.get(1)); }
+
+private void resetCohorts() {
     int cohortCount = topology.getTree().getCohortCount();
     teams =
-        Stream.generate(() -> new Failover(Topology.TEAM_COUNT, 0, 1)).limit(cohortCount).toList();
+        IntStream.range(0, cohortCount).mapToObj(this::chooseFirstTeams).toList();
 
     layoutIterationCount = 0;
   }
