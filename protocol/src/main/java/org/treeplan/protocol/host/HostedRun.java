@@ -106,8 +106,11 @@ final class HostedRun {
             .map(topology::getRootCandidate)
             .filter(root -> findRoles(root) != null)
             .flatMap(root -> topology.streamRootPeers(root).limit(MAX_STANDBY_ROOT_PEERS));
-    return Stream.of(
-            pollers, rootPeers, topology.streamParentPeers(agent -> findRoles(agent) != null))
+    IntStream parentPeers =
+        layout == 0
+            ? topology.streamParentPeers(agent -> findRoles(agent) != null)
+            : IntStream.empty();
+    return Stream.of(pollers, rootPeers, parentPeers)
         .flatMapToInt(peers -> peers)
         .map(run.roster()::getHost)
         .distinct()

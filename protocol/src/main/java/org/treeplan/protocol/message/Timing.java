@@ -15,6 +15,8 @@ public record Timing(long memberTimeoutNanos, long hopTimeoutNanos, double close
   public enum Step {
     MEMBERS(0.2),
     RELAYS(0.3),
+    SUSPECTED_HOLDER(0.25),
+    MINORITY_REPORT(0.3),
     PARTIAL_REPORT(0.1),
     POOLS(0.15),
     TREE(0.35);

@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.AgentMessage.Proposal;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Timing;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Topology;
@@ -121,7 +122,13 @@ final class CohortIteration {
       holders.openHeader(poll.getSum(), this::openOrPoolBatch);
       // The root closes early, and would miss a failure that is reported at the cohort timeout.
       if (down.timing().closesEarly() && holders.hasSilentHolder()) {
-        abandonHolders();
+        context.schedule(
+            down.timing().getGraceNanos(Timing.Step.SUSPECTED_HOLDER),
+            () -> {
+              if (stage == Stage.OPENING && holders.hasSilentHolder()) {
+                abandonHolders();
+              }
+            });
       }
     }
   }

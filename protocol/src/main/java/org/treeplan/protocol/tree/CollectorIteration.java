@@ -22,7 +22,7 @@ import org.treeplan.protocol.topology.CohortTree;
  * (journal/0068-partial-reports.md).
  */
 final class CollectorIteration {
-  /** The share of its subtree that a collector gathers before its first partial report. */
+  /** Below this share of its subtree, a collector waits longer before a partial report. */
   private static final double FIRST_REPORT_SHARE = 0.5;
 
   private final AgentContext context;
@@ -40,8 +40,9 @@ final class CollectorIteration {
 
   private final BitSet reportedCohorts = new BitSet();
   private ReportBuilder pendingReport;
+  private int flushCount;
   private int resolvingReportCount;
-  private boolean flushScheduled;
+
   private boolean hasReported;
   private boolean cancelled;
 
@@ -141,28 +142,30 @@ final class CollectorIteration {
       flushReport();
     } else if (awaitsSubtree() && missingSources.cardinality() == 1) {
       startOwnCohort();
-    } else if (down.timing().closesEarly() && !flushScheduled) {
+    } else if (down.timing().closesEarly()) {
       scheduleFlush();
     }
   }
 
   private void scheduleFlush() {
     Timing timing = down.timing();
-    double reportedShare =
-        (double) reportedCohorts.cardinality() / tree.getSubtreeSize(scope.cohort());
-    boolean reportsOnce = scope.cohort() == 0 || awaitsSubtree();
-    flushScheduled = reportedShare >= (reportsOnce ? timing.closeFraction() : FIRST_REPORT_SHARE);
-    if (flushScheduled && reportsOnce) {
-      context.schedule(timing.getGraceNanos(Timing.Step.TREE), this::closeChildren);
-    } else if (flushScheduled) {
+    int expectedCount = tree.getSubtreeSize(scope.cohort()) - (awaitsSubtree() ? 1 : 0);
+    double reportedShare = (double) reportedCohorts.cardinality() / expectedCount;
+    if (scope.cohort() != 0 && !awaitsSubtree()) {
+      int expectedFlushCount = flushCount;
       context.schedule(
-          timing.getGraceNanos(Timing.Step.PARTIAL_REPORT),
+          timing.getGraceNanos(
+              reportedShare < FIRST_REPORT_SHARE
+                  ? Timing.Step.MINORITY_REPORT
+                  : Timing.Step.PARTIAL_REPORT),
           () -> {
-            if (!missingSources.isEmpty()) {
+            if (flushCount == expectedFlushCount && !missingSources.isEmpty()) {
               recordChildTimeouts();
               flushReport();
             }
           });
+    } else if (reportedShare >= timing.closeFraction()) {
+      context.schedule(timing.getGraceNanos(Timing.Step.TREE), this::closeChildren);
     }
   }
 
@@ -192,7 +195,8 @@ final class CollectorIteration {
   private void flushReport() {
     ReportBuilder report = pendingReport;
     pendingReport = createReportBuilder();
-    flushScheduled = false;
+
+    flushCount++;
     resolvingReportCount++;
     new PoolResolver(
             context,

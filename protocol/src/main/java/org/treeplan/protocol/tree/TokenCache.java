@@ -21,6 +21,7 @@ final class TokenCache {
   private final AgentContext context;
   private final LruCache<Long, TokenTable> tablesByChecksum = new LruCache<>(TABLE_COUNT);
   private TokenTable working;
+  private int requestedRoot;
   private long requestedChecksum;
   private long requestedNanos;
 
@@ -37,8 +38,10 @@ final class TokenCache {
       working = tablesByChecksum.computeIfAbsent(checksum, unused -> working);
       return working;
     }
-    if (requestedChecksum != checksum
+    if (requestedRoot != scope.root()
+        || requestedChecksum != checksum
         || context.getNanoTime() - requestedNanos >= REQUEST_INTERVAL_NANOS) {
+      requestedRoot = scope.root();
       requestedChecksum = checksum;
       requestedNanos = context.getNanoTime();
       context.send(scope, scope.root(), new AgentMessage.TokenRequest());

@@ -28,20 +28,15 @@ class TreeTrafficTest {
 
   private final CheckedCluster cluster =
       new CheckedCluster(
-          1, new ClusterShape(AGENT_COUNT, AGENT_COUNT, 0, 3, 96, LinkModel.DATA_CENTER));
+          1,
+          new ClusterShape(
+              AGENT_COUNT, AGENT_COUNT, 0, 3, 96, new LinkModel(SECOND / 100, 1_000_000_000, 0)));
   private final Simulation simulation = cluster.getSimulation();
   private final List<Message.Envelope> envelopes = new ArrayList<>();
 
   @Test
   void silentSiblingsDoNotDelayACohort() {
-    simulation
-        .getNetwork()
-        .addFilter(
-            (from, to, message) ->
-                message instanceof Message.Envelope envelope
-                    && envelope.scope().kind() == IterationKind.MOVE
-                    && Set.of(3, 4).contains(envelope.scope().cohort()),
-            AgentFaultTable.PERMANENT_NANOS);
+    silenceCohorts(Set.of(3, 4));
     executeRun();
 
     Message.Envelope first =
@@ -63,6 +58,20 @@ class TreeTrafficTest {
   }
 
   @Test
+  void reportsAFailedMajorityOfASubtree() {
+    silenceCohorts(Set.of(2, 3, 4));
+    executeRun();
+
+    assertThat(envelopes)
+        .filteredOn(envelope -> envelope.scope().kind() == IterationKind.MOVE)
+        .anyMatch(
+            envelope ->
+                envelope.body() instanceof AgentMessage.Report report
+                    && !report.isLast()
+                    && report.failedCohorts().cardinality() == 3);
+  }
+
+  @Test
   void onlyTheNewRootFetchesTokensAfterJoinsAndATakeover() {
     simulation.addObserver(
         new MessageTrigger(
@@ -81,6 +90,17 @@ class TreeTrafficTest {
         .filteredOn(envelope -> envelope.body() instanceof AgentMessage.CohortTokens)
         .extracting(envelope -> envelope.scope().cohort())
         .containsExactly(0);
+  }
+
+  private void silenceCohorts(Set<Integer> cohorts) {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                message instanceof Message.Envelope envelope
+                    && envelope.scope().kind() == IterationKind.MOVE
+                    && cohorts.contains(envelope.scope().cohort()),
+            AgentFaultTable.PERMANENT_NANOS);
   }
 
   /** The checksum of a cohort changes when the root accepts its batch. */
