@@ -313,6 +313,7 @@ final class RunRecord {
     return new Reply.RootState(
         claim.epoch(),
         getProgress(nowMillis),
+        standardTotal,
         findLatestRound().map(Round::total).orElse(standardTotal),
         tokens,
         List.copyOf(history.joinBatches()),

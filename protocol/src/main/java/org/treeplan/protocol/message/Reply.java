@@ -45,6 +45,7 @@ public sealed interface Reply {
   record RootState(
       int epoch,
       Progress progress,
+      long[] standardTotal,
       long[] total,
       TokenTable tokens,
       List<JoinBatch> joinBatches,

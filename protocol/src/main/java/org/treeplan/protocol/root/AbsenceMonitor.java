@@ -24,6 +24,14 @@ final class AbsenceMonitor {
   /** How often homes that woke the root, and then missed their turn, may wake it again. */
   private static final int MAX_RETRY_COUNT = 3;
 
+  /**
+   * A mass return is at least this share of the homes, and this many, after this many iterations.
+   */
+  private static final double MASS_RETURN_SHARE = 0.05;
+
+  private static final int MASS_RETURN_COUNT = 1_500;
+  private static final int MASS_RETURN_ITERATIONS = 6;
+
   private final Epoch epoch;
   private final TreeDriver tree;
   private final Consumer<Boolean> onProbed;
@@ -33,6 +41,11 @@ final class AbsenceMonitor {
   private final BitSet wokeRoot = new BitSet();
 
   private BitSet absent = new BitSet();
+
+  /** The joined homes that have had no turn yet. */
+  private BitSet unheard = new BitSet();
+
+  private int iterationCount;
   private int probeCount;
   private int retryCount;
 
@@ -53,6 +66,9 @@ final class AbsenceMonitor {
     everReplied.or(attendance);
     absent = joined;
     absent.andNot(attendance);
+    unheard = (BitSet) absent.clone();
+    unheard.andNot(everReplied);
+    iterationCount++;
     probeCount = 0;
     converged = false;
   }
@@ -60,6 +76,16 @@ final class AbsenceMonitor {
   /** Returns whether a joined home has had no turn yet. */
   boolean hasUnheardHomes() {
     return !absent.stream().allMatch(everReplied::get);
+  }
+
+  /**
+   * Returns whether {@code attendance} has the first replies of many homes that the search has run
+   * without.
+   */
+  boolean isMassReturn(BitSet attendance) {
+    return iterationCount > MASS_RETURN_ITERATIONS
+        && unheard.stream().filter(attendance::get).count()
+            >= Math.max(MASS_RETURN_COUNT, MASS_RETURN_SHARE * everReplied.cardinality());
   }
 
   /** Starts probing, and returns whether every absent home has failed to answer a probe. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.Controller;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.message.AgentMessage.CountRange;
 import org.treeplan.protocol.message.Command;
@@ -44,6 +45,7 @@ final class Root {
 
   private final Epoch epoch;
   private final RunRequest request;
+  private final long[] standardTotal;
   private final TreeDriver tree;
   private final WorkingState state;
   private final WarmUp warmUp;
@@ -84,6 +86,7 @@ final class Root {
     this.rejectedBatchCount = rejectedBatchCount;
     this.restart = restart;
     request = context.getRequest();
+    standardTotal = saved.standardTotal();
     epoch = new Epoch(context, saved.epoch(), saved.progress());
 
     state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
@@ -256,7 +259,14 @@ final class Root {
     iterationCount++;
     timingPolicy.recordIteration();
     state.applyMoves(result);
+    boolean isOutageOver = absences.isMassReturn(result.attendance());
     absences.recordIteration(state.copyJoinedAgents(), result.attendance());
+    if (isOutageOver) {
+      // Prices that have converged without these homes adapt slower than new ones
+      // (journal/0069-mass-return.md).
+      controller = createController(computeJoinedTotal(), Optional.empty());
+      return;
+    }
     long[] header = result.report().header();
     controller.update(
         new IterationOutcome(
@@ -345,12 +355,26 @@ final class Root {
             new Message.Heartbeat(epoch.getRun(), epoch.getNumber(), tree.getLayout(), health));
   }
 
+  /** Returns the total before any move. */
+  private long[] computeJoinedTotal() {
+    long[] total = standardTotal.clone();
+    joins
+        .getRecordedBatches()
+        .subList(0, state.getAdmittedBatchCount())
+        .forEach(batch -> Aggregate.add(total, batch.delta()));
+    return total;
+  }
+
   private Controller createController(Optional<RootCheckpoint> checkpoint) {
+    return createController(state.copyTotal(), checkpoint);
+  }
+
+  private Controller createController(long[] total, Optional<RootCheckpoint> checkpoint) {
     return new Controller(
         request.search(),
         tree.getCohortCount(),
         request.tree().minMovers(),
-        state.copyTotal(),
+        total,
         checkpoint.map(RootCheckpoint::search));
   }
 }

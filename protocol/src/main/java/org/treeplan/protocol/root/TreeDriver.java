@@ -1,14 +1,13 @@
 package org.treeplan.protocol.root;
 
-import java.util.Comparator;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Controller;
@@ -38,7 +37,8 @@ final class TreeDriver {
    */
   private static final double ITERATIONS_PER_MEMBER = 0.4;
 
-  private static final int MAX_LAYOUT_ATTEMPTS = 64; private static final int FIRST_TEAM_CHOICES = 8;
+  private static final int MAX_LAYOUT_ATTEMPTS = 64;
+  private static final int FIRST_TEAM_CHOICES = 8;
 
   /**
    * What an iteration asks for.
@@ -301,14 +301,22 @@ final class TreeDriver {
   }
 
   /** Prefers teams without an agent that failed in an earlier layout. */
-private Failover chooseFirstTeams(int cohort) {
- List<Integer> ranking = IntStream.range(0, FIRST_TEAM_CHOICES).boxed().sorted(Comparator.comparingInt(team -> -agentHealth.computeScore(topology.getTeam(cohort, team, context.getIndex())))).toList();
- return new Failover(Topology.TEAM_COUNT, ranking.get(0), ranking.get(1)); }
+  private Failover chooseFirstTeams(int cohort) {
+    List<Integer> ranking =
+        IntStream.range(0, FIRST_TEAM_CHOICES)
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(
+                    team ->
+                        -agentHealth.computeScore(
+                            topology.getTeam(cohort, team, context.getIndex()))))
+            .toList();
+    return new Failover(Topology.TEAM_COUNT, ranking.get(0), ranking.get(1));
+  }
 
-private void resetCohorts() {
+  private void resetCohorts() {
     int cohortCount = topology.getTree().getCohortCount();
-    teams =
-        IntStream.range(0, cohortCount).mapToObj(this::chooseFirstTeams).toList();
+    teams = IntStream.range(0, cohortCount).mapToObj(this::chooseFirstTeams).toList();
 
     layoutIterationCount = 0;
   }
