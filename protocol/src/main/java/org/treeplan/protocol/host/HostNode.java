@@ -16,8 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentDirectory;
 import org.treeplan.protocol.agent.LedgerClient;
@@ -41,13 +39,7 @@ import org.treeplan.protocol.runtime.Scheduler;
  * methods are thread-safe. Futures fail with {@link RefusedException}.
  */
 public final class HostNode implements HostQueries {
-  private static final Logger LOG = LoggerFactory.getLogger(HostNode.class);
   private static final long WATCH_INTERVAL_NANOS = 5_000_000_000L;
-  private static final long MIN_BACKUP_DELAY_NANOS = 1_000_000_000;
-
-  /** Spreads the backups of all hosts over 4 s per 40,000 agents. */
-  private static final long BACKUP_SPREAD_NANOS_PER_AGENT = 100_000;
-
   private static final int MAX_LOADING_RUNS = 16;
   private static final int MAX_QUEUED_MESSAGES = 4096;
   private static final int REMEMBERED_RUN_COUNT = 64;
@@ -62,13 +54,14 @@ public final class HostNode implements HostQueries {
   private final AgentDirectory directory;
   private final Executor background;
   private final SelectionService selections;
+  private final BackupUploader backups;
   private final Map<Long, HostedRun> runs = new HashMap<>();
 
   /** The deliveries that wait for a run's definition. */
   private final Map<Long, List<Consumer<HostedRun>>> loadingRuns = new HashMap<>();
 
   private final LruCache<Long, Boolean> finalRuns = new LruCache<>(REMEMBERED_RUN_COUNT);
-  private final LruCache<Long, Boolean> backedUpRuns = new LruCache<>(REMEMBERED_RUN_COUNT);
+
   private int watchedReplicaIndex;
 
   public HostNode(HostEnvironment environment, int host, List<AgentIdentity> identities) {
@@ -79,6 +72,7 @@ public final class HostNode implements HostQueries {
     directory = new AgentDirectory(scheduler, ledger);
     background = new BackgroundExecutor(scheduler);
     selections = new SelectionService(ledger, environment.plans(), identities);
+    backups = new BackupUploader(scheduler, environment.random(), selections::storeBackups);
     watchedReplicaIndex = host;
   }
 
@@ -166,9 +160,8 @@ public final class HostNode implements HostQueries {
       if (summary.phase() != RunPhase.FINAL) {
         unfinished.add(summary.run());
         withRun(summary.run(), run -> run.openConnections(summary.layout()));
-      } else if (!backedUpRuns.containsKey(summary.run())) {
-        backedUpRuns.computeIfAbsent(summary.run(), unused -> true);
-        scheduleBackup(summary);
+      } else {
+        backups.addRun(summary);
       }
     }
     // A replica that knows a run and does not list it as unfinished has seen it become final.
@@ -180,28 +173,6 @@ public final class HostNode implements HostQueries {
         finalRuns.computeIfAbsent(spec.key(), unused -> true);
       }
     }
-  }
-
-  private void scheduleBackup(Message.RunSummary run) {
-    long delayNanos =
-        MIN_BACKUP_DELAY_NANOS
-            + environment.random().nextLong(BACKUP_SPREAD_NANOS_PER_AGENT * run.agentCount());
-    scheduler.schedule(
-        delayNanos,
-        () -> {
-          var unused =
-              selections
-                  .storeBackups(run.id())
-                  .whenComplete(
-                      (result, failure) -> {
-                        if (failure == null) {
-                          LOG.info("Backed up the selections of run {}", run.id());
-                        } else if (failure.getCause() instanceof RefusedException refused
-                            && refused.getReason() == RefusedException.Reason.UNAVAILABLE) {
-                          scheduleBackup(run);
-                        }
-                      });
-        });
   }
 
   /** Runs {@code action} on a run, first fetching its definition if this host has not seen it. */

@@ -4,9 +4,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
@@ -29,6 +32,7 @@ public final class LedgerNode {
   private final Network<Message> network;
   private final LongSupplier wallClockMillis;
   private final HostRequests requests;
+  private final BackupQueue backupQueue;
   private final BackupPacer backupPacer = new BackupPacer();
   private final Map<Long, RunSupervisor> supervisors = new HashMap<>();
   private final Map<Integer, Long> watchNanosByHost = new HashMap<>();
@@ -44,6 +48,7 @@ public final class LedgerNode {
     this.network = network;
     this.wallClockMillis = wallClockMillis;
     this.requests = new HostRequests(ledger, wallClockMillis);
+    backupQueue = new BackupQueue(scheduler);
     // A run may have become final just before this replica restarted.
     backupPacer.recordFinalization(wallClockMillis.getAsLong());
   }
@@ -68,9 +73,13 @@ public final class LedgerNode {
     if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
       return;
     }
+    Supplier<CompletableFuture<Reply>> serve = () -> requests.serveRequest(host, request.request());
+    CompletableFuture<Reply> outcome =
+        request.request() instanceof Command.StoreBackups
+            ? backupQueue.submitCommand(serve)
+            : serve.get();
     var unused =
-        requests
-            .serveRequest(host, request.request())
+        outcome
             .exceptionally(LedgerNode::toRefusal)
             .thenAcceptAsync(
                 reply -> {
