@@ -1,6 +1,7 @@
 # What broke on 10, 93, 300 and 1,000 machines
 
-Hardware, method and final figures: [docs/scale.md](../docs/scale.md). Unless a gain is given, a change was not measured
+This is the first campaign; 0068 has the second. Hardware and method: [docs/performance.md](../docs/performance.md#many-machines).
+Unless a gain is given, a change was not measured
 by itself.
 
 ## 10 machines
@@ -33,6 +34,7 @@ the latency of the last heartbeat, and the first 8 root candidates connect ahead
 
 The ledger failed after the first run (0066). The replicas were restarted with the fix, and 30 runs followed.
 
+At a 40 ms round trip, three runs took 7.5, 9.7 and 13.7 s to 1%. Without it, 14 of 20 took 4.9-9.1 s, and 6 over 10 s.
 The 3 s target was missed by more than a factor of two. In one root's log, early iterations took 140-190 ms but heard only
 23,500-29,800 of about 39,000 members, in 53-69 of 78 cohorts. Later ones heard 35,000-38,000 and took 150-750 ms.
 Runs needed 15-26 iterations. A takeover adds about 0.7 s. The first long iteration for absent homes starts at a quarter

@@ -40,3 +40,17 @@ Wrong guess (0021): that writing to the page cache is always fast. After the thi
 stopped all three state machines for 9.0-10.8 s. The state machine thread now only captures references, and the supervisor
 thread writes. In three further runs, with snapshots that took up to 2.4 s, 4,679 of 4,679 health probes succeeded, the
 slowest in 1.1 s.
+
+## A backlog of runs
+
+The pacer spreads hosts, not runs. On 560 machines, 26 consecutive runs had deferred their backups, and a minute after the
+last one every host uploaded all 26 at once. The replicas answered 503 for the remaining minute of the test. Their logs
+were not kept, so the cause is inferred from the timing and from this reproduction: 16 hosts restart with 9 runs to upload,
+and three replicas share one core.
+
+| 60 s, alternating | uploads finished, of 144 | failed health probes |
+| --- | --- | --- |
+| Before | 0, 0 | 34 of 86, 35 of 81 |
+| One run at a time per host, one command at a time per replica | 57, 50 | 0 of 192, 3 of 178 |
+
+The two changes were not measured separately, nor on many machines. Other jobs overloaded the machine in the last run.
