@@ -19,7 +19,7 @@ A pool is now named by its lowest cohort, because one child can forward several.
 | --- | --- | --- |
 | Before: 1,000 machines | 60-75% | 140-190 ms |
 | Before: 96 hosts, 7,680 agents, one run | 66-95%, a subtree lost in 4 of 16 | 102-236 ms |
-| After: the same | 89-97% once the killed child is replaced | 110-248 ms |
+| After: the same | 88-97% once the killed child is replaced | 110-248 ms |
 | After: 276 hosts, 40,000 agents | 83-94% after a takeover's first two | 240-345 ms |
 
 ## Smaller changes
