@@ -65,13 +65,18 @@ final class ProcessCommands {
   private List<String> computeJvmOptions(long heapBytes) {
     int processCount = spec.hostCount() + spec.replicaCount();
     int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / processCount);
-    long heapMebibytes = heapBytes >> 20;
-    return new ArrayList<>(
-        List.of(
-            "-XX:ActiveProcessorCount=" + processorCount,
-            "-XX:+UseParallelGC",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Xms" + heapMebibytes / 2 + "m",
-            "-Xmx" + 2 * heapMebibytes + "m"));
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:ActiveProcessorCount=" + processorCount,
+                "-XX:+UseParallelGC",
+                "-XX:+ExitOnOutOfMemoryError"));
+    // Either size from the user replaces both, because a JVM does not start if -Xms exceeds -Xmx.
+    if (spec.jvmOptions().stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {
+      long heapMebibytes = heapBytes >> 20;
+      options.add("-Xms" + heapMebibytes / 2 + "m");
+      options.add("-Xmx" + 2 * heapMebibytes + "m");
+    }
+    return options;
   }
 }
