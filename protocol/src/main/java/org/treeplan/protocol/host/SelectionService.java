@@ -1,6 +1,7 @@
 package org.treeplan.protocol.host;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,9 @@ final class SelectionService {
   private final PlanSource plans;
   private final Map<Integer, AgentIdentity> identities = new HashMap<>();
   private final LruCache<Long, Map<Integer, SelectionReader>> readersByRun = new LruCache<>(1);
+
+  /** Decrypted backups by agent. They are valid only for the final round, which never changes. */
+  private final LruCache<Long, Map<Integer, Selection>> backupsByRun = new LruCache<>(1);
 
   /** Has an entry while a query is in flight, with the callers that arrived after it was sent. */
   private final Map<RoundSelector, List<CompletableFuture<Selections>>> waitingCallers =
@@ -174,29 +178,48 @@ final class SelectionService {
             .filter(selection -> round.isFinal() && selection.kind() == Selection.Kind.UNRESOLVED)
             .mapToInt(Selection::agent)
             .toArray();
-    CompletableFuture<List<Command.Backup>> stored =
-        ledger.fetchPages(
-            unresolved,
+    return fetchBackups(round, unresolved)
+        .thenApply(
+            backups -> {
+              backups.forEach(backup -> selections.put(backup.agent(), backup));
+              return new Resolved(
+                  round.run(),
+                  new Selections(
+                      round.runId(),
+                      round.request(),
+                      round.round(),
+                      round.isFinal(),
+                      List.copyOf(selections.values())));
+            });
+  }
+
+  /** Returns the final selections of those {@code agents} that have a backup. */
+  private CompletableFuture<List<Selection>> fetchBackups(Reply.Tokens round, int[] agents) {
+    if (agents.length == 0) {
+      // A query on another run must not evict the cached backups.
+      return CompletableFuture.completedFuture(List.of());
+    }
+    Map<Integer, Selection> decrypted =
+        backupsByRun.computeIfAbsent(round.run(), unused -> new HashMap<>());
+    return ledger
+        .fetchPages(
+            Arrays.stream(agents).filter(agent -> !decrypted.containsKey(agent)).toArray(),
             page -> new Query.GetBackups(round.run(), page),
             Reply.Backups.class,
-            Reply.Backups::backups);
-    return stored.thenApply(
-        backups -> {
-          for (Command.Backup backup : backups) {
-            selections.put(
-                backup.agent(),
-                getReader(round.run(), round.request(), backup.agent())
-                    .decryptBackup(backup.ciphertext()));
-          }
-          return new Resolved(
-              round.run(),
-              new Selections(
-                  round.runId(),
-                  round.request(),
-                  round.round(),
-                  round.isFinal(),
-                  List.copyOf(selections.values())));
-        });
+            Reply.Backups::backups)
+        .thenApply(
+            backups -> {
+              for (Command.Backup backup : backups) {
+                decrypted.put(
+                    backup.agent(),
+                    getReader(round.run(), round.request(), backup.agent())
+                        .decryptBackup(backup.ciphertext()));
+              }
+              return Arrays.stream(agents)
+                  .mapToObj(decrypted::get)
+                  .filter(Objects::nonNull)
+                  .toList();
+            });
   }
 
   private SelectionReader getReader(long run, RunRequest request, int agent) {

@@ -5,12 +5,15 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
@@ -40,6 +43,39 @@ class RetentionTest {
 
   @Test
   void hostWithEmptyDiskRestoresItsFinalPlansFromTheLedger() {
+    SimulatedHost host = eraseHostAfterARun();
+
+    assertThat(fetchFinalSelections(host))
+        .extracting(Selection::kind)
+        .containsOnly(Selection.Kind.PLAN);
+  }
+
+  @Test
+  void hostFetchesBackupsOnceAndUsesThemOnlyForTheFinalRound() {
+    SimulatedHost host = eraseHostAfterARun();
+    fetchFinalSelections(host);
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                message instanceof Message.LedgerResponse response
+                    && response.reply() instanceof Reply.Backups,
+            AgentFaultTable.PERMANENT_NANOS);
+
+    assertThat(fetchFinalSelections(host))
+        .extracting(Selection::kind)
+        .containsOnly(Selection.Kind.PLAN);
+
+    var firstRound =
+        host.getNode().getSelections(cluster.getLatestRun().getId(), OptionalInt.of(0));
+    simulation.getEvents().runFor(2 * SECOND);
+    assertThat(firstRound).isCompleted();
+    assertThat(firstRound.join().selections())
+        .extracting(Selection::kind)
+        .containsOnly(Selection.Kind.UNRESOLVED);
+  }
+
+  private SimulatedHost eraseHostAfterARun() {
     simulation.startMachines();
     runDays(1);
     simulation.getEvents().runFor(10 * SECOND);
@@ -47,15 +83,15 @@ class RetentionTest {
     host.crashFor(SECOND);
     host.getDisk().dropVersions(Integer.MAX_VALUE);
     simulation.getEvents().runFor(2 * SECOND);
+    return host;
+  }
 
-    assertThat(
-            cluster
-                .getQueries()
-                .fetchSelections(cluster.getLatestRun(), List.of(host))
-                .get(0)
-                .selections())
-        .extracting(Selection::kind)
-        .containsOnly(Selection.Kind.PLAN);
+  private List<Selection> fetchFinalSelections(SimulatedHost host) {
+    return cluster
+        .getQueries()
+        .fetchSelections(cluster.getLatestRun(), List.of(host))
+        .get(0)
+        .selections();
   }
 
   private void runDays(int dayCount) {
