@@ -3,7 +3,6 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -25,8 +24,7 @@ class FaultFreeRunTest {
             20 * SECOND,
             120 * SECOND,
             true);
-    cluster.submitPlans(request, IntStream.range(0, 2_000), 0);
-    cluster.openRun(request, 0);
+    cluster.openRunWithPlans(request);
     cluster.getSimulation().startMachines();
 
     cluster.awaitFinalRuns();

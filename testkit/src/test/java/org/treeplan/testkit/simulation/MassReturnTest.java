@@ -5,7 +5,6 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -31,8 +30,7 @@ class MassReturnTest {
             20 * SECOND,
             60 * SECOND,
             true);
-    cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT), 0);
-    cluster.openRun(request, 0);
+    cluster.openRunWithPlans(request);
     List<Double> smoothings = new ArrayList<>();
     simulation.addObserver(
         new Observer() {

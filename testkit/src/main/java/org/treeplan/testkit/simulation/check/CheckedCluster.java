@@ -123,6 +123,12 @@ public final class CheckedCluster {
     simulation.getEvents().schedule(delayNanos, () -> sendRequest(request));
   }
 
+  /** Submits revision 0 of every agent's plans, and sends {@code request} without a delay. */
+  public void openRunWithPlans(RunRequest request) {
+    submitPlans(request, IntStream.range(0, simulation.getShape().agentCount()), 0);
+    openRun(request, 0);
+  }
+
   /** Runs until every requested run is final, and checks liveness. */
   public void awaitFinalRuns() {
     List<RunTruth> runs = rounds.getRuns();

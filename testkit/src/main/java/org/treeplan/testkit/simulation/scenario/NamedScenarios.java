@@ -112,8 +112,7 @@ public final class NamedScenarios {
             isShort ? 0 : START_NANOS,
             CUTOFF_NANOS,
             isShort || atHome || name == Name.FAULT_FREE);
-    cluster.submitPlans(request, IntStream.range(0, agentCount), 0);
-    cluster.openRun(request, 0);
+    cluster.openRunWithPlans(request);
   }
 
   public static Scenario createScenario(Name name, long seed, int agentCount) {
