@@ -54,3 +54,21 @@ What broke:
   the benchmark aborted and the checker's sweep was incomplete.
 - A second sweep found the ledger unavailable: the deferred backups of 26 runs had become due (0066).
 - The partition took 6 s to reach all machines, so it began before round 0. The power loss then hit the start itself.
+
+## The cost on one machine
+
+All changes since 1de8124, alternating with it on an idle 32-core machine: 16 hosts, six workloads of seed 41, five
+standard-fault runs each, 12 s to optimize.
+
+| | 1de8124 | 1042874 |
+| --- | --- | --- |
+| Time to 1%: median, p95, maximum, s | 1.27, 1.79, 2.14 | 1.28, 1.61, 1.92 |
+| Iterations to 1%: the same | 8, 15, 19 | 7, 8, 12 |
+| Time to 1% on `inflexible`, median, s | 1.17 | 1.36 |
+| Median final gap on `mixed`, `inflexible`, `flexible`, `heavy_tail`, `duplicates`, % | 0.15, 0.01, 0.18, 0.14, 0.24 | 0.25, 0.05, 0.40, 0.24, 0.45 |
+| Worst final gap, % | 0.58 | 0.54 |
+
+So one machine gains only in the tail, and the typical gap at this cutoff about doubles. The likely cause is the stall
+after the startup schedule (0013), since few iterations fit after the first 16; the changes were not run separately. With
+120 s, `flexible` and `duplicates` ended at 0.07% and 0.09%. The changes stay: a real window is minutes long, and on small
+machines the old protocol did not reach 1% at all in 6 of 20 such runs.

@@ -53,3 +53,9 @@ the operator's, another host's, an invalid and a missing one.
 I found no safety defect in the changes to `ledger`, `host` and `node` from 1de8124 to 1042874. One older inefficiency
 remains: `SelectionService` does not cache a round that it resolved from backups, so each query fetches and decrypts
 all of that host's backups again. At 10,000 agents per host, one selection took 210 to 930 ms instead of 30 to 90 ms.
+
+## Power loss
+
+Added by the author of the changes. At 1042874, the history checker ran on 12 virtual machines under power loss,
+partitions and pauses: `PASS` with 7,364 calls, and all 75 rounds summed over every agent. After all replicas lost power
+and a host's disk was erased, the selections from its backups were unchanged.

@@ -9,6 +9,8 @@ Found with 26 hosts and 1,000,000 agents on one 32-core machine, and by reading 
 | The 9.1 MB join batch was resent after 400 ms and logged twice | The retry delay is 2 us per joiner | No duplicate in the next run |
 | A date's plans, 5.3 KB per agent, stayed loaded for up to 20 minutes | A join unloads the dates before the previous day | Host heap per agent in three consecutive runs: 9.7, 15.7, 16.2 KB |
 | Each host cached the rosters and topologies of finished runs, 20 MB per run | One cache per run | With the previous row: 9.8, 15.1, 15.1 KB |
+| After a disk loss, each selection query fetched and decrypted all backups of its host (0081) | Decrypted backups are cached for one run | Median of 200 queries at 10,000 agents per host, alternating: 123, 127, 128 ms became 24, 19, 20 ms. Each query still fetches the host's tokens, so that resubmitted plans show |
+| `--jvm-option=-Xmx2g` was below the `-Xms` that a local cluster computes for 1,000,000 agents, and no replica started | Either option replaces both computed sizes | |
 
 The previous day stays loaded because homes still read its selections. An LRU cache of dates was rejected: unloading pins
 every version, so a home that keeps resubmitting a later date would reach its limit of 16 versions.
