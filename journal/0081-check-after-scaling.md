@@ -56,6 +56,6 @@ all of that host's backups again. At 10,000 agents per host, one selection took 
 
 ## Power loss
 
-Added by the author of the changes. At 1042874, the history checker ran on 12 virtual machines under power loss,
+In a separate check at 1042874, the history checker ran on 12 virtual machines under power loss,
 partitions and pauses: `PASS` with 7,364 calls, and all 75 rounds summed over every agent. After all replicas lost power
 and a host's disk was erased, the selections from its backups were unchanged.
