@@ -6,6 +6,7 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.root.RootCandidate;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.tree.TreeRoles;
@@ -16,6 +17,7 @@ final class AgentRoles {
   private final AgentIdentity identity;
   private final HostEnvironment environment;
   private int generation;
+  private long newestTreeIteration;
   private @Nullable Member member;
   private @Nullable LruCache<Integer, TreeRoles> treeRolesByLayout;
   private @Nullable RootCandidate rootCandidate;
@@ -37,6 +39,7 @@ final class AgentRoles {
             generation = context.getGeneration();
             member = null;
             treeRolesByLayout = null;
+            newestTreeIteration = 0;
             rootCandidate = null;
           }
           if (message instanceof Message.Envelope envelope) {
@@ -58,9 +61,22 @@ final class AgentRoles {
     } else if (envelope.body() instanceof AgentMessage.TokenRequest) {
       getRootCandidate().receiveTokenRequest(envelope.scope(), envelope.from());
     } else {
-      getTreeRoles(envelope.scope().layout())
-          .receive(envelope.scope(), envelope.from(), envelope.body());
+      receiveTreeMessage(envelope);
     }
+  }
+
+  /**
+   * Only a new iteration creates the roles of a layout. A delayed message would otherwise evict a
+   * newer layout's roles, with their keys and their record of which iterations they have executed.
+   */
+  private void receiveTreeMessage(Message.Envelope envelope) {
+    Scope scope = envelope.scope();
+    if (scope.iteration() > newestTreeIteration) {
+      newestTreeIteration = scope.iteration();
+    } else if (treeRolesByLayout == null || !treeRolesByLayout.containsKey(scope.layout())) {
+      return;
+    }
+    getTreeRoles(scope.layout()).receive(scope, envelope.from(), envelope.body());
   }
 
   private TreeRoles getTreeRoles(int layout) {

@@ -6,15 +6,20 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Scheduler;
 
-/** Records a host's ledger requests and its latest timer. */
+/** Records a host's messages and its latest timer. */
 public final class FakeNode implements Scheduler, Network<Message> {
   final List<Integer> peers = new ArrayList<>();
   long retryDelayNanos;
   Runnable retry = () -> {};
   private final List<Message.LedgerRequest> requests = new ArrayList<>();
+  private final List<Message.Envelope> envelopes = new ArrayList<>();
 
   public Message.LedgerRequest getLastRequest() {
     return requests.get(requests.size() - 1);
+  }
+
+  public List<Message.Envelope> getEnvelopes() {
+    return envelopes;
   }
 
   @Override
@@ -36,7 +41,11 @@ public final class FakeNode implements Scheduler, Network<Message> {
   @Override
   public void send(int peer, Message message) {
     peers.add(peer);
-    requests.add((Message.LedgerRequest) message);
+    if (message instanceof Message.Envelope envelope) {
+      envelopes.add(envelope);
+    } else {
+      requests.add((Message.LedgerRequest) message);
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.calendar.StandardProfile;
@@ -18,12 +19,15 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Timing;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TopologyCache;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.Topology;
 
 class HostedRunTest {
   private static final long RUN = 1;
@@ -34,10 +38,12 @@ class HostedRunTest {
 
   @Test
   void deliversAnEnvelopeOnlyFromTheHostOfItsSender() {
-    HostNode host = createHost();
-    host.receive(2, createEnvelope(AGENTS_PER_HOST));
-    host.receive(
-        -1, new Message.LedgerResponse(node.getLastRequest().id(), new Reply.Spec(createSpec())));
+    HostNode host =
+        createHost(
+            agent -> {
+              recipients.add(agent);
+              return AgentFaults.OFFLINE;
+            });
     host.receive(2, createEnvelope(AGENTS_PER_HOST));
     host.receive(-1, createEnvelope(AGENTS_PER_HOST));
     host.receive(1, createEnvelope(0));
@@ -46,23 +52,64 @@ class HostedRunTest {
     assertThat(recipients).containsExactly(0);
   }
 
-  /** Returns host 0 with agent 0. The fault hook observes each delivery. */
-  private HostNode createHost() {
-    AgentFaults recorder =
-        agent -> {
-          recipients.add(agent);
-          return AgentFaults.OFFLINE;
-        };
-    return new HostNode(
-        new HostEnvironment(
-            node,
-            node,
-            new SplittableRandom(1),
-            (agent, date) -> List.of(),
-            recorder,
-            TopologyCache::new),
-        0,
-        List.of(new AgentIdentity(0, new byte[AgentIdentity.SECRET_BYTES], 1, Keys::agreeSecret)));
+  @Test
+  void messageOfAnEvictedLayoutRepeatsNoIteration() {
+    HostNode host = createHost(AgentFaults.NONE);
+    for (int copy = 0; copy < 2; copy++) {
+      for (int layout = 0; layout < 3; layout++) {
+        sendRelayPoll(host, layout, layout + 1);
+      }
+    }
+    // A new root may resume from the checkpoint of an earlier layout.
+    sendRelayPoll(host, 0, 4);
+
+    assertThat(node.getEnvelopes())
+        .extracting(envelope -> envelope.scope().iteration())
+        .containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  /**
+   * Returns host 0 with agent 0, after an envelope from the wrong host has made it load the run.
+   */
+  private HostNode createHost(AgentFaults faults) {
+    HostNode host =
+        new HostNode(
+            new HostEnvironment(
+                node,
+                node,
+                new SplittableRandom(1),
+                (agent, date) -> List.of(),
+                faults,
+                TopologyCache::new),
+            0,
+            List.of(
+                new AgentIdentity(0, new byte[AgentIdentity.SECRET_BYTES], 1, Keys::agreeSecret)));
+    host.receive(2, createEnvelope(AGENTS_PER_HOST));
+    host.receive(
+        -1, new Message.LedgerResponse(node.getLastRequest().id(), new Reply.Spec(createSpec())));
+    return host;
+  }
+
+  /** Asks agent 0 to poll one member on another host. */
+  private static void sendRelayPoll(HostNode host, int layout, long iteration) {
+    Topology topology = new TopologyCache().getTopology(createSpec(), layout);
+    int root = AGENTS_PER_HOST;
+    int member = 2 * AGENTS_PER_HOST;
+    BitSet polled = new BitSet();
+    polled.set(topology.getOffset(member));
+    host.receive(
+        1,
+        new Message.Envelope(
+            RUN,
+            new Scope(iteration, IterationKind.MOVE, layout, root, 0, 0),
+            root,
+            0,
+            new AgentMessage.RelayPoll(
+                topology.getGroup(member),
+                new Timing(1, 1, 1),
+                Optional.empty(),
+                polled,
+                TokenTable.create(1))));
   }
 
   private static Message createEnvelope(int sender) {
