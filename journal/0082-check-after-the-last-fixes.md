@@ -28,3 +28,15 @@ at their standard profiles, and the peak was 41.9 MW instead of 34.8 MW. Power l
   `ledger.md` keep backups at least until the delivery day ends, without that exception.
 - **Tests (16917c0, 1cb36ac) and heap option (103ff8c).** No assertion was weakened, and I found no defect. The 81 tests
   of `ScenarioTest` and the five changed test classes pass.
+
+## Repeated at 1445721
+
+No history violated the five guarantees, but **two of eight clusters failed `VALID_STATUS`**; neither was retried. All 28
+scenarios ran at 3,000 agents (seed 831: 48,413 calls, 772 rounds, worst gap 0.41%) and at 40,000 (seeds 832 and 833:
+82,434 calls, 679 rounds, 0.28%), concurrently on 32 cores at load averages of up to 60.
+- **Defect.** In `KILL_ALL` (831) and `FULL_DISKS` (832), a replica returned one status 500 within 1 s of serving again.
+  Both are a `NullPointerException` in Javalin 7.3.0, whose lazy fields are not safe for concurrent first requests.
+- **The new rule also drops messages of running joins and probes** after a redraw: 2,333 in 1,000 simulator seeds, and none
+  of a move. With and without the rule, only seed 830545 fails (`LIVE`), and 2,785 and 2,788 join attempts open a batch.
+- **A duplicate still repeats an iteration** once a new root recreates its evicted layout, in a unit test of one relay.
+- **The sender test is as strict as before:** it sends the same messages, and fails on three mutations of the host check.
