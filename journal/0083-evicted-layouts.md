@@ -20,4 +20,9 @@ a holder's guard against a second list.
 
 `HostedRunTest` replays three layouts: the relay executed iterations 1, 2, 3, 1, 2, 3 before the change and 1, 2, 3 after
 it. With the audit unchanged, the same 100,000 seeds have no `PRIVATE` failure, and 53 instead of 63 `LIVE` failures,
-which is within noise. An agent that crashes still forgets its iterations.
+which is within noise. Six standard-fault runs at 40,000 agents took 1.33-1.59 s to 1%, alternating with 1.28-2.05 s at
+1042874; their final gaps after 12 s were 0.42-0.53% and 0.35-0.80%.
+
+**Limits.** An agent that crashes still forgets its iterations. Once a new root has recreated an evicted layout, a duplicate
+of the fenced epoch can execute again in another lane; members that have not crashed refuse it. A join that is running
+during a redraw can lose messages to the rule, which cost 3 of 2,788 successful join attempts in 1,000 seeds (0082).

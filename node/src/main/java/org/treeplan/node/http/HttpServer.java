@@ -52,8 +52,9 @@ public final class HttpServer implements Closeable {
               config.startup.showOldJavalinVersionWarning = false;
               config.startup.startupWatcherEnabled = false;
               config.http.prefer405over404 = true;
-              config.jsonMapper(new JavalinJackson(Json.MAPPER, false));
-              configureJetty(config, address, sslContext);
+              JavalinJackson jsonMapper = new JavalinJackson(Json.MAPPER, false);
+              config.jsonMapper(jsonMapper);
+              configureJetty(config, address, sslContext, new LazyFieldInitializer(jsonMapper));
               // Javalin appends its own handler to a sequence.
               config.jetty.modifyServer(
                   server ->
@@ -78,7 +79,10 @@ public final class HttpServer implements Closeable {
   }
 
   private static void configureJetty(
-      JavalinConfig config, InetSocketAddress address, SSLContext sslContext) {
+      JavalinConfig config,
+      InetSocketAddress address,
+      SSLContext sslContext,
+      LazyFieldInitializer initializer) {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
     threads.setName("http");
     threads.setReservedThreads(0);
@@ -106,6 +110,7 @@ public final class HttpServer implements Closeable {
           connector.setAcceptQueueSize(MAX_CONNECTIONS);
           // Nagle's algorithm would hold a response's last segment for a delayed ACK, 40 ms.
           connector.setAcceptedTcpNoDelay(true);
+          connector.addEventListener(initializer);
           return connector;
         });
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,9 +27,11 @@ class HttpServerTest {
 
   private static final class ExampleApi implements HttpApi {
     final CompletableFuture<Boolean> pendingRequestReceived = new CompletableFuture<>();
+    final AtomicInteger requestCount = new AtomicInteger();
 
     @Override
     public void registerRoutes(RoutesConfig routes) {
+      routes.before(context -> requestCount.incrementAndGet());
       routes.get(
           "/pending",
           context ->
@@ -84,6 +87,15 @@ class HttpServerTest {
   void mapsRefusalToProblem(String reason, int status) {
     assertProblem(
         SERVER.sendRequest(SERVER.createRequest("/refuse/" + reason)), status, "Zoë's cause");
+  }
+
+  @Test
+  void initializesTheServletBeforeAnyClientConnects() {
+    ExampleApi api = new ExampleApi();
+    try (TestServer server = new TestServer(api)) {
+      assertThat(api.requestCount).hasValue(1);
+      readSuccess(server.sendRequest(server.createRequest("/health")));
+    }
   }
 
   @Test
