@@ -115,7 +115,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   void restartFromSnapshot() throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-    ledger.getLocalState().writeSnapshot(snapshot);
+    ledger.getLocalState().captureSnapshot().writeTo(snapshot);
     close();
     LedgerState restored = new LedgerState(new Registry());
     restored.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));

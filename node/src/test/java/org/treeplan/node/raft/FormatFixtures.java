@@ -109,7 +109,8 @@ final class FormatFixtures {
       log.appendCommand(
           new LogPosition(1, index - 1), LedgerFormat.encodeCommand(commands.get(index)));
     }
-    DurableFiles.writeAtomically(directory.resolve("ledger.snapshot"), state::writeSnapshot);
+    DurableFiles.writeAtomically(
+        directory.resolve("ledger.snapshot"), state.captureSnapshot()::writeTo);
   }
 
   private void writeConfigs(Path directory) throws IOException {

@@ -108,7 +108,7 @@ class StoredFormatTest {
 
     for (LedgerState state : List.of(loaded, replayed)) {
       var output = new ByteArrayOutputStream();
-      state.writeSnapshot(output);
+      state.captureSnapshot().writeTo(output);
       assertThat(output.toByteArray()).isEqualTo(snapshot);
       assertThat(state.listRuns())
           .extracting(RunStatus::phase)

@@ -61,7 +61,6 @@ public final class HostNode implements HostQueries {
   private final Map<Long, List<Consumer<HostedRun>>> loadingRuns = new HashMap<>();
 
   private final LruCache<Long, Boolean> finalRuns = new LruCache<>(REMEMBERED_RUN_COUNT);
-
   private int watchedReplicaIndex;
 
   public HostNode(HostEnvironment environment, int host, List<AgentIdentity> identities) {

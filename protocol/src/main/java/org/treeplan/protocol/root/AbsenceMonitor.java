@@ -42,7 +42,7 @@ final class AbsenceMonitor {
 
   private BitSet absent = new BitSet();
 
-  /** The joined homes that have had no turn yet. */
+  /** The joined homes without a turn so far. Unlike {@link #absent}, a probe removes none. */
   private BitSet unheard = new BitSet();
 
   private int iterationCount;
@@ -73,7 +73,7 @@ final class AbsenceMonitor {
     converged = false;
   }
 
-  /** Returns whether a joined home has had no turn yet. */
+  /** Returns whether a home that is still absent has had no turn yet. */
   boolean hasUnheardHomes() {
     return !absent.stream().allMatch(everReplied::get);
   }

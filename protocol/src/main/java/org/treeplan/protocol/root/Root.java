@@ -60,7 +60,6 @@ final class Root {
   private @Nullable Committer committer;
 
   private int iterationCount;
-
   private int silentIterationCount;
   private int unansweredHeartbeatCount;
 
@@ -88,7 +87,6 @@ final class Root {
     request = context.getRequest();
     standardTotal = saved.standardTotal();
     epoch = new Epoch(context, saved.epoch(), saved.progress());
-
     state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
     tree =
         new TreeDriver(
@@ -214,7 +212,6 @@ final class Root {
         .getRecordedBatches()
         .subList(state.getAdmittedBatchCount(), batchCount)
         .forEach(state::admit);
-
     if (committer == null || first) {
       controller = createController(Optional.empty());
     } else {

@@ -64,7 +64,6 @@ final class TreeDriver {
   private int layoutIterationCount;
   private Topology topology;
   private List<Failover> teams = List.of();
-
   private int failedCohortCount;
   private int replyCount;
 
@@ -317,7 +316,6 @@ final class TreeDriver {
   private void resetCohorts() {
     int cohortCount = topology.getTree().getCohortCount();
     teams = IntStream.range(0, cohortCount).mapToObj(this::chooseFirstTeams).toList();
-
     layoutIterationCount = 0;
   }
 

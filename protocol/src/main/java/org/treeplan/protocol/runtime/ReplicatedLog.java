@@ -21,10 +21,6 @@ public interface ReplicatedLog {
     /** Returns the current state without copying its bulk data. */
     Snapshot captureSnapshot();
 
-    default void writeSnapshot(OutputStream output) throws IOException {
-      captureSnapshot().writeTo(output);
-    }
-
     /** Replaces the whole state. */
     void readSnapshot(InputStream input) throws IOException;
   }

@@ -42,7 +42,6 @@ final class CollectorIteration {
   private ReportBuilder pendingReport;
   private int flushCount;
   private int resolvingReportCount;
-
   private boolean hasReported;
   private boolean cancelled;
 
@@ -195,7 +194,6 @@ final class CollectorIteration {
   private void flushReport() {
     ReportBuilder report = pendingReport;
     pendingReport = createReportBuilder();
-
     flushCount++;
     resolvingReportCount++;
     new PoolResolver(

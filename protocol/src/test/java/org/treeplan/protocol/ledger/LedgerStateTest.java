@@ -164,7 +164,7 @@ class LedgerStateTest {
     apply(createCommit(1, 10, 0, createTotal(90, 30), 1));
     apply(createCommit(1, 20, 10, createTotal(80, 40), 1));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    state.writeSnapshot(output);
+    state.captureSnapshot().writeTo(output);
     LedgerState restored = new LedgerState(new Registry());
     restored.readSnapshot(new ByteArrayInputStream(output.toByteArray()));
     RunRecord restoredRun = restored.readRuns(runs -> runs.getByKey(run));

@@ -58,7 +58,7 @@ public final class SimulatedLog {
   public static byte[] encodeSnapshot(LedgerState state) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
-      state.writeSnapshot(output);
+      state.captureSnapshot().writeTo(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
