@@ -6,7 +6,6 @@ import org.treeplan.testkit.deployment.ManifestCommand;
 import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.history.CheckCommand;
-import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.SearchCommand;
 import org.treeplan.testkit.simulation.command.SimulateCommand;
 
@@ -20,7 +19,6 @@ public final class TestkitMain {
                 new BenchmarkCommand(),
                 new SimulateCommand(),
                 new SearchCommand(),
-                new PrivacyCommand(),
                 new CheckCommand(),
                 new RosterCommand(),
                 new ManifestCommand(),

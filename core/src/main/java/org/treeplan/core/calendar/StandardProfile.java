@@ -1,6 +1,7 @@
 package org.treeplan.core.calendar;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
@@ -52,6 +53,26 @@ public final class StandardProfile {
         weights,
         MICROWATTS_PER_WATT * SECONDS_PER_HOUR * slotCount,
         (long) daySeconds * Arrays.stream(weights).sum());
+  }
+
+  /**
+   * Returns the shape of {@code totalWatts} per watt-hour that its agents have declared. It is
+   * empty if their energies mostly cancel, or if the shape could overflow at {@code maxWattHours}.
+   */
+  public static Optional<int[]> fitShape(
+      long[] totalWatts, long[] declaredWattHours, long maxWattHours) {
+    double netWattHours = (double) Arrays.stream(declaredWattHours).sum();
+    if (2 * netWattHours <= Arrays.stream(declaredWattHours).map(Math::abs).sum()) {
+      return Optional.empty();
+    }
+    long[] shape =
+        Arrays.stream(totalWatts)
+            .map(watts -> Math.round(watts / netWattHours * MICROWATTS_PER_WATT))
+            .toArray();
+    double magnitude = Arrays.stream(shape).asDoubleStream().map(Math::abs).sum();
+    return magnitude > Integer.MAX_VALUE || magnitude * maxWattHours > 0x1p62
+        ? Optional.empty()
+        : Optional.of(Arrays.stream(shape).mapToInt(Math::toIntExact).toArray());
   }
 
   /**

@@ -30,6 +30,25 @@ public final class Approver {
     isClassic = settings.isClassic();
   }
 
+  /** Returns {@code signal} without what only collectors need, so that members can be sent it. */
+  public Signal createPublicSignal(Signal signal) {
+    long[] total = signal.total().clone();
+    Arrays.fill(total, 0, isClassic ? 0 : Aggregate.getSlotCount(total), 0);
+    return new Signal(
+        total,
+        new float[0],
+        0,
+        signal.forecast(),
+        signal.forecastNoise(),
+        signal.cohortsPerForecast(),
+        signal.smoothing(),
+        signal.damping(),
+        signal.amplitudeGain(),
+        signal.localCostPrice(),
+        signal.boundWeights(),
+        signal.limitPenalty());
+  }
+
   /**
    * Returns the signal for one cohort's members. Cohorts get different prices, so that the root has
    * different proposals to combine.

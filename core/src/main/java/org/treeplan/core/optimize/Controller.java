@@ -141,13 +141,17 @@ public final class Controller {
     return signal;
   }
 
+  /** Returns the bound of one iteration. It holds if every regret answers the latest signal. */
+  public Optional<Certificate> computeCertificate(IterationOutcome outcome) {
+    return Optional.ofNullable(signal)
+        .filter(sent -> sent.boundWeights().length > 0 && outcome.replyCount() > 0)
+        .map(sent -> Certifier.computeCertificate(sent, outcome));
+  }
+
   public void update(IterationOutcome outcome) {
     Signal sent = Objects.requireNonNull(signal, "update was called before createSignal");
     Gains gains = computeGains();
-    Optional<Certificate> certificate =
-        sent.boundWeights().length > 0 && outcome.replyCount() > 0
-            ? Optional.of(Certifier.computeCertificate(sent, outcome))
-            : Optional.empty();
+    Optional<Certificate> certificate = computeCertificate(outcome);
     if (resumed) {
       long gapWatts =
           certificate

@@ -1,6 +1,5 @@
 package org.treeplan.node.config;
 
-import java.util.function.BinaryOperator;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.protocol.member.AgentIdentity;
 
@@ -32,8 +31,8 @@ public record AgentConfig(
     }
   }
 
-  public AgentIdentity toIdentity(BinaryOperator<byte[]> keyAgreement) {
-    return new AgentIdentity(number, secret, minMoversFloor, keyAgreement);
+  public AgentIdentity toIdentity() {
+    return new AgentIdentity(number, secret, minMoversFloor, powerLimitWatts);
   }
 
   /** Omits the secret and the token. */

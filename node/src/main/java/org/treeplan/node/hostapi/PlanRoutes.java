@@ -119,6 +119,7 @@ final class PlanRoutes {
     }
     try {
       store.submitPlans(agent.number(), date, submission);
+      host.notifyPlans(agent.number(), date);
     } catch (IOException e) {
       LOG.error(
           "Cannot store plans for {}; check the data directory's disk: {}", date, e.toString());

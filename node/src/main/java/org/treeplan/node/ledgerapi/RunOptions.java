@@ -43,7 +43,11 @@ public class RunOptions {
   public @Nullable Long seed;
   public @Nullable Boolean comfortPhase;
   public @Nullable Boolean subtreeFeedback;
+  public @Nullable Integer holderCount;
+
+  /** Has no effect, because every gateway is a relay. Stored schedules may still name it. */
   public @Nullable Boolean relays;
+
   public @Nullable Double closeFraction;
 
   /** For plans without a calendar: the number of equal slots into which the day is divided. */
@@ -64,7 +68,7 @@ public class RunOptions {
         requireNonNullElse(minMovers, shape.minMovers()),
         requireNonNullElse(seed, shape.seed()),
         requireNonNullElse(subtreeFeedback, shape.subtreeFeedback()),
-        requireNonNullElse(relays, shape.relays()),
+        requireNonNullElse(holderCount, shape.holderCount()),
         requireNonNullElse(closeFraction, shape.closeFraction()));
   }
 

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.plans.CsvTable.Row;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Parses a CSV submission: EMHASS result files, or a spreadsheet with a time column, one column per

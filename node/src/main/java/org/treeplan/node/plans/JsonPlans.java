@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** Parses a JSON submission, whose plans are FlexMeasures schedules or EMHASS responses. */
 public final class JsonPlans {

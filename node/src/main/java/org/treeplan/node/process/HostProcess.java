@@ -8,13 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.FaultRoutes;
@@ -28,11 +28,11 @@ import org.treeplan.node.transport.EventLoopScheduler;
 import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.Fingerprints;
-import org.treeplan.protocol.run.TopologyCache;
 import org.treeplan.protocol.wire.Codec;
 
 /** Wires a host: plan store, transport, agents and HTTP API. */
@@ -94,16 +94,22 @@ public final class HostProcess {
                 linkFaults));
     HostEnvironment environment =
         new HostEnvironment(
-            scheduler, transport, new KeystreamRandom(), store, agentFaults, TopologyCache::new);
-    BinaryOperator<byte[]> keyAgreement = NativeKeyAgreement.createFunction();
+            scheduler,
+            transport,
+            new KeystreamRandom(),
+            NativeCryptography.create(credentials.authority().getPublicKey()),
+            store,
+            agentFaults,
+            new DropCounter());
     HostNode node =
         new HostNode(
             environment,
             config.number(),
-            config.agents().stream().map(agent -> agent.toIdentity(keyAgreement)).toList());
+            config.agents().stream().map(AgentConfig::toIdentity).toList());
     createdNode.complete(node);
 
     transport.setSendObserver(trafficMeter::recordMessage);
+    transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
     Optional<InetSocketAddress> listenAddress =
         settings

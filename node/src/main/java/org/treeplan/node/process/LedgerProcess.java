@@ -23,9 +23,11 @@ import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.RegistryDirectory;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.coordinator.ReplicaNode;
 import org.treeplan.protocol.ledger.Ledger;
-import org.treeplan.protocol.ledger.LedgerNode;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.wire.Codec;
@@ -81,8 +83,17 @@ public final class LedgerProcess {
                 directory,
                 TransportSettings.createForReplica(),
                 linkFaults));
-    LedgerNode node = new LedgerNode(ledger, scheduler, transport, clock::millis);
+    ReplicaNode node =
+        new ReplicaNode(
+            new ReplicaEnvironment(
+                ledger,
+                authority.toLedgerKey(),
+                scheduler,
+                transport,
+                clock::millis,
+                new DropCounter()));
     ClusterConfig.Replica replica = config.getReplica();
+    transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
     transport.listen(
         settings

@@ -28,6 +28,8 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.treeplan.node.crypto.AuthorityKey;
+import org.treeplan.protocol.crypto.LedgerKey;
 
 /** The cluster's certificate authority, which binds public keys to peer numbers. Thread-safe. */
 public final class CertificateAuthority {
@@ -140,5 +142,9 @@ public final class CertificateAuthority {
       throws GeneralSecurityException, OperatorCreationException {
     return new JcaX509CertificateConverter()
         .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+  }
+
+  public LedgerKey toLedgerKey() {
+    return new AuthorityKey(privateKey);
   }
 }

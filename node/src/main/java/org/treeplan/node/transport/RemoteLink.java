@@ -16,6 +16,7 @@ final class RemoteLink extends Link {
 
   private final int peer;
   private final Connector connector;
+  private final Runnable onDisconnected;
   private @Nullable Connection active;
 
   /** The older connection, in the opposite direction, after both sides have dialed. */
@@ -26,8 +27,9 @@ final class RemoteLink extends Link {
 
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
-  RemoteLink(TransportContext context, Connector connector, int peer) {
+  RemoteLink(TransportContext context, Connector connector, int peer, Runnable onDisconnected) {
     super(context);
+    this.onDisconnected = onDisconnected;
     this.connector = connector;
     this.peer = peer;
   }
@@ -77,12 +79,34 @@ final class RemoteLink extends Link {
       active = standby;
       standby = null;
       scheduleFlush();
+      reportDisconnection();
     } else if (connection == standby) {
       standby = null;
     }
   }
 
+  void disconnect() {
+    queue.clear();
+    while (active != null) {
+      active.close();
+    }
+  }
+
+  private void reportDisconnection() {
+    if (!context.scheduler().getEventLoop().isShuttingDown()) {
+      context
+          .scheduler()
+          .execute(
+              () -> {
+                if (active == null) {
+                  onDisconnected.run();
+                }
+              });
+    }
+  }
+
   void onDialFailed() {
+    reportDisconnection();
     long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 5 / 4);
     context

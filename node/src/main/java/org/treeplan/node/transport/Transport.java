@@ -8,7 +8,9 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   private final Connector connector;
   private final LocalLink localLink;
   private @Nullable Receiver<M> receiver;
+  private IntConsumer disconnectListener = peer -> {};
   private ObjIntConsumer<M> sendObserver = (message, bytes) -> {};
 
   public Transport(
@@ -78,6 +81,16 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   /** Reports each sent message with its encoded length. Call it before {@link #start}. */
   public void setSendObserver(ObjIntConsumer<M> observer) {
     sendObserver = observer;
+  }
+
+  /** Reports each peer whose last connection has closed, or that could not be dialed. */
+  public void setDisconnectListener(IntConsumer listener) {
+    disconnectListener = listener;
+  }
+
+  @Override
+  public void disconnect(int peer) {
+    Optional.ofNullable(links.get(peer)).ifPresent(RemoteLink::disconnect);
   }
 
   /** Sets the receiver and starts keepalives. Call it once, before sending or listening. */
@@ -129,7 +142,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   private RemoteLink getLink(int peer) {
     RemoteLink link = links.get(peer);
     if (link == null) {
-      link = new RemoteLink(context, connector, peer);
+      link = new RemoteLink(context, connector, peer, () -> disconnectListener.accept(peer));
       links.put(peer, link);
     }
     return link;

@@ -15,7 +15,7 @@ public record TransportSettings(Duration keepaliveInterval, long bufferBytes, in
   }
 
   public static TransportSettings createForReplica() {
-    return create(20_000);
+    return create(2_000_000);
   }
 
   private static TransportSettings create(int framesPerSecond) {

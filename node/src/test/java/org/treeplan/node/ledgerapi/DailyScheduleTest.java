@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.run.TeamChoice;
 import org.treeplan.protocol.run.TreeHealth;
 
 class DailyScheduleTest {

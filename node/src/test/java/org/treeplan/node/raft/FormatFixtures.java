@@ -49,7 +49,6 @@ import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Invitation;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.TokenTable;

@@ -9,17 +9,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
-import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 
-/** Sends a host's requests to the ledger, repeating each at the next replica until one answers. */
+/** Sends requests to the ledger, repeating each at the next replica until one answers. */
 public final class LedgerClient {
   private static final long FIRST_RETRY_NANOS = 400_000_000;
   private static final long MAX_RETRY_NANOS = 1_500_000_000;
@@ -27,10 +27,17 @@ public final class LedgerClient {
 
   private static final long LOOKUP_RETRY_NANOS = 1_000_000_000;
   private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
-  private static final long RETRY_NANOS_PER_JOINER = 2_000;
+
+  /** Carries requests to the replicas. */
+  @FunctionalInterface
+  public interface Sender {
+    void send(int replica, Call.LedgerRequest request, boolean isRetry);
+  }
 
   private final Scheduler scheduler;
-  private final Network<Message> network;
+  private final List<Integer> replicas;
+  private final IntSupplier nearestPeer;
+  private final Sender sender;
   private final Map<Long, Consumer<Reply>> callbacksById = new HashMap<>();
 
   /** Starts at a random value, so that a reply to an earlier process matches no request. */
@@ -38,15 +45,22 @@ public final class LedgerClient {
 
   private int preferredReplicaIndex;
 
-  /** Other requests drift to the leader, which answers them first. Lookups stay balanced. */
-  private int lookupReplicaIndex;
-
-  public LedgerClient(Scheduler scheduler, Network<Message> network, RandomGenerator random) {
+  /**
+   * Creates a client that asks {@code nearestPeer} first whenever that is one of the {@code
+   * replicas}.
+   */
+  public LedgerClient(
+      Scheduler scheduler,
+      List<Integer> replicas,
+      IntSupplier nearestPeer,
+      Sender sender,
+      RandomGenerator random) {
     this.scheduler = scheduler;
-    this.network = network;
+    this.replicas = replicas;
+    this.nearestPeer = nearestPeer;
+    this.sender = sender;
     nextId = random.nextLong();
     preferredReplicaIndex = random.nextInt(1 << 16);
-    lookupReplicaIndex = preferredReplicaIndex;
   }
 
   /**
@@ -55,9 +69,10 @@ public final class LedgerClient {
    */
   public void call(Request request, Consumer<Reply> callback) {
     callbacksById.put(nextId, callback);
+    int nearestIndex = replicas.indexOf(nearestPeer.getAsInt());
     sendAttempt(
-        new Message.LedgerRequest(nextId++, request),
-        isLookup(request) ? lookupReplicaIndex : preferredReplicaIndex,
+        new Call.LedgerRequest(nextId++, request),
+        nearestIndex >= 0 ? nearestIndex : preferredReplicaIndex,
         ATTEMPT_COUNT,
         FIRST_RETRY_NANOS);
   }
@@ -97,25 +112,20 @@ public final class LedgerClient {
     return fetched.thenApply(unused -> items);
   }
 
-  public void receive(int replica, Message.LedgerResponse response) {
+  public void receive(int replica, Call.LedgerResponse response) {
     if (!isUnavailable(response.reply()) && callbacksById.containsKey(response.id())) {
-      int replicaIndex = Math.max(0, network.getReplicas().indexOf(replica));
-      if (response.reply() instanceof Reply.Agents || response.reply() instanceof Reply.Hosts) {
-        lookupReplicaIndex = replicaIndex;
-      } else {
-        preferredReplicaIndex = replicaIndex;
-      }
+      preferredReplicaIndex = Math.max(0, replicas.indexOf(replica));
       completeRequest(response.id(), response.reply());
     }
   }
 
-  static boolean isUnavailable(Reply reply) {
+  private static boolean isUnavailable(Reply reply) {
     return reply instanceof Reply.Refused refused
         && refused.reason() == RefusedException.Reason.UNAVAILABLE;
   }
 
   private void sendAttempt(
-      Message.LedgerRequest request, int replicaIndex, int remainingAttempts, long retryNanos) {
+      Call.LedgerRequest request, int replicaIndex, int remainingAttempts, long retryNanos) {
     if (!callbacksById.containsKey(request.id())) {
       return;
     }
@@ -127,8 +137,8 @@ public final class LedgerClient {
               "no ledger quorum is reachable from this host; retry later"));
       return;
     }
-    List<Integer> replicas = network.getReplicas();
-    network.send(replicas.get(replicaIndex % replicas.size()), request);
+    sender.send(
+        replicas.get(replicaIndex % replicas.size()), request, remainingAttempts < ATTEMPT_COUNT);
     scheduler.schedule(
         Math.max(retryNanos, getMinRetryNanos(request.request())),
         () ->
@@ -146,9 +156,7 @@ public final class LedgerClient {
     if (request instanceof Command.StoreBackups) {
       return BACKUP_RETRY_NANOS;
     }
-    if (request instanceof Command.RecordJoins joins) {
-      return RETRY_NANOS_PER_JOINER * joins.batch().tokens().ciphertexts().length;
-    }
+
     return isLookup(request) ? LOOKUP_RETRY_NANOS : 0;
   }
 

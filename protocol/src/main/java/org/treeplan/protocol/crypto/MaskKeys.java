@@ -2,23 +2,20 @@ package org.treeplan.protocol.crypto;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
-import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.treeplan.core.plan.PlanSet;
 
 /**
- * AES-CTR keys, each shared by one member and one mask holder for one run. Immutable.
+ * AES-CTR keys, each shared by one member and one mask holder for one run. Not thread-safe.
  *
  * <p>The keys are contiguous and each use rekeys one cipher per thread. A cipher per key costs 1 KB
  * and ten cache misses (journal/0006-cpu-per-agent.md).
  */
 public final class MaskKeys {
-  public static final int NONCE_BYTES = 12;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -28,21 +25,20 @@ public final class MaskKeys {
 
   private final byte[] keys;
 
-  /** Takes the first 128 bits of each derived key. */
-  public MaskKeys(List<byte[]> derivedKeys) {
-    ByteBuffer buffer = ByteBuffer.allocate(derivedKeys.size() * Keys.AES_KEY_BYTES);
-    derivedKeys.forEach(key -> buffer.put(key, 0, Keys.AES_KEY_BYTES));
-    keys = buffer.array();
+  public MaskKeys(int keyCount) {
+    keys = new byte[keyCount * Keys.AES_KEY_BYTES];
   }
 
-  /**
-   * Adds to {@code words}, modulo 2^64, the keystream of one key and of one of the concatenated
-   * {@code nonces}.
-   */
-  public void addMask(long[] words, int keyIndex, byte[] nonces, int nonceIndex) {
+  /** Takes the first 128 bits of {@code derivedKey}. */
+  public void setKey(int keyIndex, byte[] derivedKey) {
+    System.arraycopy(derivedKey, 0, keys, keyIndex * Keys.AES_KEY_BYTES, Keys.AES_KEY_BYTES);
+  }
+
+  /** Adds to {@code words}, modulo 2^64, the keystream of one key and {@code nonce}. */
+  public void addMask(long[] words, int keyIndex, long nonce) {
     Generator generator = GENERATORS.get();
     byte[] keystream = generator.keystream;
-    System.arraycopy(nonces, nonceIndex * NONCE_BYTES, generator.counter, 0, NONCE_BYTES);
+    WORDS.set(generator.counter, 0, nonce);
     try {
       generator.cipher.init(
           Cipher.ENCRYPT_MODE,

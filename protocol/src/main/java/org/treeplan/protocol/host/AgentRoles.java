@@ -1,98 +1,172 @@
 package org.treeplan.protocol.host;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.agent.AgentContext;
-import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.member.Member;
-import org.treeplan.protocol.message.AgentMessage;
-import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.RunAuthority;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
-import org.treeplan.protocol.root.RootCandidate;
-import org.treeplan.protocol.runtime.LruCache;
-import org.treeplan.protocol.tree.TreeRoles;
+import org.treeplan.protocol.root.Root;
+import org.treeplan.protocol.topology.Role;
+import org.treeplan.protocol.tree.Collector;
+import org.treeplan.protocol.tree.Holder;
 
-/** The roles of one agent in one run. All of this state is lost when the agent crashes. */
+/**
+ * One agent as a holder, a collector and the root. It carries out a task only if the topology gives
+ * it that role in the granted epoch. All of this state is lost when the agent crashes.
+ */
 final class AgentRoles {
   private final AgentContext context;
-  private final AgentIdentity identity;
-  private final HostEnvironment environment;
-  private int generation;
-  private long newestTreeIteration;
-  private @Nullable Member member;
-  private @Nullable LruCache<Integer, TreeRoles> treeRolesByLayout;
-  private @Nullable RootCandidate rootCandidate;
+  private final Map<Integer, Holder> holdersByCohort = new HashMap<>();
 
-  AgentRoles(AgentContext context, AgentIdentity identity, HostEnvironment environment) {
+  /** The requests of the newest iteration. A response is empty while it is being computed. */
+  private final Map<Long, Optional<Call.RoleResponse>> responsesById = new HashMap<>();
+
+  private long newestIteration;
+  private int layout = -1;
+
+  /** No holder of the current layout releases a reply to this or an earlier poll. */
+  private long releasedNonce;
+
+  private @Nullable Root root;
+  private int rootEpoch;
+  private Call.@Nullable RoleResponse lastDecision;
+
+  AgentRoles(AgentContext context) {
     this.context = context;
-    this.identity = identity;
-    this.environment = environment;
   }
 
-  void stop() {
-    context.stop();
-  }
-
-  void receive(Message message) {
-    context.dispatch(
-        () -> {
-          if (generation != context.getGeneration()) {
-            generation = context.getGeneration();
-            member = null;
-            treeRolesByLayout = null;
-            newestTreeIteration = 0;
-            rootCandidate = null;
-          }
-          if (message instanceof Message.Envelope envelope) {
-            receiveEnvelope(envelope);
-          } else if (message instanceof Message.Invite invite) {
-            getRootCandidate().receiveInvite(invite);
-          } else if (message instanceof Message.HeartbeatReply reply) {
-            getRootCandidate().observe(reply.summary());
-          }
-        });
-  }
-
-  private void receiveEnvelope(Message.Envelope envelope) {
-    if (envelope.body() instanceof AgentMessage.MemberPoll poll) {
-      if (member == null) {
-        member = new Member(context, identity, environment.plans(), environment.random());
-      }
-      member.receivePoll(envelope.scope(), envelope.from(), poll);
-    } else if (envelope.body() instanceof AgentMessage.TokenRequest) {
-      getRootCandidate().receiveTokenRequest(envelope.scope(), envelope.from());
+  void receiveRequest(Call.RoleRequest request, Consumer<Call.RoleResponse> respond) {
+    List<Integer> faultyAgents = new ArrayList<>();
+    Function<RoleResult, Call.RoleResponse> createResponse =
+        result ->
+            new Call.RoleResponse(
+                request.run(),
+                request.id(),
+                context.getKey().getParty(),
+                result,
+                faultyAgents.stream().mapToInt(Integer::intValue).toArray());
+    Optional<Call.RoleResponse> known = responsesById.get(request.id());
+    if (known != null) {
+      known.ifPresent(respond);
+    } else if (!context.getKey().isIntact()) {
+      faultyAgents.add(context.getIndex());
+      respond.accept(createResponse.apply(new RoleResult.Declined()));
+    } else if (request.task() instanceof RoleTask.Invite) {
+      respond.accept(
+          createResponse.apply(new RoleResult.Acceptance(context.getRandom().nextLong())));
+    } else if (!isAuthorized(request)) {
+      respond.accept(createResponse.apply(new RoleResult.Declined()));
+    } else if (request.task() instanceof RoleTask.Decide task) {
+      decideOnce(request.id(), task, faultyAgents::add, createResponse).ifPresent(respond);
     } else {
-      receiveTreeMessage(envelope);
+      responsesById.put(request.id(), Optional.empty());
+      runTreeTask(
+          request.task(),
+          faultyAgents::add,
+          result -> {
+            Call.RoleResponse response = createResponse.apply(result);
+            responsesById.put(request.id(), Optional.of(response));
+            respond.accept(response);
+          });
     }
+  }
+
+  private boolean isAuthorized(Call.RoleRequest request) {
+    DropCounter drops = context.getDrops();
+    RoleTask task = request.task();
+    if (!drops.check(
+            request.grant().filter(context.getAuthority()::acceptGrant).isPresent(),
+            DropReason.NOT_GRANTED)
+        || !drops.check(
+            request.keyId() == Party.computeKeyId(context.getKey().getParty().publicKey()),
+            DropReason.STALE_BASIS)) {
+      return false;
+    }
+    if (task instanceof RoleTask.CheckList list) {
+      return enterScope(list.scope(), Role.HOLDER);
+    } else if (task instanceof RoleTask.ReleaseMasks release) {
+      return enterScope(release.scope(), Role.HOLDER);
+    } else if (task instanceof RoleTask.Collect collect) {
+      return enterScope(collect.scope(), Role.COLLECTOR);
+    }
+    return drops.check(
+        context.getAuthority().permitsRole(Role.ROOT, 0, 0, context.getIndex()),
+        DropReason.OUT_OF_ROLE);
   }
 
   /**
-   * Only a new iteration creates the roles of a layout. A delayed message would otherwise evict a
-   * newer layout's roles, with their keys and their record of which iterations they have executed.
+   * Returns whether this agent has {@code role} in {@code scope}, and no later iteration has begun.
    */
-  private void receiveTreeMessage(Message.Envelope envelope) {
-    Scope scope = envelope.scope();
-    if (scope.iteration() > newestTreeIteration) {
-      newestTreeIteration = scope.iteration();
-    } else if (treeRolesByLayout == null || !treeRolesByLayout.containsKey(scope.layout())) {
-      return;
+  private boolean enterScope(Scope scope, Role role) {
+    DropCounter drops = context.getDrops();
+    RunAuthority authority = context.getAuthority();
+    if (!drops.check(authority.isInCurrentEpoch(scope.iteration()), DropReason.NOT_GRANTED)
+        || !drops.check(
+            authority.permitsRole(role, scope.layout(), scope.cohort(), context.getIndex()),
+            DropReason.OUT_OF_ROLE)) {
+      return false;
     }
-    getTreeRoles(scope.layout()).receive(scope, envelope.from(), envelope.body());
+    if (scope.iteration() > newestIteration) {
+      if (scope.layout() != layout) {
+        layout = scope.layout();
+        releasedNonce = newestIteration;
+        holdersByCohort.clear();
+      }
+      newestIteration = scope.iteration();
+      responsesById.clear();
+    }
+    return drops.check(
+        scope.iteration() == newestIteration && scope.layout() == layout, DropReason.OUT_OF_TURN);
   }
 
-  private TreeRoles getTreeRoles(int layout) {
-    if (treeRolesByLayout == null) {
-      treeRolesByLayout = new LruCache<>(2);
+  private void runTreeTask(RoleTask task, IntConsumer onFaulty, Consumer<RoleResult> onResult) {
+    if (task instanceof RoleTask.CheckList list) {
+      getHolder(list.scope()).checkList(list, onResult);
+    } else if (task instanceof RoleTask.ReleaseMasks release) {
+      onResult.accept(getHolder(release.scope()).releaseMasks(release, onFaulty));
+    } else {
+      onResult.accept(Collector.report(context, (RoleTask.Collect) task, onFaulty));
     }
-    return treeRolesByLayout.computeIfAbsent(
-        layout, unused -> new TreeRoles(context, identity, layout));
   }
 
-  private RootCandidate getRootCandidate() {
-    if (rootCandidate == null) {
-      rootCandidate =
-          new RootCandidate(
-              context, environment.random(), layout -> getTreeRoles(layout).getCollector(0));
+  private Holder getHolder(Scope scope) {
+    return holdersByCohort.computeIfAbsent(
+        scope.cohort(), unused -> new Holder(context, scope, releasedNonce));
+  }
+
+  /**
+   * A decision changes the root's state, so only a later request than the last one gets a new one.
+   */
+  private Optional<Call.RoleResponse> decideOnce(
+      long id,
+      RoleTask.Decide task,
+      IntConsumer onFaulty,
+      Function<RoleResult, Call.RoleResponse> createResponse) {
+    int epoch = context.getAuthority().getGrant().epoch();
+    if (epoch != rootEpoch) {
+      rootEpoch = epoch;
+      root = task.baseline().map(baseline -> new Root(context.getSpec(), baseline)).orElse(null);
+      lastDecision = null;
     }
-    return rootCandidate;
+    if (root != null && (lastDecision == null || id - lastDecision.id() > 0)) {
+      lastDecision =
+          createResponse.apply(
+              root.decide(
+                  task, task.sums().map(sums -> Collector.collect(context, sums, onFaulty))));
+    }
+    return Optional.ofNullable(lastDecision).filter(response -> response.id() == id);
   }
 }

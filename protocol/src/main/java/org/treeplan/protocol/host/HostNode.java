@@ -17,21 +17,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.agent.AgentDirectory;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.agent.RunContext;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.TopologyCache;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The protocol side of a host process: it follows the ledger's runs and delivers messages to its
@@ -39,9 +42,9 @@ import org.treeplan.protocol.runtime.Scheduler;
  * methods are thread-safe. Futures fail with {@link RefusedException}.
  */
 public final class HostNode implements HostQueries {
-  private static final long WATCH_INTERVAL_NANOS = 5_000_000_000L;
+
   private static final int MAX_LOADING_RUNS = 16;
-  private static final int MAX_QUEUED_MESSAGES = 4096;
+  private static final int MAX_QUEUED_MESSAGES = 64;
   private static final int REMEMBERED_RUN_COUNT = 64;
 
   /** The ledger's wall clock minus this host's monotonic clock, in milliseconds. */
@@ -51,7 +54,9 @@ public final class HostNode implements HostQueries {
   private final Scheduler scheduler;
   private final List<AgentIdentity> identities;
   private final LedgerClient ledger;
-  private final AgentDirectory directory;
+  private final int host;
+  private final Uplink uplink;
+  private final SecretCheck secretCheck;
   private final Executor background;
   private final SelectionService selections;
   private final BackupUploader backups;
@@ -61,30 +66,64 @@ public final class HostNode implements HostQueries {
   private final Map<Long, List<Consumer<HostedRun>>> loadingRuns = new HashMap<>();
 
   private final LruCache<Long, Boolean> finalRuns = new LruCache<>(REMEMBERED_RUN_COUNT);
-  private int watchedReplicaIndex;
 
   public HostNode(HostEnvironment environment, int host, List<AgentIdentity> identities) {
     this.environment = environment;
     this.identities = identities;
     scheduler = environment.scheduler();
-    ledger = new LedgerClient(scheduler, environment.network(), environment.random());
-    directory = new AgentDirectory(scheduler, ledger);
+    this.host = host;
+    uplink = new Uplink(scheduler, environment.network(), host);
+    ledger =
+        new LedgerClient(
+            scheduler,
+            environment.network().getReplicas(),
+            uplink::getGateway,
+            this::sendRequest,
+            environment.random());
     background = new BackgroundExecutor(scheduler);
+    secretCheck = new SecretCheck(environment, ledger, background, identities);
     selections = new SelectionService(ledger, environment.plans(), identities);
     backups = new BackupUploader(scheduler, environment.random(), selections::storeBackups);
-    watchedReplicaIndex = host;
   }
 
   public void start() {
-    scheduler.execute(this::watchRuns);
+    scheduler.execute(uplink::start);
+    scheduler.execute(secretCheck::start);
   }
 
   public void receive(int peer, Message message) {
-    if (message instanceof Message.Envelope envelope) {
-      withRun(envelope.run(), run -> run.receiveEnvelope(peer, envelope));
-    } else if (peer < 0) {
-      receiveFromReplica(peer, message);
+    if (!environment.drops().check(uplink.accept(peer, message), DropReason.WRONG_SENDER)) {
+      return;
     }
+    if (message instanceof Message.HostPoll poll) {
+      withRun(poll.poll().getRun(), run -> run.receivePoll(poll));
+    } else if (message instanceof Message.RunList list) {
+      receiveRunList(list);
+    } else if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleRequest request) {
+      withRun(request.run(), run -> run.receiveRequest(forwarded.peer(), request));
+    } else if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.LedgerResponse response) {
+      ledger.receive(forwarded.peer(), response);
+    } else {
+      environment.drops().recordDrop(DropReason.WRONG_SENDER);
+    }
+  }
+
+  /**
+   * Must be called on the scheduler when the connection to {@code peer} has closed or was refused.
+   */
+  public void onDisconnected(int peer) {
+    uplink.onDisconnected(peer);
+  }
+
+  @Override
+  public void notifyPlans(int agent, String date) {
+    scheduler.execute(
+        () ->
+            runs.values().stream()
+                .filter(run -> run.getSpec().request().date().equals(date))
+                .forEach(run -> run.notifyPlans(agent)));
   }
 
   @Override
@@ -129,27 +168,11 @@ public final class HostNode implements HostQueries {
     return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, scheduler);
   }
 
-  private void receiveFromReplica(int replica, Message message) {
-    if (message instanceof Message.LedgerResponse response) {
-      ledger.receive(replica, response);
-    } else if (message instanceof Message.Invite invite) {
-      withRun(invite.run(), run -> run.receiveInvite(invite));
-    } else if (message instanceof Message.HeartbeatReply reply) {
-      withRun(reply.summary().run(), run -> run.receiveHeartbeatReply(reply));
-    } else if (message instanceof Message.RunList list) {
-      receiveRunList(list);
+  private void sendRequest(int replica, Call.LedgerRequest request, boolean isRetry) {
+    if (isRetry) {
+      uplink.suspectGateway();
     }
-  }
-
-  private void watchRuns() {
-    scheduler.schedule(WATCH_INTERVAL_NANOS, this::watchRuns);
-    // Rotating also leaves a replica that answers but is cut off from the log.
-    List<Integer> replicas = environment.network().getReplicas();
-    environment
-        .network()
-        .send(
-            replicas.get(Math.floorMod(watchedReplicaIndex++, replicas.size())),
-            new Message.Watch());
+    uplink.send(new Message.Forwarded(replica, request));
   }
 
   private void receiveRunList(Message.RunList list) {
@@ -158,8 +181,8 @@ public final class HostNode implements HostQueries {
     for (Message.RunSummary summary : list.runs()) {
       if (summary.phase() != RunPhase.FINAL) {
         unfinished.add(summary.run());
-        withRun(summary.run(), run -> run.openConnections(summary.layout()));
-      } else {
+        withRun(summary.run(), run -> {});
+      } else if (host < list.backupHostCount()) {
         backups.addRun(summary);
       }
     }
@@ -185,10 +208,11 @@ public final class HostNode implements HostQueries {
         && !loadingRuns.containsKey(key)
         && loadingRuns.size() < MAX_LOADING_RUNS) {
       loadingRuns.put(key, new ArrayList<>());
-      ledger.call(new Query.GetSpec(key), reply -> finishLoading(key, reply));
+      ledger.call(
+          new Query.GetSpec(key), reply -> secretCheck.whenDone(() -> finishLoading(key, reply)));
     }
     List<Consumer<HostedRun>> queued = loadingRuns.get(key);
-    if (queued != null && queued.size() < MAX_QUEUED_MESSAGES + identities.size()) {
+    if (queued != null && queued.size() < MAX_QUEUED_MESSAGES) {
       queued.add(action);
     }
   }
@@ -196,19 +220,24 @@ public final class HostNode implements HostQueries {
   private void finishLoading(long key, Reply reply) {
     List<Consumer<HostedRun>> queued = Objects.requireNonNull(loadingRuns.remove(key));
     if (reply instanceof Reply.Spec loaded) {
-      TopologyCache topologies = environment.topologies().get();
+      RunSpec spec = loaded.spec();
+      RosterPolicy policy =
+          new RosterPolicy(
+              new RosterIndex(spec.roster(), loaded.firstEnrolledHost()), spec.request().tree());
       RunContext context =
           new RunContext(
-              loaded.spec(),
-              topologies.getRoster(loaded.spec()),
-              topologies,
+              spec,
+              policy,
+              new RunAuthority(key, loaded.seedCommitment(), policy, environment.cryptography()),
               scheduler,
               background,
-              environment.network(),
-              ledger,
-              directory,
-              environment.faults());
-      HostedRun run = new HostedRun(context, environment, identities);
+              environment.cryptography(),
+              environment.random(),
+              environment.faults(),
+              environment.drops());
+      HostedRun run =
+          new HostedRun(
+              context, uplink, environment.plans(), identities, secretCheck::hasEnrolledSecret);
       runs.put(key, run);
       queued.forEach(action -> action.accept(run));
     }

@@ -21,4 +21,7 @@ public interface HostQueries {
 
   /** Returns the estimated current time on the ledger's clock, once the ledger has answered. */
   OptionalLong getLedgerTimeMillis();
+
+  /** Tells the unfinished runs of the ISO {@code date} that {@code agent} has stored new plans. */
+  void notifyPlans(int agent, String date);
 }

@@ -1,54 +1,159 @@
 package org.treeplan.protocol.host;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.agent.RunContext;
+import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.MemberPoll;
+import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
-import org.treeplan.protocol.runtime.LruCache;
-import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.runtime.CancellableScheduler;
+import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /** A host's agents in one unfinished run. */
 final class HostedRun {
   private static final Logger LOG = LoggerFactory.getLogger(HostedRun.class);
-
-  private static final int STANDBY_ROOT_COUNT = 8;
-  private static final int MAX_STANDBY_ROOT_PEERS = 320;
+  private static final long FIRST_REQUEST_NANOS = 20_000_000;
+  private static final long MAX_REQUEST_NANOS = 60_000_000_000L;
 
   private final RunContext run;
+  private final Uplink uplink;
   private final int firstIndex;
 
-  /** By roster index minus {@link #firstIndex}; null for the agents of other hosts. */
-  private final @Nullable AgentRoles[] agents;
+  /** By roster index minus {@link #firstIndex}. A host's agents are consecutive on the roster. */
+  private final List<HostedAgent> agents = new ArrayList<>();
 
-  private final LruCache<Integer, int[]> peerHostsByLayout = new LruCache<>(1);
-  private final Set<Integer> invitedAgents = new TreeSet<>();
+  /** The agents, indexed alike, that have not answered a poll since their start or new plans. */
+  private final BitSet unpolledAgents = new BitSet();
 
-  HostedRun(RunContext run, HostEnvironment environment, List<AgentIdentity> identities) {
+  private CancellableScheduler pollRequests;
+  private boolean isRequestImminent;
+
+  HostedRun(
+      RunContext run,
+      Uplink uplink,
+      PlanSource plans,
+      List<AgentIdentity> identities,
+      IntPredicate hasEnrolledSecret) {
     this.run = run;
-    int[] indexes =
+    this.uplink = uplink;
+    pollRequests = new CancellableScheduler(run.scheduler());
+    RosterIndex roster = run.rosterPolicy().roster();
+    List<AgentIdentity> listed =
         identities.stream()
-            .mapToInt(identity -> run.roster().findIndex(identity.getNumber()))
-            .toArray();
-    firstIndex = Arrays.stream(indexes).filter(index -> index >= 0).min().orElse(0);
-    agents = new AgentRoles[Arrays.stream(indexes).reduce(-1, Math::max) + 1 - firstIndex];
-    for (int i = 0; i < indexes.length; i++) {
-      if (indexes[i] >= 0) {
-        agents[indexes[i] - firstIndex] =
-            new AgentRoles(new AgentContext(run, indexes[i]), identities.get(i), environment);
+            .filter(identity -> roster.findIndex(identity.getNumber()) >= 0)
+            .sorted(Comparator.comparingInt(AgentIdentity::getNumber))
+            .toList();
+    firstIndex = listed.isEmpty() ? 0 : roster.findIndex(listed.get(0).getNumber());
+    for (AgentIdentity identity : listed) {
+      agents.add(
+          new HostedAgent(
+              run,
+              firstIndex + agents.size(),
+              identity,
+              hasEnrolledSecret.test(identity.getNumber()),
+              plans));
+    }
+    warnOfRefusals(listed);
+    unpolledAgents.set(0, agents.size());
+    schedulePollRequest();
+  }
+
+  RunSpec getSpec() {
+    return run.spec();
+  }
+
+  void receivePoll(Message.HostPoll message) {
+    Poll poll = message.poll();
+    if (!run.drops()
+        .check(
+            run.authority().acceptGrant(poll.grant())
+                && run.authority().isInCurrentEpoch(poll.iteration()),
+            DropReason.NOT_GRANTED)) {
+      return;
+    }
+    Consumer<Message.MemberAnswer> send = this::sendAnswer;
+    for (CohortPoll cohort : message.cohorts()) {
+      MemberPoll memberPoll = MemberPoll.create(run.spec().request(), poll, cohort);
+      for (int row = 0; row < cohort.agents().length; row++) {
+        if (isHosted(cohort.agents()[row])) {
+          agents
+              .get(cohort.agents()[row] - firstIndex)
+              .receivePoll(memberPoll, cohort.tokens().get(row), send);
+        }
       }
     }
+  }
+
+  void receiveRequest(int coordinator, Call.RoleRequest request) {
+    if (isHosted(request.agent())) {
+      agents
+          .get(request.agent() - firstIndex)
+          .receiveRequest(
+              request, response -> uplink.send(new Message.Forwarded(coordinator, response)));
+    }
+  }
+
+  void notifyPlans(int agentNumber) {
+    int offset = run.rosterPolicy().roster().findIndex(agentNumber) - firstIndex;
+    if (offset >= 0 && offset < agents.size()) {
+      agents.get(offset).invalidatePlans();
+      unpolledAgents.set(offset);
+      schedulePollRequest();
+    }
+  }
+
+  void stop() {
+    pollRequests.cancel();
+    agents.forEach(HostedAgent::stop);
+  }
+
+  private void sendAnswer(Message.MemberAnswer answer) {
+    unpolledAgents.clear(answer.member().agent() - firstIndex);
+    uplink.send(answer);
+  }
+
+  private void schedulePollRequest() {
+    if (!isRequestImminent) {
+      isRequestImminent = true;
+      pollRequests.cancel();
+      pollRequests = new CancellableScheduler(run.scheduler());
+      pollRequests.schedule(
+          FIRST_REQUEST_NANOS, () -> requestPolls(3 * Timeouts.IDLE_INTERVAL_NANOS));
+    }
+  }
+
+  private void requestPolls(long retryNanos) {
+    isRequestImminent = false;
+    if (!unpolledAgents.isEmpty()) {
+      uplink.send(
+          new Message.PollRequest(
+              run.spec().key(),
+              unpolledAgents.stream().map(offset -> firstIndex + offset).toArray()));
+      pollRequests.schedule(
+          retryNanos, () -> requestPolls(Math.min(MAX_REQUEST_NANOS, retryNanos * 3 / 2)));
+    }
+  }
+
+  private boolean isHosted(int agent) {
+    return run.drops()
+        .check(agent >= firstIndex && agent - firstIndex < agents.size(), DropReason.OUT_OF_ROLE);
+  }
+
+  private void warnOfRefusals(List<AgentIdentity> identities) {
     TreeSettings settings = run.spec().request().tree();
     long refusalCount = identities.stream().filter(identity -> !identity.accepts(settings)).count();
     if (refusalCount > 0) {
@@ -57,76 +162,12 @@ final class HostedRun {
           refusalCount,
           run.spec().id(),
           settings.minMovers());
-    }
-  }
-
-  RunSpec getSpec() {
-    return run.spec();
-  }
-
-  /** Delivers {@code envelope} if {@code host} carries its sender. */
-  void receiveEnvelope(int host, Message.Envelope envelope) {
-    if (run.roster().getHost(envelope.from()) == host) {
-      deliverMessage(envelope.to(), envelope);
-    }
-  }
-
-  void receiveInvite(Message.Invite invite) {
-    invitedAgents.add(invite.agent());
-    deliverMessage(invite.agent(), invite);
-  }
-
-  void receiveHeartbeatReply(Message.HeartbeatReply reply) {
-    invitedAgents.forEach(agent -> deliverMessage(agent, reply));
-  }
-
-  /**
-   * Opens the connections of {@code layout} that cannot be opened on demand: from agents that
-   * cannot be dialed to their pollers, and for the first root candidates and standby teams, since
-   * handshakes would delay a takeover.
-   */
-  void openConnections(int layout) {
-    for (int host : peerHostsByLayout.computeIfAbsent(layout, this::listPeerHosts)) {
-      run.network().send(host, new Message.KeepAlive());
-    }
-  }
-
-  void stop() {
-    Arrays.stream(agents).filter(Objects::nonNull).forEach(AgentRoles::stop);
-  }
-
-  private int[] listPeerHosts(int layout) {
-    Topology topology = run.topologies().getTopology(run.spec(), layout);
-    IntStream pollers =
-        IntStream.range(firstIndex, firstIndex + agents.length)
-            .filter(agent -> findRoles(agent) != null && !run.roster().isReachable(agent))
-            .flatMap(topology::streamPollers);
-    IntStream rootPeers =
-        IntStream.range(0, layout == 0 ? STANDBY_ROOT_COUNT : 0)
-            .map(topology::getRootCandidate)
-            .filter(root -> findRoles(root) != null)
-            .flatMap(root -> topology.streamRootPeers(root).limit(MAX_STANDBY_ROOT_PEERS));
-    IntStream parentPeers =
-        layout == 0
-            ? topology.streamParentPeers(agent -> findRoles(agent) != null)
-            : IntStream.empty();
-    return Stream.of(pollers, rootPeers, parentPeers)
-        .flatMapToInt(peers -> peers)
-        .map(run.roster()::getHost)
-        .distinct()
-        .toArray();
-  }
-
-  private @Nullable AgentRoles findRoles(int agent) {
-    return agent >= firstIndex && agent - firstIndex < agents.length
-        ? agents[agent - firstIndex]
-        : null;
-  }
-
-  private void deliverMessage(int agent, Message message) {
-    AgentRoles roles = findRoles(agent);
-    if (roles != null) {
-      roles.receive(message);
+    } else if (!identities.isEmpty() && !run.rosterPolicy().protectsAgent(firstIndex)) {
+      LOG.warn(
+          "This home refuses run {}: its {} enrolled homes are fewer than twice min_movers, {}, so the operator could read their plans",
+          run.spec().id(),
+          run.rosterPolicy().roster().getEnrolledCount(),
+          settings.minMovers());
     }
   }
 }

@@ -22,11 +22,16 @@ final class BackupPacer {
     lastUrgentMillis = nowMillis;
   }
 
-  /** Hosts become due evenly between one and two spreads after the last urgent run. */
-  boolean isBackupDue(int host, int hostCount, long nowMillis) {
+  /**
+   * Returns how many hosts may upload. They become due evenly between one and two spreads after the
+   * last urgent run.
+   */
+  int countDueHosts(int hostCount, long nowMillis) {
+    if (hostCount <= MAX_UNPACED_HOSTS) {
+      return hostCount;
+    }
     long spreadMillis = Math.min(MAX_SPREAD_MILLIS, SPREAD_MILLIS_PER_HOST * hostCount);
-    return hostCount <= MAX_UNPACED_HOSTS
-        || nowMillis - lastUrgentMillis
-            >= spreadMillis + spreadMillis * (host % hostCount) / hostCount;
+    long dueMillis = Math.min(spreadMillis, nowMillis - lastUrgentMillis - spreadMillis);
+    return dueMillis < 0 ? 0 : (int) Math.min(hostCount, 1 + dueMillis * hostCount / spreadMillis);
   }
 }

@@ -6,9 +6,10 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
@@ -16,8 +17,8 @@ import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.TopologyCache;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
@@ -26,15 +27,12 @@ final class HostRequests {
 
   private final Ledger ledger;
   private final LedgerState state;
-  private final LongSupplier wallClockMillis;
+  private final ReplicaEnvironment environment;
 
-  /** Guarded by the lock of {@code state}. */
-  private final TopologyCache rosters = new TopologyCache();
-
-  HostRequests(Ledger ledger, LongSupplier wallClockMillis) {
-    this.ledger = ledger;
-    this.state = ledger.getLocalState();
-    this.wallClockMillis = wallClockMillis;
+  HostRequests(ReplicaEnvironment environment) {
+    this.environment = environment;
+    ledger = environment.ledger();
+    state = ledger.getLocalState();
   }
 
   CompletableFuture<Reply> serveRequest(int host, Request request) {
@@ -49,8 +47,15 @@ final class HostRequests {
     if (request instanceof Query query) {
       return readLocalFirst(() -> answerQuery(host, query));
     }
-    return readLocalFirst(() -> authorizeCommand(host, (Command) request))
-        .thenCompose(ledger::execute);
+    if (!(request instanceof Command.StoreBackups store)
+        || store.backups().stream()
+            .anyMatch(backup -> backup.ciphertext().length > MAX_BACKUP_BYTES)) {
+      environment.drops().recordDrop(DropReason.WRONG_SENDER);
+      return CompletableFuture.completedFuture(
+          new Reply.Refused(
+              FORBIDDEN, "a host may not send this " + request.getClass().getSimpleName()));
+    }
+    return readLocalFirst(() -> authorizeBackups(host, store)).thenCompose(ledger::execute);
   }
 
   private static int countLookups(Request request) {
@@ -72,27 +77,9 @@ final class HostRequests {
     }
   }
 
-  private Command authorizeCommand(int host, Command command) {
-    if (command instanceof Command.Fenced fenced) {
-      int root =
-          state.readRuns(
-              runs -> {
-                RunRecord run = runs.getByKey(fenced.run());
-                run.requireEpoch(fenced.epoch());
-                return run.getClaim().agent();
-              });
-      requireOwner(host, root);
-    } else if (command instanceof Command.ClaimEpoch claim) {
-      requireOwner(host, claim.agent());
-    } else if (command instanceof Command.StoreBackups store
-        && store.backups().stream()
-            .allMatch(backup -> backup.ciphertext().length <= MAX_BACKUP_BYTES)) {
-      store.backups().forEach(backup -> requireOwner(host, backup.agent()));
-    } else {
-      throw new RefusedException(
-          FORBIDDEN, "a host may not send this " + command.getClass().getSimpleName());
-    }
-    return command;
+  private Command authorizeBackups(int host, Command.StoreBackups store) {
+    store.backups().forEach(backup -> requireOwner(host, backup.agent()));
+    return store;
   }
 
   private Reply answerQuery(int host, Query query) {
@@ -123,14 +110,10 @@ final class HostRequests {
           if (query instanceof Query.GetSpec spec) {
             RunRecord run = runs.getByKey(spec.run());
             run.requireUnfinished();
-            return new Reply.Spec(run.getSpec());
-          }
-          if (query instanceof Query.GetProgress progress) {
-            return runs.getByKey(progress.run()).getProgress(wallClockMillis.getAsLong());
-          }
-          if (query instanceof Query.GetRootState root) {
-            RunRecord run = runs.getByKey(root.run());
-            return run.getRootState(wallClockMillis.getAsLong(), state.getStatus(run).health());
+            return new Reply.Spec(
+                run.getSpec(),
+                state.getFirstEnrolledHost(),
+                Grant.computeCommitment(environment.key().deriveSeedShare(spec.run())));
           }
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
@@ -140,8 +123,15 @@ final class HostRequests {
                     .filter(run -> run.getPhase().isActive())
                     .flatMap(
                         run -> {
-                          int index = rosters.getRoster(run.getSpec()).findIndex(join.agent());
-                          return index < 0 ? Optional.empty() : run.findJoinDigest(index);
+                          int index =
+                              state
+                                  .createRosterIndex(run.getSpec().roster())
+                                  .findIndex(join.agent());
+                          return index < 0
+                              ? Optional.empty()
+                              : Optional.of(run.getTokens().get(index))
+                                  .filter(Token::isJoined)
+                                  .map(Token::digest);
                         }));
           }
           Query.GetBackups backups = (Query.GetBackups) query;
@@ -160,7 +150,7 @@ final class HostRequests {
     if (round.isFinal() && query.cachedRun().equals(Optional.of(spec.key()))) {
       return new Reply.Done();
     }
-    RosterIndex roster = rosters.getRoster(spec);
+    RosterIndex roster = state.createRosterIndex(spec.roster());
     int[] numbers =
         state
             .readRegistry(registry -> registry.streamAgentNumbers(host))

@@ -72,12 +72,13 @@ public final class LedgerFormat {
     DataInputStream input = new DataInputStream(stream);
     requireVersion(input.readByte());
     Head head = HEAD.decode(input.readNBytes(input.readInt()));
+    Registry registry = new Registry(head.registry());
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       RunRecord.Snapshot run = RUN.decode(input.readNBytes(input.readInt()));
       BackupTable backups = new BackupTable(bufferFactory);
       backups.readBlocks(input);
-      runs.add(new RunRecord(run, backups));
+      runs.add(new RunRecord(run, backups, registry::getDailyWattHours));
     }
     return new Content(head, runs);
   }

@@ -4,76 +4,76 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
-import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
 
-/** The side of a ledger replica that talks to hosts. Runs on one {@link Scheduler}. */
+/**
+ * Serves the hosts' requests at one replica. At the leader, it also finalizes runs and tells the
+ * gateways about them. Runs on one {@link Scheduler}.
+ */
 public final class LedgerNode {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
-  private static final long ACTIVE_TICK_NANOS = 25_000_000;
-  private static final long IDLE_TICK_NANOS = 100_000_000;
-  private static final long WATCH_EXPIRY_NANOS = 30_000_000_000L;
   private static final int MAX_PENDING_REQUESTS = 100_000;
+  private static final int MAX_PENDING_REQUESTS_PER_PEER = 256;
 
-  private final Ledger ledger;
+  private final ReplicaEnvironment environment;
   private final LedgerState state;
-  private final Scheduler scheduler;
-  private final Network<Message> network;
-  private final LongSupplier wallClockMillis;
   private final HostRequests requests;
   private final BackupQueue backupQueue;
   private final BackupPacer backupPacer = new BackupPacer();
-  private final Map<Long, RunSupervisor> supervisors = new HashMap<>();
-  private final Map<Integer, Long> watchNanosByHost = new HashMap<>();
-  private List<Message.RunSummary> announcedRuns = List.of();
-  private int announcedRunCount;
+  private final Set<Integer> gateways = new TreeSet<>();
+  private final Map<Integer, Integer> pendingCountsByPeer = new HashMap<>();
+  private final Map<Long, CompletableFuture<?>> finalizations = new HashMap<>();
+
+  /** Present while this replica leads. */
+  private Optional<Message.RunList> announced = Optional.empty();
+
+  private List<Long> unfinishedRuns = List.of();
   private int pendingRequestCount;
 
-  public LedgerNode(
-      Ledger ledger, Scheduler scheduler, Network<Message> network, LongSupplier wallClockMillis) {
-    this.ledger = ledger;
-    this.state = ledger.getLocalState();
-    this.scheduler = scheduler;
-    this.network = network;
-    this.wallClockMillis = wallClockMillis;
-    this.requests = new HostRequests(ledger, wallClockMillis);
-    backupQueue = new BackupQueue(scheduler);
+  public LedgerNode(ReplicaEnvironment environment) {
+    this.environment = environment;
+    state = environment.ledger().getLocalState();
+    requests = new HostRequests(environment);
+    backupQueue = new BackupQueue(environment.scheduler());
     // A run may have become final just before this replica restarted.
-    backupPacer.recordFinalization(wallClockMillis.getAsLong());
+    backupPacer.recordFinalization(environment.wallClockMillis().getAsLong());
   }
 
-  /** Starts supervising runs. Thread-safe. */
-  public void start() {
-    scheduler.execute(this::checkRuns);
+  /** Sends {@code gateway} the run list, now and after each change, whenever this replica leads. */
+  public void addGateway(int gateway) {
+    gateways.add(gateway);
+    announced.ifPresent(list -> environment.network().send(gateway, list));
   }
 
-  public void receive(int peer, Message message) {
-    if (message instanceof Message.LedgerRequest request) {
-      serveRequest(peer, request);
-    } else if (message instanceof Message.Heartbeat heartbeat) {
-      receiveHeartbeat(peer, heartbeat);
-    } else if (message instanceof Message.Watch) {
-      watchNanosByHost.put(peer, scheduler.getNanoTime());
-      sendRunList(peer);
-    }
-  }
-
-  private void serveRequest(int host, Message.LedgerRequest request) {
-    if (pendingRequestCount >= MAX_PENDING_REQUESTS) {
+  /**
+   * Answers a request of {@code peer}, which is a host of {@code gateway} or that gateway itself.
+   */
+  public void serveRequest(int gateway, int peer, Call.LedgerRequest request) {
+    if (!environment
+        .drops()
+        .check(
+            pendingRequestCount < MAX_PENDING_REQUESTS
+                && pendingCountsByPeer.getOrDefault(peer, 0) < MAX_PENDING_REQUESTS_PER_PEER,
+            DropReason.OVERLOAD)) {
       return;
     }
-    Supplier<CompletableFuture<Reply>> serve = () -> requests.serveRequest(host, request.request());
+    Supplier<CompletableFuture<Reply>> serve = () -> requests.serveRequest(peer, request.request());
     CompletableFuture<Reply> outcome =
         request.request() instanceof Command.StoreBackups
             ? backupQueue.submitCommand(serve)
@@ -84,10 +84,77 @@ public final class LedgerNode {
             .thenAcceptAsync(
                 reply -> {
                   pendingRequestCount--;
-                  network.send(host, new Message.LedgerResponse(request.id(), reply));
+                  pendingCountsByPeer.computeIfPresent(
+                      peer, (key, count) -> count == 1 ? null : count - 1);
+                  environment
+                      .network()
+                      .send(
+                          gateway,
+                          new Message.Forwarded(
+                              peer, new Call.LedgerResponse(request.id(), reply)));
                 },
-                scheduler);
+                environment.scheduler());
     pendingRequestCount++;
+    pendingCountsByPeer.merge(peer, 1, Integer::sum);
+  }
+
+  /**
+   * Must be called regularly. Returns the unfinished runs if this replica leads, and otherwise
+   * none.
+   */
+  public List<RunSpec> checkRuns() {
+    long nowMillis = environment.wallClockMillis().getAsLong();
+    List<RunSpec> unfinished =
+        state.readRuns(
+            runs ->
+                runs.getAll().stream()
+                    .filter(run -> run.getPhase().isActive())
+                    .map(RunRecord::getSpec)
+                    .toList());
+    List<Long> keys = unfinished.stream().map(RunSpec::key).toList();
+    if (!keys.containsAll(unfinishedRuns)) {
+      backupPacer.recordFinalization(nowMillis);
+    }
+    unfinishedRuns = keys;
+    unfinished.forEach(
+        spec -> backupPacer.recordUnfinishedRun(spec.request().cutoffMillis(), nowMillis));
+    if (!environment.ledger().isLeader()) {
+      announced = Optional.empty();
+      return List.of();
+    }
+    finalizations.values().removeIf(CompletableFuture::isDone);
+    for (RunSpec spec : unfinished) {
+      if (nowMillis >= spec.getFinalizeAtMillis()) {
+        finalizations.computeIfAbsent(
+            spec.key(), key -> environment.ledger().execute(new Command.FinalizeIfDue(key)));
+      }
+    }
+    Message.RunList list = state.readRuns(runs -> createRunList(runs, nowMillis));
+    if (announced.filter(previous -> previous.runs().equals(list.runs())).isEmpty()) {
+      gateways.forEach(gateway -> environment.network().send(gateway, list));
+    }
+    announced = Optional.of(list);
+    return unfinished;
+  }
+
+  private Message.RunList createRunList(RunCatalog runs, long nowMillis) {
+    return new Message.RunList(
+        runs.getAll().stream()
+            .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
+            .map(run -> summarizeRun(run.getSpec(), run.getPhase(), nowMillis))
+            .toList(),
+        runs.getAll().size(),
+        nowMillis,
+        backupPacer.countDueHosts(state.readRegistry(Registry::getHostCount), nowMillis));
+  }
+
+  private static Message.RunSummary summarizeRun(RunSpec spec, RunPhase phase, long nowMillis) {
+    boolean isUrgent =
+        phase == RunPhase.OPTIMIZING
+            || (phase == RunPhase.JOINING
+                && spec.getStartAtMillis() - nowMillis <= Timeouts.WARM_UP_MILLIS);
+    return new Message.RunSummary(
+        spec.key(), spec.id(), phase, spec.roster().getAgentCount(), isUrgent);
   }
 
   private static Reply toRefusal(Throwable failure) {
@@ -97,92 +164,5 @@ public final class LedgerNode {
     LOG.error("A host's request failed unexpectedly", failure);
     return new Reply.Refused(
         RefusedException.Reason.UNAVAILABLE, "internal error at the ledger replica");
-  }
-
-  private void receiveHeartbeat(int host, Message.Heartbeat heartbeat) {
-    Message.RunSummary run =
-        state
-            .readRuns(runs -> runs.findByKey(heartbeat.run()).map(state::summarizeRun))
-            .orElse(null);
-    if (run == null) {
-      return;
-    }
-    network.send(host, new Message.HeartbeatReply(run));
-    if (run.epoch() == heartbeat.epoch() && isRootHost(host, run)) {
-      state.recordHeartbeat(heartbeat);
-      Optional.ofNullable(supervisors.get(run.run()))
-          .ifPresent(supervisor -> supervisor.renewLease(run.epoch()));
-    }
-  }
-
-  private boolean isRootHost(int host, Message.RunSummary run) {
-    return run.epoch() > 0 && getRootHost(run) == host;
-  }
-
-  private int getRootHost(Message.RunSummary run) {
-    int root = state.readRuns(runs -> runs.getByKey(run.run()).getClaim().agent());
-    return state.readRegistry(registry -> registry.getAgent(root).host());
-  }
-
-  private void checkRuns() {
-    scheduler.schedule(
-        supervisors.isEmpty() ? IDLE_TICK_NANOS : ACTIVE_TICK_NANOS, this::checkRuns);
-    long nowMillis = wallClockMillis.getAsLong();
-    // Read first: a host takes a counted run that is not listed as final.
-    int runCount = state.readRuns(runs -> runs.getAll().size());
-    List<Message.RunSummary> current =
-        state.readRuns(
-            runs ->
-                runs.getAll().stream()
-                    .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
-                    .map(state::summarizeRun)
-                    .toList());
-    List<Message.RunSummary> unfinished =
-        current.stream().filter(run -> run.phase().isActive()).toList();
-    if (supervisors.keySet().retainAll(unfinished.stream().map(Message.RunSummary::run).toList())) {
-      backupPacer.recordFinalization(nowMillis);
-    }
-    for (Message.RunSummary run : unfinished) {
-      backupPacer.recordUnfinishedRun(
-          state.readRuns(runs -> runs.getByKey(run.run()).getSpec().request().cutoffMillis()),
-          nowMillis);
-      supervisors
-          .computeIfAbsent(
-              run.run(),
-              key ->
-                  new RunSupervisor(
-                      state.readRuns(runs -> runs.getByKey(key).getSpec()),
-                      ledger,
-                      scheduler,
-                      network))
-          .checkRun(run, state.readRuns(runs -> runs.getByKey(run.run()).isDeadlineDue(nowMillis)));
-    }
-    boolean changed = !getHostView(current).equals(getHostView(announcedRuns));
-    announcedRuns = current;
-    announcedRunCount = runCount;
-    if (changed) {
-      watchNanosByHost
-          .values()
-          .removeIf(watchNanos -> scheduler.getNanoTime() - watchNanos > WATCH_EXPIRY_NANOS);
-      watchNanosByHost.keySet().forEach(this::sendRunList);
-    }
-  }
-
-  /**
-   * Returns the fields whose change is worth a message to every host. Epochs concern only roots.
-   */
-  private static List<?> getHostView(List<Message.RunSummary> runs) {
-    return runs.stream()
-        .map(run -> List.of(run.run(), run.layout(), run.phase() == RunPhase.FINAL))
-        .toList();
-  }
-
-  private void sendRunList(int host) {
-    boolean isBackupDue =
-        backupPacer.isBackupDue(
-            host, state.readRegistry(Registry::getHostCount), wallClockMillis.getAsLong());
-    List<Message.RunSummary> runs =
-        announcedRuns.stream().filter(run -> isBackupDue || run.phase() != RunPhase.FINAL).toList();
-    network.send(host, new Message.RunList(runs, announcedRunCount, wallClockMillis.getAsLong()));
   }
 }

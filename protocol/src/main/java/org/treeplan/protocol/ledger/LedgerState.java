@@ -9,9 +9,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
@@ -19,6 +21,8 @@ import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The state that every replica builds from the log. Thread-safe. Its reads are local; {@link
@@ -32,11 +36,28 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private final Map<Long, Message.Heartbeat> heartbeats = new HashMap<>();
 
   private final Supplier<AppendBuffer> bufferFactory;
+
+  /** The initial registry holds the stand-in hosts, and every later host has enrolled itself. */
+  private final int firstEnrolledHost;
+
   private Registry registry;
   private RunCatalog runs;
 
   /** Creates the state before the first command. All replicas start from equal registries. */
   public LedgerState(Registry initialRegistry, Supplier<AppendBuffer> bufferFactory) {
+    this(initialRegistry, initialRegistry.getHostCount(), bufferFactory);
+  }
+
+  /**
+   * Creates a state on the heap whose hosts from {@code firstEnrolledHost} count as enrolled homes.
+   */
+  public LedgerState(Registry initialRegistry, int firstEnrolledHost) {
+    this(initialRegistry, firstEnrolledHost, HeapBuffer::new);
+  }
+
+  private LedgerState(
+      Registry initialRegistry, int firstEnrolledHost, Supplier<AppendBuffer> bufferFactory) {
+    this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
     runs = new RunCatalog(bufferFactory, false);
@@ -99,7 +120,35 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
   public synchronized void validateRun(RunRequest request, long nowMillis) {
-    runs.validateRequest(request, registry.createRoster(), nowMillis);
+    runs.validateRequest(request, nowMillis);
+    validateRoster(request, registry.createRoster());
+  }
+
+  private void validateRoster(RunRequest request, Roster roster) {
+    new RosterPolicy(createRosterIndex(roster), request.tree()).validate();
+  }
+
+  public RosterIndex createRosterIndex(Roster roster) {
+    return new RosterIndex(roster, firstEnrolledHost);
+  }
+
+  int getFirstEnrolledHost() {
+    return firstEnrolledHost;
+  }
+
+  public synchronized int getEpoch(long run) {
+    return runs.getByKey(run).getClaim().epoch();
+  }
+
+  /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
+  public synchronized RunHead getHead(long run) {
+    return runs.getByKey(run).getHead();
+  }
+
+  /** Returns the summed standard profiles of the agents at the roster {@code indexes} of a run. */
+  public synchronized long[] sumStandardProfiles(long key, IntStream indexes) {
+    RunRecord run = runs.getByKey(key);
+    return run.getProfiles().sumProfiles(run.getSpec().request().profileShape(), indexes);
   }
 
   public synchronized <T> T readRegistry(Function<Registry, T> reader) {
@@ -114,35 +163,32 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return reader.apply(runs);
   }
 
-  synchronized void recordHeartbeat(Message.Heartbeat heartbeat) {
-    heartbeats.put(heartbeat.run(), heartbeat);
+  public synchronized void recordHeartbeat(Message.Heartbeat heartbeat) {
+    heartbeats.merge(
+        heartbeat.run(), heartbeat, (known, next) -> next.epoch() >= known.epoch() ? next : known);
   }
 
-  synchronized Message.RunSummary summarizeRun(RunRecord run) {
-    RunStatus status = getStatus(run);
-    return new Message.RunSummary(
-        run.getSpec().key(),
-        status.id(),
-        status.phase(),
-        status.epoch(),
-        findHeartbeat(run).map(Message.Heartbeat::layout).orElse(0),
-        status.agentCount());
-  }
-
-  private Optional<Message.Heartbeat> findHeartbeat(RunRecord run) {
-    return Optional.ofNullable(heartbeats.get(run.getSpec().key()));
+  public synchronized Optional<Message.Heartbeat> findHeartbeat(long run) {
+    return Optional.ofNullable(heartbeats.get(run));
   }
 
   synchronized RunStatus getStatus(RunRecord run) {
     return run.getStatus(
-        findHeartbeat(run).map(Message.Heartbeat::health).orElse(TreeHealth.UNKNOWN));
+        findHeartbeat(run.getSpec().key())
+            .map(Message.Heartbeat::health)
+            .orElse(TreeHealth.UNKNOWN));
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {
     if (command instanceof Command.Fenced fenced) {
       applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {
-      RunRecord run = runs.openRun(open.request(), registry, nowMillis);
+      RunRecord run =
+          runs.openRun(
+              open.request(),
+              registry,
+              roster -> validateRoster(open.request(), roster),
+              nowMillis);
       runs.applyRetention(nowMillis);
       return new Reply.Opened(run.getSpec().id());
     } else if (command instanceof Command.Administer administer) {
@@ -150,8 +196,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.PutSetting setting) {
       settings.compute(
           setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
-    } else if (command instanceof Command.ApplyDeadlines deadlines) {
-      runs.getByKey(deadlines.run()).applyDeadlines(nowMillis);
+    } else if (command instanceof Command.FinalizeIfDue due) {
+      runs.getByKey(due.run()).finalizeIfDue(nowMillis);
+    } else if (command instanceof Command.Format3 legacy) {
+      Format3Replay.apply(runs.getByKey(legacy.run()), legacy, nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
       runs.getByKey(claim.run()).claimEpoch(claim);
     } else if (command instanceof Command.MarkRestored) {
@@ -167,15 +215,16 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private void applyFenced(Command.Fenced command, long nowMillis) {
     RunRecord run = runs.getByKey(command.run());
-    run.applyDeadlines(nowMillis);
+    run.finalizeIfDue(nowMillis);
     run.requireEpoch(command.epoch());
     if (command instanceof Command.CommitRound commit) {
-      run.commit(commit, nowMillis);
-    } else if (command instanceof Command.RecordJoins joins) {
-      run.recordJoins(joins.batch());
-    } else if (command instanceof Command.StartRun) {
-      run.start(nowMillis);
+      run.commitRound(commit, nowMillis);
+    } else if (command instanceof Command.OpenJoins) {
+      run.recordJoinOpening();
+    } else if (command instanceof Command.CommitJoins commit) {
+      run.commitJoins(commit.joins(), nowMillis);
     } else if (command instanceof Command.FinalizeRun) {
+      run.require(run.getSpec().request().finalizeWhenConverged(), "it ends only at its cutoff");
       run.finalizeRun(nowMillis);
     }
   }

@@ -13,18 +13,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.treeplan.core.calendar.StandardProfile;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.topology.Roster;
-import org.treeplan.protocol.topology.RosterIndex;
-import org.treeplan.protocol.topology.Topology;
 
 /** All runs in the order of opening: admission, lookup and retention. */
 final class RunCatalog {
@@ -93,7 +90,8 @@ final class RunCatalog {
   }
 
   /** Opens a run over the current roster, or returns the run that this request opened before. */
-  RunRecord openRun(RunRequest request, Registry registry, long nowMillis) {
+  RunRecord openRun(
+      RunRequest request, Registry registry, Consumer<Roster> validateRoster, long nowMillis) {
     Optional<RunRecord> existing =
         findNewest(
             run ->
@@ -103,19 +101,8 @@ final class RunCatalog {
       return existing.get();
     }
     Roster roster = registry.createRoster();
-    validateRequest(request, roster, nowMillis);
-    long[] standardTotal = new long[Aggregate.getWidth(request.getSlotCount())];
-    roster
-        .streamAgents()
-        .forEach(
-            agent -> {
-              int[] watts =
-                  StandardProfile.computeWatts(
-                      request.profileShape(), registry.getAgent(agent).dailyWattHours());
-              for (int slot = 0; slot < watts.length; slot++) {
-                standardTotal[slot] += watts[slot];
-              }
-            });
+    validateRequest(request, nowMillis);
+    validateRoster.accept(roster);
     long earlierCount =
         getAll().stream()
             .filter(run -> run.getSpec().request().date().equals(request.date()))
@@ -123,16 +110,17 @@ final class RunCatalog {
     int number = runsByKey.size() + 1;
     RunRecord run =
         new RunRecord(
-            new RunSpec(
-                (nowMillis << 20) + number,
-                number,
-                request.date() + "-" + (earlierCount + 1),
-                earlierCount > 0 || isRestored,
-                nowMillis,
-                request.withAgentCount((int) roster.streamAgents().count()),
-                roster),
-            standardTotal,
-            new BackupTable(bufferFactory));
+            RunRecord.createOpenedSnapshot(
+                new RunSpec(
+                    (nowMillis << 20) + number,
+                    number,
+                    request.date() + "-" + (earlierCount + 1),
+                    earlierCount > 0 || isRestored,
+                    nowMillis,
+                    request.withAgentCount(roster.getAgentCount()),
+                    roster)),
+            new BackupTable(bufferFactory),
+            registry::getDailyWattHours);
     add(run);
     isRestored = false;
     return run;
@@ -164,7 +152,7 @@ final class RunCatalog {
   }
 
   /** Throws {@link RefusedException} if {@code request} cannot open a run. */
-  void validateRequest(RunRequest request, Roster roster, long nowMillis) {
+  void validateRequest(RunRequest request, long nowMillis) {
     if (request.cutoffMillis() <= nowMillis) {
       throw new RefusedException(
           INVALID,
@@ -184,8 +172,6 @@ final class RunCatalog {
     } catch (IllegalArgumentException e) {
       throw new RefusedException(INVALID, String.valueOf(e.getMessage()));
     }
-    Topology topology = new Topology(new RosterIndex(roster), request.tree(), 0);
-    topology.requireTeams(topology.getRootCandidate(0));
   }
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */

@@ -10,7 +10,11 @@ import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 
-/** The committed rounds and recorded joins of one run, from which any round's tokens follow. */
+/**
+ * The committed rounds of one run, from which any round's tokens follow.
+ *
+ * @param joinBatches the joins of ledger format 3, which were recorded apart from the rounds
+ */
 record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
   /** A round with the tokens that changed in it. */
   record Entry(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {}
@@ -23,13 +27,6 @@ record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
     return entries.isEmpty() ? Optional.empty() : Optional.of(entries.get(entries.size() - 1));
   }
 
-  int countJoiners(int batchCount) {
-    return joinBatches.stream()
-        .limit(batchCount)
-        .mapToInt(batch -> batch.tokens().ciphertexts().length)
-        .sum();
-  }
-
   /** Returns the tokens at the roster {@code indexes} as of round {@code roundNumber}. */
   TokenTable replayTokens(int roundNumber, int[] indexes) {
     int from = Arrays.stream(indexes).min().orElse(0);
@@ -38,9 +35,9 @@ record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
     int batchIndex = 0;
     for (Entry entry : entries.subList(0, roundNumber + 1)) {
       for (; batchIndex < entry.admittedBatchCount(); batchIndex++) {
-        tokens.apply(joinBatches.get(batchIndex).tokens(), from, to, index -> index - from);
+        tokens.apply(joinBatches.get(batchIndex).tokens(), from);
       }
-      entry.updates().forEach(update -> tokens.apply(update, from, to, index -> index - from));
+      entry.updates().forEach(update -> tokens.apply(update, from));
     }
     return tokens.select(Arrays.stream(indexes).map(index -> index - from).toArray());
   }
@@ -51,6 +48,7 @@ record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
    */
   boolean canReplay() {
     return !joinBatches.isEmpty()
+        || entries.stream().anyMatch(entry -> !entry.updates().isEmpty())
         || entries.stream()
             .map(Entry::round)
             .allMatch(round -> round.standardProfileCount() == round.agentCount());

@@ -6,28 +6,34 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import org.treeplan.core.cost.Objective;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.token.TokenUpdate;
 import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The replicated state of one run. A method that throws {@link RefusedException} changes nothing.
  *
  * <pre>
- * JOINING --start--> OPTIMIZING --commit--> OPTIMIZING --finalizeRun--> FINAL
+ * JOINING --commitJoins--> OPTIMIZING --commitRound--> OPTIMIZING --finalizeRun--> FINAL
  * JOINING or OPTIMIZING --abandonRun--> ABANDONED
  * </pre>
  */
@@ -35,53 +41,44 @@ final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
 
-  /** The stored form. {@code backups} is always empty, because they follow it in blocks. */
+  /** The stored form. The backups follow it in blocks. */
   record Snapshot(
       RunSpec spec,
-      long[] standardTotal,
       RunHistory history,
       TokenTable tokens,
       Claim claim,
-      Optional<RootCheckpoint> checkpoint,
+      byte[] checkpoint,
       long startedAtMillis,
       long finalizedAtMillis,
-      List<Command.Backup> backups,
-      boolean isAbandoned) {}
+      boolean isAbandoned,
+      long homeSeedShare,
+      boolean hasOpenedJoins,
+      long limitWatts) {}
 
-  private final long[] standardTotal;
   private final RunHistory history;
   private final BackupTable backups;
+  private final IntToLongFunction dailyWattHoursByNumber;
   private RunSpec spec;
 
   /** Replaced, never modified, so that replies and snapshots can share it. */
   private TokenTable tokens;
 
   private Claim claim;
-  private Optional<RootCheckpoint> checkpoint;
+  private byte[] checkpoint;
   private long startedAtMillis;
   private long finalizedAtMillis;
   private boolean isAbandoned;
+  private long homeSeedShare;
+  private boolean hasOpenedJoins;
 
-  /** Opens a run whose standard profiles sum to {@code standardTotal}. */
-  RunRecord(RunSpec spec, long[] standardTotal, BackupTable backups) {
-    this(
-        new Snapshot(
-            spec,
-            standardTotal,
-            new RunHistory(List.of(), List.of()),
-            TokenTable.create(spec.roster().getAgentCount()),
-            new Claim(0, -1, 0),
-            Optional.empty(),
-            0,
-            0,
-            List.of(),
-            false),
-        backups);
-  }
+  /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
+  private long limitWatts;
 
-  RunRecord(Snapshot snapshot, BackupTable backups) {
+  /** The standard profiles in the latest round, by its joined count. */
+  private final LruCache<Integer, long[]> profileTotals = new LruCache<>(1);
+
+  RunRecord(Snapshot snapshot, BackupTable backups, IntToLongFunction dailyWattHoursByNumber) {
     spec = snapshot.spec();
-    standardTotal = snapshot.standardTotal();
     history = snapshot.history().copy();
     tokens = snapshot.tokens();
     claim = snapshot.claim();
@@ -89,21 +86,49 @@ final class RunRecord {
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
     isAbandoned = snapshot.isAbandoned();
+    homeSeedShare = snapshot.homeSeedShare();
+    hasOpenedJoins = snapshot.hasOpenedJoins();
+    limitWatts = snapshot.limitWatts();
     this.backups = backups;
+    this.dailyWattHoursByNumber = dailyWattHoursByNumber;
+  }
+
+  static Snapshot createOpenedSnapshot(RunSpec spec) {
+    return new Snapshot(
+        spec,
+        new RunHistory(List.of(), List.of()),
+        TokenTable.create(spec.roster().getAgentCount()),
+        new Claim(0, -1, 0),
+        new byte[0],
+        0,
+        0,
+        false,
+        0,
+        false,
+        0);
   }
 
   Snapshot createSnapshot() {
     return new Snapshot(
         spec,
-        standardTotal,
         history.copy(),
         tokens,
         claim,
         checkpoint,
         startedAtMillis,
         finalizedAtMillis,
-        List.of(),
-        isAbandoned);
+        isAbandoned,
+        homeSeedShare,
+        hasOpenedJoins,
+        limitWatts);
+  }
+
+  RunHistory getHistory() {
+    return history;
+  }
+
+  TokenTable getTokens() {
+    return tokens;
   }
 
   RunSpec getSpec() {
@@ -125,6 +150,7 @@ final class RunRecord {
     if (!next.equals(claim)) {
       requireEpoch(command.previousEpoch());
       claim = next;
+      homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
     }
   }
 
@@ -137,107 +163,92 @@ final class RunRecord {
     require(epoch == claim.epoch(), "epoch " + epoch + " is fenced by epoch " + claim.epoch());
   }
 
-  void recordJoins(JoinBatch batch) {
-    for (JoinBatch recorded : history.joinBatches()) {
-      if (recorded.tokens().iteration() == batch.tokens().iteration()) {
-        return;
-      }
-      require(
-          !recorded.tokens().agents().intersects(batch.tokens().agents()),
-          "an agent would join twice");
-    }
-    require(
-        batch.delta().length == standardTotal.length
-            && batch.tokens().agents().length() <= tokens.getSize(),
-        "the join batch does not match its slots and roster");
-    history.joinBatches().add(batch);
+  void recordJoinOpening() {
+    hasOpenedJoins = true;
   }
 
-  boolean isDeadlineDue(long nowMillis) {
-    return switch (getPhase()) {
-      case JOINING -> nowMillis >= getStartAtMillis();
-      case OPTIMIZING -> nowMillis >= spec.getFinalizeAtMillis();
-      case FINAL, ABANDONED -> false;
-    };
-  }
-
-  void applyDeadlines(long nowMillis) {
-    if (isDeadlineDue(nowMillis)) {
-      start(nowMillis);
-    }
-    if (isDeadlineDue(nowMillis)) {
-      finalizeRun(nowMillis);
-    }
-  }
-
-  /** Commits round 0, unless it exists: the standard profiles plus all recorded joins. */
-  void start(long nowMillis) {
+  /** Commits round 0, and gives the missing agents' standard profiles the shape of the joins. */
+  void commitJoins(Command.RoundContent joins, long nowMillis) {
     if (getPhase() != RunPhase.JOINING) {
       return;
     }
-    long[] total = standardTotal.clone();
-    tokens = tokens.copy();
-    for (JoinBatch batch : history.joinBatches()) {
-      Aggregate.add(total, batch.delta());
-      tokens.apply(batch.tokens());
-    }
+    TokenTable next = RoundValidator.applyUpdates(spec, tokens, joins);
+    RoundValidator.requireConsistent(
+        joins.total(), joins.blinding(), next, joins.addedLimitWatts());
+    getProfiles()
+        .fitShape(joins.total(), next)
+        .ifPresent(shape -> spec = spec.withRequest(spec.request().withProfileShape(shape)));
+    limitWatts = joins.addedLimitWatts();
     startedAtMillis = nowMillis;
-    int batchCount = history.joinBatches().size();
-    history
-        .entries()
-        .add(
-            new RunHistory.Entry(
-                createRound(0, 0, total, Optional.empty(), batchCount), 0, batchCount, List.of()));
+    history.joinBatches().clear();
+    long[] total = Aggregate.sum(List.of(joins.total(), sumUnjoinedProfiles(next)));
+    appendRound(
+        new RunHistory.Entry(
+            createRound(next, 0, total, Optional.empty(), nowMillis), 0, 0, removeTags(joins)),
+        next);
   }
 
-  void commit(Command.CommitRound command, long nowMillis) {
-    require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
-    RunHistory.Entry base = history.findLatest().orElseThrow();
+  /** Commits round 0, unless it exists: the standard profiles, and any joins of ledger format 3. */
+  void startWithoutRoot(long nowMillis) {
+    if (getPhase() != RunPhase.JOINING) {
+      return;
+    }
+    long[] total = sumUnjoinedProfiles(tokens);
+    TokenTable next = tokens.copy();
+    for (JoinBatch batch : history.joinBatches()) {
+      Aggregate.add(total, batch.delta());
+      next.apply(batch.tokens());
+    }
+    startedAtMillis = nowMillis;
+    Round round = createRound(next, 0, total, Optional.empty(), nowMillis);
+    appendRound(new RunHistory.Entry(round, 0, history.joinBatches().size(), List.of()), next);
+  }
+
+  void commitRound(Command.CommitRound command, long nowMillis) {
+    RunHistory.Entry base = getLatestEntry();
     if (base.id() == command.id()) {
       return;
     }
     require(
         base.id() == command.baseId(),
         "base " + command.baseId() + " is not the latest round, " + base.id());
-    int batchCount = command.admittedBatchCount();
-    require(
-        command.total().length == standardTotal.length
-            && batchCount >= base.admittedBatchCount()
-            && batchCount <= history.joinBatches().size(),
-        "the round does not match its slots and join batches");
-    Objective objective = spec.request().search().objective();
-    require(
-        objective
-                .computeCost(command.total())
-                .compareTo(objective.computeCost(base.round().total()))
-            <= 0,
-        "the round's cost is worse than that of round " + base.round().number());
-    TokenTable next = tokens.copy();
-    history
-        .joinBatches()
-        .subList(base.admittedBatchCount(), batchCount)
-        .forEach(batch -> next.apply(batch.tokens()));
-    command.updates().forEach(next::apply);
-    require(
-        next.computeChecksum() == command.tableChecksum(),
-        "the root's token table differs from the ledger's");
-
-    tokens = next;
-    checkpoint = Optional.of(command.checkpoint());
-    long elapsedMillis = Math.max(base.round().elapsedMillis(), nowMillis - startedAtMillis);
+    Command.RoundContent content = command.content();
+    TokenTable next = RoundValidator.applyUpdates(spec, tokens, content);
+    long nextLimitWatts =
+        content.addedLimitWatts()
+            + (limitWatts > 0 ? limitWatts : (long) PlanSet.MAX_WATTS * tokens.countJoined());
+    RoundValidator.requireConsistent(
+        subtractProfiles(content.total(), next), content.blinding(), next, nextLimitWatts);
+    RoundValidator.requireNoWorse(spec, content.total(), base.round());
+    limitWatts = nextLimitWatts;
+    checkpoint = command.checkpoint();
     Round round =
         createRound(
-            command.iterationCount(),
-            elapsedMillis,
-            command.total(),
-            command.certificate(),
-            batchCount);
-    history.entries().add(new RunHistory.Entry(round, command.id(), batchCount, command.updates()));
+            next, command.iterationCount(), content.total(), command.certificate(), nowMillis);
+    appendRound(
+        new RunHistory.Entry(round, command.id(), base.admittedBatchCount(), removeTags(content)),
+        next);
+  }
+
+  void appendRound(RunHistory.Entry entry, TokenTable roundTokens) {
+    history.entries().add(entry);
+    tokens = roundTokens;
+  }
+
+  RunHistory.Entry getLatestEntry() {
+    require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
+    return history.findLatest().orElseThrow();
+  }
+
+  void finalizeIfDue(long nowMillis) {
+    if (getPhase().isActive() && nowMillis >= spec.getFinalizeAtMillis()) {
+      startWithoutRoot(nowMillis);
+      finalizeRun(nowMillis);
+    }
   }
 
   void finalizeRun(long nowMillis) {
-    require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
-    RunHistory.Entry latest = history.findLatest().orElseThrow();
+    RunHistory.Entry latest = getLatestEntry();
     history
         .entries()
         .set(
@@ -247,7 +258,8 @@ final class RunRecord {
                 latest.id(),
                 latest.admittedBatchCount(),
                 latest.updates()));
-    checkpoint = Optional.empty();
+    checkpoint = new byte[0];
+    tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
   }
 
@@ -259,7 +271,7 @@ final class RunRecord {
     isAbandoned = true;
     history.entries().clear();
     history.joinBatches().clear();
-    checkpoint = Optional.empty();
+    checkpoint = new byte[0];
     discardSelections();
   }
 
@@ -269,16 +281,10 @@ final class RunRecord {
 
   RunStatus getStatus(TreeHealth health) {
     Optional<Round> latest = findLatestRound();
-    int recordedCount = history.countJoiners(history.joinBatches().size());
     int joinedCount =
-        latest
-            .map(round -> round.agentCount() - round.standardProfileCount())
-            .orElse(recordedCount);
+        latest.map(round -> round.agentCount() - round.standardProfileCount()).orElse(0);
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
-    int waitingCount =
-        Math.min(
-            agentCount - joinedCount,
-            Math.max(0, recordedCount - joinedCount) + health.maskedJoinerCount());
+    int waitingCount = Math.min(agentCount - joinedCount, health.maskedJoinerCount());
     return new RunStatus(
         spec.number(),
         spec.id(),
@@ -298,35 +304,33 @@ final class RunRecord {
     return history.entries().stream().map(RunHistory.Entry::round).toList();
   }
 
-  Reply.Progress getProgress(long nowMillis) {
-    Optional<RunHistory.Entry> latest = history.findLatest();
-    return new Reply.Progress(
-        findLatestRound(),
-        latest.map(RunHistory.Entry::id).orElse(0L),
-        latest.map(RunHistory.Entry::admittedBatchCount).orElse(0),
-        getStartAtMillis() - nowMillis,
-        spec.getFinalizeAtMillis() - nowMillis);
-  }
-
-  Reply.RootState getRootState(long nowMillis, TreeHealth lastHealth) {
+  RunHead getHead() {
     requireUnfinished();
-    return new Reply.RootState(
-        claim.epoch(),
-        getProgress(nowMillis),
-        standardTotal,
-        findLatestRound().map(Round::total).orElse(standardTotal),
+    Optional<Round> latest = findLatestRound();
+    long[] total = latest.map(Round::total).orElseGet(() -> sumUnjoinedProfiles(tokens));
+    long blinding =
+        latest.isEmpty()
+            ? 0
+            : tokens.sumBlindedChecksums()
+                - LinearChecksum.compute(subtractProfiles(total, tokens));
+    return new RunHead(
+        new RoleTask.Baseline(
+            latest.isPresent(),
+            new RoundProposal(
+                total,
+                blinding,
+                latest.map(Round::iteration).orElse(0),
+                latest.flatMap(Round::certificate),
+                checkpoint)),
+        history.findLatest().map(RunHistory.Entry::id).orElse(0L),
         tokens,
-        List.copyOf(history.joinBatches()),
-        checkpoint,
-        lastHealth);
+        homeSeedShare,
+        hasOpenedJoins || spec.repeat() || !history.joinBatches().isEmpty());
   }
 
-  Optional<Long> findJoinDigest(int rosterIndex) {
-    return history.joinBatches().stream()
-        .map(JoinBatch::tokens)
-        .filter(joins -> joins.agents().get(rosterIndex))
-        .map(joins -> joins.digests()[joins.agents().get(0, rosterIndex).cardinality()])
-        .findAny();
+  StandardProfiles getProfiles() {
+    return new StandardProfiles(
+        new RosterIndex(spec.roster(), Integer.MAX_VALUE), dailyWattHoursByNumber);
   }
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
@@ -391,20 +395,39 @@ final class RunRecord {
             new Roster(List.of(), new BitSet()));
   }
 
-  private long getStartAtMillis() {
-    return Math.min(spec.request().startAtMillis(), spec.getFinalizeAtMillis());
-  }
-
   private Optional<Round> findLatestRound() {
     return history.findLatest().map(RunHistory.Entry::round);
   }
 
-  private Round createRound(
+  private long[] sumUnjoinedProfiles(TokenTable table) {
+    return getProfiles().sumUnjoined(spec.request().profileShape(), table);
+  }
+
+  /** Returns the joined agents' part of a round's {@code total}. No agent ever leaves a run. */
+  private long[] subtractProfiles(long[] total, TokenTable table) {
+    int joinedCount = table.countJoined();
+    long[] profiles =
+        joinedCount == tokens.countJoined()
+            ? profileTotals.computeIfAbsent(joinedCount, unused -> sumUnjoinedProfiles(table))
+            : sumUnjoinedProfiles(table);
+    return IntStream.range(0, total.length)
+        .mapToLong(index -> total[index] - profiles[index])
+        .toArray();
+  }
+
+  private static List<TokenUpdate> removeTags(Command.RoundContent content) {
+    return content.updates().stream().map(TokenUpdate::withoutTags).toList();
+  }
+
+  Round createRound(
+      TokenTable table,
       int iterationCount,
-      long elapsedMillis,
       long[] total,
       Optional<Certificate> certificate,
-      int batchCount) {
+      long nowMillis) {
+    long elapsedMillis =
+        Math.max(
+            findLatestRound().map(Round::elapsedMillis).orElse(0L), nowMillis - startedAtMillis);
     return new Round(
         spec.id(),
         history.entries().size(),
@@ -413,11 +436,11 @@ final class RunRecord {
         elapsedMillis,
         total,
         certificate,
-        tokens.getSize(),
-        tokens.getSize() - history.countJoiners(batchCount));
+        table.getSize(),
+        table.getSize() - table.countJoined());
   }
 
-  private void require(boolean condition, String cause) {
+  void require(boolean condition, String cause) {
     if (!condition) {
       throw new RefusedException(CONFLICT, "run " + spec.id() + ": " + cause);
     }

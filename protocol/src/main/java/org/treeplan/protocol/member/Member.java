@@ -1,22 +1,23 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.optimize.ClassicChooser;
+import org.treeplan.core.optimize.CoverChooser;
+import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
-import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.agent.AgentContext;
-import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
-import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.runtime.AsyncValue;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -24,155 +25,228 @@ import org.treeplan.protocol.token.Token;
  * token, and keeps no round state: its working plan is in the token that comes with the poll.
  */
 public final class Member {
-  private record LoadedPlans(PlanSet plans, long digest, PlanChooser chooser) {}
+  /** One plan of one plan set. */
+  private record Plan(LoadedPlans set, int index) {
+    boolean hasWattsOf(Plan other) {
+      return Arrays.equals(set.plans().getWatts(index), other.set.plans().getWatts(other.index));
+    }
+  }
+
+  private static final long[] NO_STATISTICS = {};
 
   private final AgentContext context;
   private final AgentIdentity identity;
   private final PlanSource source;
   private final SelectionKey key;
   private final ReplyMasker masker;
-  private final AsyncValue<List<Long>> dailyWattHours;
-  private final long[] lastIterationByLane = new long[IterationKind.LANE_COUNT];
-  private @Nullable LoadedPlans loaded;
+  private final Message.Announcement announcement;
+  private long lastIteration;
+  private @Nullable LoadedPlans working;
+  private @Nullable LoadedPlans latest;
+  private boolean isLatestCurrent;
 
-  public Member(
-      AgentContext context, AgentIdentity identity, PlanSource source, RandomGenerator random) {
+  public Member(AgentContext context, AgentIdentity identity, PlanSource source) {
     this.context = context;
     this.identity = identity;
     this.source = source;
     key = new SelectionKey(identity, context.getSpec().key());
-    masker = new ReplyMasker(context, identity, random);
-    dailyWattHours =
-        new AsyncValue<>(
-            () ->
-                context.mapAgents(
-                    new int[] {context.getIndex()}, Reply.PublicAgent::dailyWattHours));
+    masker = new ReplyMasker(context);
+    announcement =
+        new Message.Announcement(
+            context.getIndex(),
+            context.getKey().getParty().publicKey(),
+            identity.getPowerLimitWatts());
   }
 
-  public void receivePoll(Scope scope, int relay, AgentMessage.MemberPoll poll) {
-    int lane = scope.kind().getLane();
-    if (scope.iteration() > lastIterationByLane[lane]) {
-      lastIterationByLane[lane] = scope.iteration();
-      AgentMessage reply = createReply(scope, poll);
-      if (reply instanceof AgentMessage.Abstention abstention
-          && abstention.cold()
-          && scope.kind() != IterationKind.WARM_UP) {
-        // A home that has just returned may get no second poll, so it replies late instead.
-        Runnable retry =
-            context.bindToGeneration(() -> context.send(scope, relay, createReply(scope, poll)));
-        masker.whenKeysAgreed(
-            poll.token().isJoined() ? retry : () -> dailyWattHours.whenLoaded(retry));
-      } else {
-        context.send(scope, relay, reply);
-      }
-    }
+  /** Makes the next answer read the plan source again. */
+  public void invalidatePlans() {
+    isLatestCurrent = false;
   }
 
-  private AgentMessage createReply(Scope scope, AgentMessage.MemberPoll poll) {
-    if (!identity.accepts(context.getRequest().tree())) {
-      return new AgentMessage.Abstention(false);
-    }
-    List<Long> energy = poll.token().isJoined() ? List.of() : dailyWattHours.poll();
-    if (!masker.selectTeam(context.getTeam(scope)) || energy == null) {
-      return new AgentMessage.Abstention(true);
-    }
-    long[] words = new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
-    if (poll.token().isJoined()) {
-      return createMove(scope, poll, words);
-    }
-    return scope.kind().isJoin()
-        ? createJoin(scope, poll, energy.get(0), words)
-        : createMaskedReply(words, 0, 0);
+  /** Returns whether {@link #answerPoll} needs neither key agreement nor the plan source. */
+  public boolean isSetUp(MemberPoll poll) {
+    return isLatestCurrent && (poll.holders().isEmpty() || masker.hasKeys(poll));
   }
 
-  private AgentMessage createJoin(
-      Scope scope, AgentMessage.MemberPoll poll, long wattHours, long[] words) {
+  /**
+   * Returns the answer, or empty if this or a later poll has been answered. The iteration is the
+   * nonce of the masks, so it must never be answered twice.
+   */
+  public Optional<Message.MemberAnswer> answerPoll(MemberPoll poll, Token token) {
+    long iteration = poll.poll().iteration();
+    if (!context.getDrops().check(iteration > lastIteration, DropReason.OUT_OF_TURN)) {
+      return Optional.empty();
+    }
+    lastIteration = iteration;
+    MemberStatus status = loadPlans(token);
+    Optional<MaskedReply> reply = Optional.empty();
+    if (status != MemberStatus.REFUSING) {
+      masker.agreeKeys(poll);
+      reply = masker.hasKeys(poll) ? createReply(poll, token, status) : reply;
+    }
+    boolean isJoin =
+        poll.poll().kind() != IterationKind.DRY_RUN
+            && reply.isPresent()
+            && reply.get().token().hasOtherPlansThan(token);
+    return Optional.of(createAnswer(iteration, isJoin ? MemberStatus.JOINING : status, reply));
+  }
+
+  /** Returns the answer of an agent whose secret is not the enrolled one. */
+  public Message.MemberAnswer reportWrongSecret(MemberPoll poll) {
+    return createAnswer(poll.poll().iteration(), MemberStatus.FAULTY, Optional.empty());
+  }
+
+  private Message.MemberAnswer createAnswer(
+      long iteration, MemberStatus status, Optional<MaskedReply> reply) {
+    return new Message.MemberAnswer(
+        context.getSpec().key(), iteration, announcement, status, reply);
+  }
+
+  /** Sets {@link #latest}, and {@link #working} to the plan set that {@code token} names. */
+  private MemberStatus loadPlans(Token token) {
     RunRequest request = context.getRequest();
-    PlanSet plans = source.findLatestVersion(identity.getNumber(), request.date()).orElse(null);
-    if (plans == null || plans.getSlotCount() != request.getSlotCount()) {
-      return new AgentMessage.Abstention(false);
-    }
-    if (loaded == null || !loaded.plans().equals(plans)) {
-      loaded =
-          new LoadedPlans(
-              plans,
-              key.computeDigest(plans),
-              new PlanChooser(plans, context.getRequest().search()));
-    }
-    SelectionKey.Randomness randomness = key.deriveRandomness(scope.iteration());
-    SplittableRandom random = new SplittableRandom(randomness.seed());
-    boolean sampled = scope.kind() == IterationKind.RANDOMIZED_JOIN;
-    boolean randomized =
-        sampled
-            ? random.nextInt(IterationKind.RANDOMIZED_JOIN_ODDS) == 0
-            : scope.kind() == IterationKind.FULLY_RANDOMIZED_JOIN;
-    int planIndex = randomized ? random.nextInt(plans.getPlanCount()) : plans.getDefaultIndex();
-    boolean isClassic = request.search().isClassic();
-    if (isClassic) {
-      planIndex =
-          ClassicChooser.choosePlan(
-              request.search().objective(), plans, poll.signal().orElseThrow().total());
-    }
-    int[] profile = StandardProfile.computeWatts(request.profileShape(), wattHours);
-    plans.addTo(words, planIndex, 1);
-    for (int slot = 0; slot < profile.length; slot++) {
-      words[slot] -= profile[slot];
-    }
-    int[] watts = plans.getWatts(planIndex);
-    boolean repeatsDefault =
-        sampled && Arrays.equals(watts, plans.getWatts(plans.getDefaultIndex()));
-    ReplyLayout.setHeader(
-        words, new long[0], isClassic || (!repeatsDefault && !Arrays.equals(profile, watts)));
-    return createMaskedReply(words, planIndex ^ randomness.pad(), loaded.digest());
-  }
-
-  private AgentMessage createMove(Scope scope, AgentMessage.MemberPoll poll, long[] words) {
-    Token token = poll.token();
-    if (loaded == null || loaded.digest() != token.digest()) {
-      loaded =
-          key.findPlans(getVersions(), token)
-              .map(
-                  plans ->
-                      new LoadedPlans(
-                          plans,
-                          token.digest(),
-                          new PlanChooser(plans, context.getRequest().search())))
+    if (!isLatestCurrent) {
+      isLatestCurrent = true;
+      latest =
+          source
+              .findLatestVersion(identity.getNumber(), request.date())
+              .filter(plans -> plans.getSlotCount() == request.getSlotCount())
+              .map(plans -> LoadedPlans.load(plans, key, request.search()))
               .orElse(null);
     }
-    if (loaded == null) {
-      return new AgentMessage.Abstention(false);
+    if (!identity.accepts(request.tree())
+        || !context.getRosterPolicy().protectsAgent(context.getIndex())) {
+      return MemberStatus.REFUSING;
     }
-    PlanSet plans = loaded.plans();
-    int workingIndex = key.decryptPlanIndex(token);
-    SelectionKey.Randomness randomness = key.deriveRandomness(scope.iteration());
+    if (!token.isJoined()) {
+      working = null;
+      return latest == null ? MemberStatus.NO_PLANS : MemberStatus.READY;
+    }
+    if (latest != null && latest.digest() == token.digest()) {
+      working = latest;
+      return MemberStatus.ACTIVE;
+    }
+    if (working == null || working.digest() != token.digest()) {
+      working =
+          key.findPlans(source.getVersions(identity.getNumber(), request.date()), token)
+              .map(plans -> LoadedPlans.load(plans, key, request.search()))
+              .orElse(null);
+    }
+    if (working == null) {
+      return MemberStatus.UNRESOLVED;
+    }
+    return latest == null ? MemberStatus.ACTIVE : MemberStatus.READY;
+  }
+
+  private Optional<MaskedReply> createReply(MemberPoll poll, Token token, MemberStatus status) {
+    IterationKind kind = poll.poll().kind();
+    SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
+    if (kind == IterationKind.DRY_RUN) {
+      return Optional.of(createDryRun(poll, token, randomness));
+    }
+    Plan current = working == null ? null : new Plan(working, key.decryptPlanIndex(token));
+    // A member with a revision goes on moving until joins are opened.
+    boolean joins = kind == IterationKind.JOIN || (current == null && poll.poll().hasRounds());
+    if (status == MemberStatus.READY && joins) {
+      return Optional.of(createJoin(poll, token, current, randomness));
+    }
+    if (current == null) {
+      return Optional.empty();
+    }
+    return poll.signal().map(signal -> createMove(poll.poll(), signal, token, current, randomness));
+  }
+
+  private MaskedReply createMove(
+      Poll poll,
+      MemberSignal signal,
+      Token token,
+      Plan current,
+      SelectionKey.Randomness randomness) {
+    LoadedPlans set = current.set();
     long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
-    int planIndex =
-        loaded
-            .chooser()
-            .choosePlan(poll.signal().orElseThrow(), workingIndex, randomness.seed(), statistics);
-    if (planIndex != workingIndex) {
-      plans.addTo(words, planIndex, 1);
-      plans.addTo(words, workingIndex, -1);
+    int index =
+        poll.kind() == IterationKind.JOIN
+            ? CoverChooser.chooseMove(
+                set.plans(), signal, current.index(), poll.coverShare(), randomness.seed())
+            : set.chooser().choosePlan(signal, current.index(), randomness.seed(), statistics);
+    Plan next = new Plan(set, index);
+    return createChange(token, current, next, randomness, statistics, !next.hasWattsOf(current));
+  }
+
+  private MaskedReply createJoin(
+      MemberPoll poll, Token token, @Nullable Plan current, SelectionKey.Randomness randomness) {
+    LoadedPlans set = Objects.requireNonNull(latest);
+    SearchSettings search = context.getRequest().search();
+    double coverShare = poll.poll().hasRounds() ? 0 : poll.poll().coverShare();
+    int index =
+        search.isClassic()
+            ? ClassicChooser.choosePlan(
+                search.objective(), set.plans(), poll.signal().orElseThrow().total())
+            : CoverChooser.chooseJoin(set.plans(), coverShare, randomness.seed());
+    Plan next = new Plan(set, index);
+    // In a repeated first join, the default plans cancel against the earlier sum.
+    Plan cancelled =
+        coverShare > 0 && coverShare < 1 ? new Plan(set, set.plans().getDefaultIndex()) : current;
+    boolean moved = cancelled == null || !next.hasWattsOf(cancelled) || search.isClassic();
+    return createChange(token, current, next, randomness, NO_STATISTICS, moved);
+  }
+
+  private MaskedReply createDryRun(
+      MemberPoll poll, Token base, SelectionKey.Randomness randomness) {
+    if (latest != null && poll.signal().isPresent()) {
+      // The choice is discarded. It makes this answer take as long as a move.
+      latest
+          .chooser()
+          .choosePlan(
+              poll.signal().get(), 0, randomness.seed(), new long[PlanChooser.STATISTIC_COUNT]);
     }
-    ReplyLayout.setHeader(
+    Token token = new Token(lastIteration, (byte) 0, base.digest(), 0);
+    return maskReply(base, token, createWords(), 0, NO_STATISTICS, false);
+  }
+
+  private MaskedReply createChange(
+      Token base,
+      @Nullable Plan current,
+      Plan next,
+      SelectionKey.Randomness randomness,
+      long[] statistics,
+      boolean moved) {
+    Token token =
+        new Token(lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest(), 0);
+    long[] words = createWords();
+    if (current == null || token.hasOtherPlansThan(base) || next.index() != current.index()) {
+      next.set().plans().addTo(words, next.index(), 1);
+      if (current != null) {
+        current.set().plans().addTo(words, current.index(), -1);
+      }
+    }
+    long checksumChange =
+        next.set().checksums()[Byte.toUnsignedInt(token.ciphertext()) ^ randomness.pad()]
+            - (current == null ? 0 : current.set().checksums()[current.index()]);
+    return maskReply(base, token, words, checksumChange, statistics, moved);
+  }
+
+  private MaskedReply maskReply(
+      Token base,
+      Token token,
+      long[] words,
+      long checksumChange,
+      long[] statistics,
+      boolean moved) {
+    long blindingChange = context.getRandom().nextLong();
+    ReplyLayout.complete(
         words,
+        blindingChange,
         statistics,
-        planIndex != workingIndex
-            && !Arrays.equals(plans.getWatts(planIndex), plans.getWatts(workingIndex)));
-    // A multiplication instead of a branch, so that a warm-up compiles the code that a move runs.
-    int moveFactor = scope.kind().getMoveFactor();
-    for (int i = 0; i < words.length; i++) {
-      words[i] *= moveFactor;
-    }
-    return createMaskedReply(words, planIndex ^ randomness.pad(), 0);
+        moved && context.getRosterPolicy().hidesOthers(context.getIndex()));
+    masker.addMasks(words, token.iteration());
+    return new MaskedReply(
+        MaskedReply.computeBasis(masker.getTeamId(), base),
+        words,
+        token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange));
   }
 
-  private AgentMessage createMaskedReply(long[] words, int ciphertext, long digest) {
-    byte[] nonce = masker.addMasks(words);
-    return new AgentMessage.MemberReply(words, nonce, (byte) ciphertext, digest);
-  }
-
-  private List<PlanSet> getVersions() {
-    return source.getVersions(identity.getNumber(), context.getRequest().date());
+  private long[] createWords() {
+    return new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
   }
 }

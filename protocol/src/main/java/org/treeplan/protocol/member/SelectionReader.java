@@ -14,6 +14,7 @@ public final class SelectionReader {
   private final PlanSource source;
   private final RunRequest request;
   private Optional<PlanSet> plans = Optional.empty();
+  private long digest;
 
   public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
     this.agent = identity.getNumber();
@@ -32,8 +33,11 @@ public final class SelectionReader {
           Optional.empty());
     }
     List<PlanSet> versions = source.getVersions(agent, request.date());
-    // An agent's committed digest never changes within a run.
-    plans = plans.filter(versions::contains).or(() -> key.findPlans(versions, token));
+    plans =
+        plans
+            .filter(known -> digest == token.digest() && versions.contains(known))
+            .or(() -> key.findPlans(versions, token));
+    digest = token.digest();
     if (plans.isEmpty()) {
       return new Selection(agent, Selection.Kind.UNRESOLVED, -1, new int[0], plans);
     }

@@ -5,11 +5,13 @@ import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.TokenUpdate;
 
-/** An entry of the replicated log. Applying one a second time changes nothing. */
+/**
+ * An entry of the replicated log. Applying one a second time changes nothing. A host may send only
+ * {@link StoreBackups}.
+ */
 public sealed interface Command extends Request {
   record OpenRun(RunRequest request) implements Command {}
 
@@ -18,11 +20,13 @@ public sealed interface Command extends Request {
   /** Stores an operator setting; an empty {@code value} removes it. */
   record PutSetting(String key, String value) implements Command {}
 
-  /** Starts or finalizes a run if the leader's time stamp says that it is due. */
-  record ApplyDeadlines(long run) implements Command {}
+  /** Finalizes a run if the leader's time stamp says that it is due. */
+  record FinalizeIfDue(long run) implements Command {}
 
   /**
    * Makes the agent with number {@code agent} the root of the epoch after {@code previousEpoch}.
+   *
+   * @param nonce drawn by that agent; the first is the homes' share of the placement seed
    */
   record ClaimEpoch(long run, int previousEpoch, int agent, long nonce) implements Command {}
 
@@ -38,21 +42,58 @@ public sealed interface Command extends Request {
     int epoch();
   }
 
-  record RecordJoins(long run, int epoch, JoinBatch batch) implements Fenced {}
+  /** Precedes the first opening of joins, so that any later attempt is known to need cover. */
+  record OpenJoins(long run, int epoch) implements Fenced {}
 
-  /** Commits round 0 early because all agents have joined. */
-  record StartRun(long run, int epoch) implements Fenced {}
+  /**
+   * A sum with the tokens that it must match.
+   *
+   * @param blinding the sum of the blinding values in all tokens
+   * @param updates the tokens that have changed
+   * @param addedLimitWatts the sum of the power limits of the agents that join
+   */
+  record RoundContent(
+      long[] total, long blinding, List<TokenUpdate> updates, long addedLimitWatts) {}
+
+  /** Commits round 0. The ledger adds the standard profiles of the agents that are not in it. */
+  record CommitJoins(long run, int epoch, RoundContent joins) implements Fenced {}
 
   /**
    * Proposes the next round.
    *
    * @param id greater than the id of every iteration in this round
    * @param baseId the id of the round that this one extends; round 0 has id 0
-   * @param admittedBatchCount how many of the recorded join batches {@code total} includes
-   * @param updates the tokens that changed since the base
-   * @param tableChecksum of the whole token table after this round
+   * @param checkpoint opaque to the ledger
    */
   record CommitRound(
+      long run,
+      int epoch,
+      long id,
+      long baseId,
+      RoundContent content,
+      int iterationCount,
+      Optional<Certificate> certificate,
+      byte[] checkpoint)
+      implements Fenced {}
+
+  /** Finalizes a run that has asked to end at convergence. */
+  record FinalizeRun(long run, int epoch) implements Fenced {}
+
+  /** The entry that a restore appends to a backup's log. It abandons every active run. */
+  record MarkRestored() implements Command {}
+
+  /** A command that occurs only in a log of ledger format 3. */
+  sealed interface Format3 extends Command {
+    long run();
+  }
+
+  record Format3Deadlines(long run) implements Format3 {}
+
+  record Format3Joins(long run, int epoch, JoinBatch batch) implements Format3 {}
+
+  record Format3Start(long run, int epoch) implements Format3 {}
+
+  record Format3Round(
       long run,
       int epoch,
       long id,
@@ -62,13 +103,8 @@ public sealed interface Command extends Request {
       int admittedBatchCount,
       List<TokenUpdate> updates,
       long tableChecksum,
-      Optional<Certificate> certificate,
-      RootCheckpoint checkpoint)
-      implements Fenced {}
+      Optional<Certificate> certificate)
+      implements Format3 {}
 
-  /** Finalizes a converged run before its cutoff. */
-  record FinalizeRun(long run, int epoch) implements Fenced {}
-
-  /** The entry that a restore appends to a backup's log. It abandons every active run. */
-  record MarkRestored() implements Command {}
+  record Format3Finalize(long run, int epoch) implements Format3 {}
 }

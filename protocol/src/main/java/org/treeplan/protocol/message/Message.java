@@ -1,37 +1,128 @@
 package org.treeplan.protocol.message;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
 
-/** Everything that one peer sends to another. {@code run} is always a {@link RunSpec#key}. */
+/**
+ * Everything that one peer sends to another. A host exchanges messages only with its gateway, and a
+ * gateway only with its hosts and the replicas. {@code run} is always a {@link RunSpec#key}, and
+ * agents are named by roster index.
+ */
 public sealed interface Message {
-  /** A message between two agents, named by roster index. */
-  record Envelope(long run, Scope scope, int from, int to, AgentMessage body) implements Message {}
+  /**
+   * Host to gateway: asks for a {@link RunList} now and after each change.
+   *
+   * @param isFirst whether the host has had no answer since it chose this gateway
+   */
+  record Watch(boolean isFirst) implements Message {}
 
-  record LedgerRequest(long id, Request request) implements Message {}
+  /**
+   * The unfinished runs, and the final runs whose selected plans the agents should back up.
+   *
+   * @param backupHostCount hosts with a lower number may upload their backups now
+   */
+  record RunList(List<RunSummary> runs, int runCount, long ledgerTimeMillis, int backupHostCount)
+      implements Message {}
 
-  record LedgerResponse(long id, Reply reply) implements Message {}
+  /**
+   * One run of a {@link RunList}.
+   *
+   * @param isUrgent whether the run is unfinished, and has started or is about to
+   */
+  record RunSummary(long run, String id, RunPhase phase, int agentCount, boolean isUrgent) {}
 
-  /** Asks a replica for a {@link RunList} now and after each change. */
-  record Watch() implements Message {}
+  /**
+   * A call between a host and a replica, through a gateway.
+   *
+   * @param peer towards the gateway the destination, and from the gateway the origin
+   */
+  record Forwarded(int peer, Call call) implements Message {}
 
-  /** The unfinished runs, and the final runs whose selected plans the agents should back up. */
-  record RunList(List<RunSummary> runs, int runCount, long ledgerTimeMillis) implements Message {}
+  /**
+   * Gateway to every replica: the hosts that it serves. The leader answers with a {@link RunList}.
+   *
+   * @param attachedHosts those that have chosen this gateway since the previous message
+   */
+  record Presence(BitSet hosts, BitSet attachedHosts) implements Message {}
 
-  record RunSummary(long run, String id, RunPhase phase, int epoch, int layout, int agentCount) {}
+  /**
+   * Coordinator to gateway.
+   *
+   * @param wave orders the polls of one iteration
+   * @param hosts the host of each agent of {@code cohorts}
+   * @param keyIds for each of those agents, the key that the coordinator knows, or 0
+   */
+  record RelayPoll(
+      Poll poll, int wave, List<CohortPoll> cohorts, int[] hosts, int[] keyIds, RelayRules rules)
+      implements Message {}
 
-  /** Asks the agent at roster index {@code agent} to replace the silent root of {@code epoch}. */
-  record Invite(long run, int epoch, int agent) implements Message {}
+  /**
+   * Which replies a relay accepts, and how long it waits for them.
+   *
+   * @param firstValidIteration replies to earlier polls are void
+   * @param releasedJoinIteration joins that were summed in this iteration or before are spent
+   * @param waitNanos how long each member is awaited; 0 to close after most have answered
+   */
+  record RelayRules(
+      int slotCount,
+      long firstValidIteration,
+      long releasedJoinIteration,
+      double closeFraction,
+      long waitNanos) {}
 
-  /** Renews the root's lease. */
-  record Heartbeat(long run, int epoch, int layout, TreeHealth health) implements Message {
-    public static final long INTERVAL_NANOS = 50_000_000;
-  }
+  /** Gateway to host. */
+  record HostPoll(Poll poll, List<CohortPoll> cohorts) implements Message {}
 
-  /** Answers every {@link Heartbeat}. */
-  record HeartbeatReply(RunSummary summary) implements Message {}
+  /** Member to its gateway: the answer to the poll of {@code iteration}. */
+  record MemberAnswer(
+      long run,
+      long iteration,
+      Announcement member,
+      MemberStatus status,
+      Optional<MaskedReply> reply)
+      implements Message {}
 
-  /** Opens a connection from a host that cannot accept one. */
-  record KeepAlive() implements Message {}
+  /** A member's key in one run, and the largest magnitude that its plans can have. */
+  record Announcement(int agent, byte[] publicKey, int powerLimitWatts) {}
+
+  /** Host to gateway: these agents have started or have new plans, and ask to be polled. */
+  record PollRequest(long run, int[] agents) implements Message {}
+
+  /**
+   * Gateway to coordinator.
+   *
+   * @param announcements the keys that differ from {@link RelayPoll#keyIds}
+   * @param requestingAgents the senders of a {@link PollRequest}
+   */
+  record RelayReply(
+      long run,
+      long iteration,
+      int wave,
+      List<CohortSum> sums,
+      List<AnswerGroup> answers,
+      List<Announcement> announcements,
+      int[] requestingAgents)
+      implements Message {}
+
+  /**
+   * Members that have answered alike.
+   *
+   * @param isPrompt whether they answered this very poll, about as fast as most members
+   */
+  record AnswerGroup(MemberStatus status, boolean isPrompt, int[] agents) {}
+
+  /** Coordinator to every replica, so that all can report on the run and any can take it over. */
+  record Heartbeat(long run, int epoch, TreeHealth health, LayoutState layout) implements Message {}
+
+  /**
+   * What spares a new coordinator from drawing new cohorts and holders.
+   *
+   * @param openingCount the iterations that have opened sums of this layout
+   * @param holders the holders of all cohorts in turn; -1 for a vacancy
+   */
+  record LayoutState(int number, int openingCount, int[] holders) {}
 }

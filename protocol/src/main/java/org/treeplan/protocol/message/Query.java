@@ -16,10 +16,6 @@ public sealed interface Query extends Request {
 
   record GetHosts(int[] hosts) implements Query {}
 
-  record GetProgress(long run) implements Linearizable {}
-
-  record GetRootState(long run) implements Linearizable {}
-
   /**
    * Asks for the tokens of the sender's agents. The reply is {@link Reply.Done} if {@code selector}
    * names the final round of {@code cachedRun}.

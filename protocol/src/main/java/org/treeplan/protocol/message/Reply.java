@@ -2,13 +2,10 @@ package org.treeplan.protocol.message;
 
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.registry.HostRecord;
-import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
-import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -24,7 +21,13 @@ public sealed interface Reply {
 
   record Opened(String id) implements Reply {}
 
-  record Spec(RunSpec spec) implements Reply {}
+  /**
+   * A run's definition.
+   *
+   * @param firstEnrolledHost lower host numbers are stand-ins
+   * @param seedCommitment see {@link Grant}
+   */
+  record Spec(RunSpec spec, int firstEnrolledHost, byte[] seedCommitment) implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 
@@ -32,26 +35,6 @@ public sealed interface Reply {
   record PublicAgent(int number, byte[] publicKey, long dailyWattHours) {}
 
   record Hosts(List<HostRecord> hosts) implements Reply {}
-
-  /** The head of a run. Deadlines are durations because a root's wall clock is not trusted. */
-  record Progress(
-      Optional<Round> latestRound,
-      long roundId,
-      int admittedBatchCount,
-      long millisUntilStart,
-      long millisUntilFinal)
-      implements Reply {}
-
-  record RootState(
-      int epoch,
-      Progress progress,
-      long[] standardTotal,
-      long[] total,
-      TokenTable tokens,
-      List<JoinBatch> joinBatches,
-      Optional<RootCheckpoint> checkpoint,
-      TreeHealth lastHealth)
-      implements Reply {}
 
   /** The tokens of the host's agents that are on the run's roster. */
   record Tokens(
@@ -65,7 +48,7 @@ public sealed interface Reply {
       TokenTable tokens)
       implements Reply {}
 
-  /** The plan set digest of an agent's recorded join, if the run is unfinished and has one. */
+  /** The plan set digest of an agent's committed token, if the run is unfinished and has one. */
   record Join(Optional<Long> digest) implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}

@@ -1,59 +1,109 @@
 package org.treeplan.protocol.message;
 
 import java.util.Arrays;
+import java.util.OptionalInt;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.token.LinearChecksum;
+import org.treeplan.protocol.token.Token;
 
 /**
- * The 64-bit words of a member's reply. Header and body are opened separately, and each has a word
- * that must open to zero.
+ * The 64-bit words of a member's reply. The three sections are opened separately, and each can be
+ * verified by itself.
  *
  * <pre>
- * body:   | delta (an Aggregate) | zero |
- * header: | statistics | moved flag | zero |
+ * delta:      | an Aggregate | change of the token's blinding |   its checksum follows from the tokens
+ * statistics: | statistics | mover flag | check word |            its checksum is zero
+ * count:      | mover flag * COUNT_FACTOR |                       it decodes to a possible count
  * </pre>
  */
 public final class ReplyLayout {
-  public static final int HEADER_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
+  public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
+
+  /** Odd, so that it has an inverse modulo 2^64, which maps a damaged count word out of range. */
+  private static final long COUNT_FACTOR = 0x9E3779B97F4A7C15L;
+
+  private static final long COUNT_FACTOR_INVERSE = 0xF1DE83E19937733DL;
 
   private ReplyLayout() {}
 
   public static int getWidth(int slotCount) {
-    return Aggregate.getWidth(slotCount) + 1 + HEADER_WIDTH;
+    return Aggregate.getWidth(slotCount) + 1 + STATISTICS_WIDTH + 1;
   }
 
-  public static void setHeader(long[] words, long[] statistics, boolean moved) {
-    System.arraycopy(statistics, 0, words, words.length - HEADER_WIDTH, statistics.length);
-    words[words.length - 2] = moved ? 1 : 0;
+  /** Sets every word that follows the aggregate. */
+  public static void complete(long[] words, long blindingChange, long[] statistics, boolean moved) {
+    int start = getStatisticsStart(words);
+    int countIndex = words.length - 1;
+    words[start - 1] = blindingChange;
+    System.arraycopy(statistics, 0, words, start, statistics.length);
+    words[countIndex - 2] = moved ? 1 : 0;
+    words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
+    words[countIndex] = moved ? COUNT_FACTOR : 0;
   }
 
-  /** Returns the header; without the statistics unless {@code withStatistics} is set. */
-  public static long[] getHeader(long[] words, boolean withStatistics) {
-    long[] header = Arrays.copyOfRange(words, words.length - HEADER_WIDTH, words.length);
-    if (!withStatistics) {
-      Arrays.fill(header, 0, PlanChooser.STATISTIC_COUNT, 0);
-    }
-    return header;
+  /**
+   * Returns a linear function of all words. For an unmasked, intact reply it equals the change of
+   * {@link Token#getBlindedChecksum}, which is public. Relays and holders can therefore verify each
+   * reply without opening it.
+   */
+  public static long computeResidual(long[] words) {
+    int start = getStatisticsStart(words);
+    int countIndex = words.length - 1;
+    return computeChecksum(words, 0, start)
+        + computeChecksum(words, start, countIndex)
+        + words[countIndex]
+        - COUNT_FACTOR * words[countIndex - 2];
   }
 
-  public static long[] getBody(long[] words) {
-    return Arrays.copyOf(words, words.length - HEADER_WIDTH);
+  /** Returns the checksum of a delta or statistics section. */
+  public static long computeChecksum(long[] section) {
+    return computeChecksum(section, 0, section.length);
   }
 
-  /** Returns whether the check word of an opened header or body is zero. */
-  public static boolean isOpened(long[] part) {
-    return part[part.length - 1] == 0;
+  private static long computeChecksum(long[] words, int start, int end) {
+    return LinearChecksum.compute(words, start, end - 1) + words[end - 1];
   }
 
-  public static int getMoverCount(long[] header) {
-    return (int) header[PlanChooser.STATISTIC_COUNT];
+  public static long[] getDeltaSection(long[] words) {
+    return Arrays.copyOf(words, getStatisticsStart(words));
   }
 
-  public static long[] getStatistics(long[] header) {
-    return Arrays.copyOf(header, PlanChooser.STATISTIC_COUNT);
+  public static void clearDeltaSection(long[] words) {
+    Arrays.fill(words, 0, getStatisticsStart(words), 0);
   }
 
-  public static long[] getDelta(long[] body) {
-    return Arrays.copyOf(body, body.length - 1);
+  public static long[] getAggregate(long[] deltaSection) {
+    return Arrays.copyOf(deltaSection, deltaSection.length - 1);
+  }
+
+  public static long getBlindingChange(long[] deltaSection) {
+    return deltaSection[deltaSection.length - 1];
+  }
+
+  public static long[] getStatisticsSection(long[] words) {
+    return Arrays.copyOfRange(words, getStatisticsStart(words), words.length - 1);
+  }
+
+  public static long[] getStatistics(long[] statisticsSection) {
+    return Arrays.copyOf(statisticsSection, PlanChooser.STATISTIC_COUNT);
+  }
+
+  public static int getMoverCount(long[] statisticsSection) {
+    return (int) statisticsSection[PlanChooser.STATISTIC_COUNT];
+  }
+
+  public static long getCountWord(long[] words) {
+    return words[words.length - 1];
+  }
+
+  /** Returns the movers among {@code memberCount} members, or empty if a word is damaged. */
+  public static OptionalInt openMoverCount(long maskedCount, long[] countMasks, int memberCount) {
+    long count = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
+    return count >= 0 && count <= memberCount ? OptionalInt.of((int) count) : OptionalInt.empty();
+  }
+
+  private static int getStatisticsStart(long[] words) {
+    return words.length - 1 - STATISTICS_WIDTH;
   }
 }

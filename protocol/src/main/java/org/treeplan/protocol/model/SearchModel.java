@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -147,7 +149,7 @@ public final class SearchModel {
     moverCount = 0;
     Arrays.fill(statistics, 0);
     Signal signal = controller.createSignal(total, committedTotal);
-    List<Batch> approved = runSubtree(0, signal, random.nextLong()).proposals();
+    List<Batch> approved = runTree(signal, random.nextLong());
     for (Batch batch : approved) {
       Aggregate.add(total, batch.delta());
       batch.movers().forEach(agent -> selections[agent] = proposedSelections[agent]);
@@ -171,34 +173,45 @@ public final class SearchModel {
     }
   }
 
-  private Report runSubtree(int cohort, Signal signal, long seed) {
-    List<Batch> offered = new ArrayList<>();
-    List<Batch> pools = new ArrayList<>();
-    for (int child : tree.getChildren(cohort).stream().toArray()) {
-      if (random.nextDouble() >= dropRate) {
-        Report report = runSubtree(child, signal, seed);
-        offered.addAll(report.proposals());
-        pools.add(report.pool());
+  private List<Batch> runTree(Signal signal, long seed) {
+    List<List<Batch>> offered =
+        Stream.<List<Batch>>generate(ArrayList::new).limit(tree.getCohortCount()).toList();
+    boolean awaits = settings.subtreeFeedback();
+    for (int height = 0; height <= tree.getHeight(0); height++) {
+      Map<Integer, Batch> batches = new TreeMap<>();
+      for (int cohort = 0; cohort < offered.size(); cohort++) {
+        if (height == (awaits ? tree.getHeight(cohort) : 0)) {
+          Batch subtree =
+              sumBatches(
+                  (awaits ? approveBatches(cohort, signal, offered.get(cohort)) : List.<Batch>of())
+                      .stream());
+          batches.put(
+              cohort,
+              pollMembers(
+                  cohort, approver.createMemberSignal(signal, subtree.delta(), cohort, seed)));
+        }
+      }
+      for (List<Integer> pool :
+          settings
+              .toOpeningPolicy()
+              .formPools(
+                  List.copyOf(batches.keySet()),
+                  cohort -> batches.get(cohort).movers().size(),
+                  offered.size())) {
+        Batch sum = sumBatches(pool.stream().map(batches::get));
+        if (sum.movers().size() >= settings.minMovers() && random.nextDouble() >= dropRate) {
+          offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
+        }
+      }
+      for (int cohort = 1; cohort < offered.size(); cohort++) {
+        if (tree.getHeight(cohort) == height) {
+          offered
+              .get(tree.getParent(cohort))
+              .addAll(approveBatches(cohort, signal, offered.get(cohort)));
+        }
       }
     }
-    Batch subtree = createBatch();
-    if (settings.subtreeFeedback()) {
-      approveBatches(cohort, signal, offered).forEach(subtree::add);
-    }
-    Batch own =
-        pollMembers(cohort, approver.createMemberSignal(signal, subtree.delta(), cohort, seed));
-    int threshold = settings.computePoolingThreshold(tree.getCohortCount());
-    if (own.movers().size() >= threshold) {
-      offered.add(own);
-    } else {
-      pools.add(0, own);
-    }
-    List<List<Batch>> groups =
-        settings.groupPools(
-            pools, part -> part.movers().size(), cohort == 0 ? settings.minMovers() : threshold);
-    groups.forEach(group -> offered.add(sumBatches(group.stream())));
-    Batch pool = groups.isEmpty() ? sumBatches(pools.stream()) : createBatch();
-    return new Report(approveBatches(cohort, signal, offered), pool);
+    return approveBatches(0, signal, offered.get(0));
   }
 
   /** Runs the first classic iteration, in which each agent sees only the sum of its subtree. */

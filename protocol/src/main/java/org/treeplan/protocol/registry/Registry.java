@@ -341,4 +341,8 @@ public final class Registry {
   public int getHostCount() {
     return hosts.size();
   }
+
+  public long getDailyWattHours(int agentNumber) {
+    return getAgent(agentNumber).dailyWattHours();
+  }
 }

@@ -43,4 +43,19 @@ public record RunRequest(
   public int getSlotCount() {
     return profileShape.length;
   }
+
+  public RunRequest withProfileShape(int[] shape) {
+    return new RunRequest(
+        nonce,
+        date,
+        timeZone,
+        dayStartMillis,
+        slotSeconds,
+        shape,
+        startAtMillis,
+        cutoffMillis,
+        finalizeWhenConverged,
+        tree,
+        search);
+  }
 }

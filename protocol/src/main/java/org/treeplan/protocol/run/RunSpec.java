@@ -23,4 +23,17 @@ public record RunSpec(
     long margin = Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, 60_000));
     return request.cutoffMillis() - margin;
   }
+
+  public long getStartAtMillis() {
+    return Math.min(request.startAtMillis(), getFinalizeAtMillis());
+  }
+
+  /** Returns whether the joins may be opened, when {@code readyCount} agents have plans. */
+  public boolean canStart(long millisUntilStart, int readyCount) {
+    return millisUntilStart <= 0 || readyCount == roster.getAgentCount();
+  }
+
+  public RunSpec withRequest(RunRequest other) {
+    return new RunSpec(key, number, id, repeat, openedAtMillis, other, roster);
+  }
 }

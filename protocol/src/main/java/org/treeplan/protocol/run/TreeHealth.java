@@ -1,15 +1,16 @@
 package org.treeplan.protocol.run;
 
 /**
- * The root's latest report on its tree. It is advisory and does not pass through the log.
+ * The coordinator's latest report on a run. It is advisory and does not pass through the log.
+ * Agents are named by agent number.
  *
- * @param rootAgent an agent number, or -1 before the first report
- * @param rootChildAgents the agent numbers of the collectors directly below the root
- * @param replyCount members that replied in the last iteration
- * @param maskedJoinerCount joiners whose sum has not been opened yet
- * @param latencyMicros typical time from a collector's poll to its members' replies
- * @param hasRejectedJoins whether a search with the late joiners converged above the committed cost
- * @param teams spares a new root from finding the failed teams again
+ * @param rootAgent -1 before the first report
+ * @param rootChildAgents the collectors directly below the root
+ * @param replyCount joined members that answer polls
+ * @param maskedJoinerCount members whose plans are not in a committed round yet
+ * @param latencyMicros the duration of the latest iteration
+ * @param hasRejectedJoins whether late joins could not be hidden, or would have raised the cost
+ * @param faultyAgents the devices that are excluded
  */
 public record TreeHealth(
     int rootAgent,
@@ -22,7 +23,7 @@ public record TreeHealth(
     int iterationCount,
     boolean converged,
     boolean hasRejectedJoins,
-    TeamChoice teams) {
+    int[] faultyAgents) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, false, TeamChoice.UNKNOWN);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, false, new int[0]);
 }

@@ -3,8 +3,8 @@ package org.treeplan.protocol.runtime;
 import java.util.List;
 
 /**
- * Authenticated, unreliable delivery between peers, called on the node's {@link Scheduler}. A host
- * has a peer number from 0 up, and a ledger replica a negative one.
+ * Authenticated, unreliable delivery between peers, called on the node's {@link Scheduler}. See
+ * {@link Peers} for their numbers.
  *
  * @param <M> the message type
  */
@@ -17,4 +17,15 @@ public interface Network<M> {
 
   /** Returns the peer numbers of the ledger replicas. */
   List<Integer> getReplicas();
+
+  /** Returns the peers that accept hosts: the replicas, and then any standalone gateways. */
+  default List<Integer> getGateways() {
+    return getReplicas();
+  }
+
+  /**
+   * Closes the connection to {@code peer}, if any, and discards the messages that are queued for
+   * it.
+   */
+  void disconnect(int peer);
 }

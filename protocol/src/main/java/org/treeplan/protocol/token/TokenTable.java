@@ -1,23 +1,29 @@
 package org.treeplan.protocol.token;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 
-/** A mutable array of {@link Token}s, stored by column. Not thread-safe. */
-public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests) {
+/**
+ * A mutable array of {@link Token}s, stored by column. Not thread-safe.
+ *
+ * @param tags empty if all are 0, as in a final run; such a table must be copied to be modified
+ */
+public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, long[] tags) {
   public TokenTable {
-    if (ciphertexts.length != iterations.length || digests.length != iterations.length) {
+    if (ciphertexts.length != iterations.length
+        || digests.length != iterations.length
+        || (tags.length != 0 && tags.length != iterations.length)) {
       throw new IllegalArgumentException("token columns differ in length");
     }
   }
 
   /** Returns a table with every agent at its standard profile. */
   public static TokenTable create(int size) {
-    return new TokenTable(new long[size], new byte[size], new long[size]);
+    return new TokenTable(new long[size], new byte[size], new long[size], new long[size]);
   }
 
   public int getSize() {
@@ -25,96 +31,107 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests) 
   }
 
   public Token get(int index) {
-    return new Token(iterations[index], ciphertexts[index], digests[index]);
+    return new Token(
+        iterations[index], ciphertexts[index], digests[index], tags.length == 0 ? 0 : tags[index]);
   }
 
-  public void set(int index, long iteration, byte ciphertext) {
-    iterations[index] = iteration;
-    ciphertexts[index] = ciphertext;
+  public void set(int index, Token token) {
+    iterations[index] = token.iteration();
+    ciphertexts[index] = token.ciphertext();
+    digests[index] = token.digest();
+    tags[index] = token.tag();
   }
 
-  /** Returns the indexes of the agents that have joined. */
-  public BitSet findJoined() {
-    BitSet joined = new BitSet(getSize());
+  public boolean isJoined(int index) {
+    return iterations[index] != 0;
+  }
+
+  public int countJoined() {
+    int count = 0;
     for (int index = 0; index < getSize(); index++) {
-      joined.set(index, get(index).isJoined());
+      count += isJoined(index) ? 1 : 0;
     }
-    return joined;
+    return count;
+  }
+
+  /** Returns the sum of all {@link Token#getBlindedChecksum}, modulo 2^64. */
+  public long sumBlindedChecksums() {
+    long sum = 0;
+    for (int index = 0; index < getSize(); index++) {
+      sum += get(index).getBlindedChecksum();
+    }
+    return sum;
   }
 
   public TokenTable copy() {
-    return new TokenTable(iterations.clone(), ciphertexts.clone(), digests.clone());
+    return copyPrefix(getSize());
+  }
+
+  public TokenTable copyPrefix(int size) {
+    return new TokenTable(
+        Arrays.copyOf(iterations, size),
+        Arrays.copyOf(ciphertexts, size),
+        Arrays.copyOf(digests, size),
+        Arrays.copyOf(tags, size));
+  }
+
+  public TokenTable withoutTags() {
+    return new TokenTable(iterations, ciphertexts, digests, new long[0]);
   }
 
   /** Returns a new table of the tokens at {@code indexes}. */
   public TokenTable select(int[] indexes) {
     TokenTable selected = create(indexes.length);
-    for (int i = 0; i < indexes.length; i++) {
-      selected.set(i, iterations[indexes[i]], ciphertexts[indexes[i]]);
-      selected.digests[i] = digests[indexes[i]];
+    for (int row = 0; row < indexes.length; row++) {
+      selected.set(row, get(indexes[row]));
     }
     return selected;
   }
 
   public void apply(TokenUpdate update) {
-    apply(update, 0, getSize(), index -> index);
+    apply(update, 0);
   }
 
-  /**
-   * Applies the tokens of {@code update} whose index is in [{@code from}, {@code to}), each to the
-   * row that {@code toRow} gives for its index.
-   */
-  public void apply(TokenUpdate update, int from, int to, IntUnaryOperator toRow) {
+  /** Applies {@code update} to this table, whose first row has the index {@code firstIndex}. */
+  public void apply(TokenUpdate update, int firstIndex) {
     BitSet agents = update.agents();
-    int rank = agents.get(0, from).cardinality();
-    for (int index = agents.nextSetBit(from);
-        index >= 0 && index < to;
-        index = agents.nextSetBit(index + 1)) {
-      int row = toRow.applyAsInt(index);
-      set(row, update.iteration(), update.ciphertexts()[rank]);
-      if (update.digests().length > 0) {
-        digests[row] = update.digests()[rank];
-      }
-      rank++;
+    int rank = agents.get(0, firstIndex).cardinality();
+    for (int index = agents.nextSetBit(firstIndex);
+        index >= 0 && index - firstIndex < getSize();
+        index = agents.nextSetBit(index + 1), rank++) {
+      int row = index - firstIndex;
+      set(
+          row,
+          new Token(
+              update.iteration(),
+              update.ciphertexts()[rank],
+              update.digests().length > 0 ? update.digests()[rank] : digests[row],
+              update.tags().length > 0 ? update.tags()[rank] : 0));
     }
   }
 
-  /** Returns the tokens produced after {@code baseIteration}, without their digests. */
-  public List<TokenUpdate> getUpdatesAfter(long baseIteration) {
-    Map<Long, BitSet> agentsByIteration = new TreeMap<>();
-    long previousIteration = baseIteration;
-    BitSet previousAgents = new BitSet();
-    for (int index = 0; index < iterations.length; index++) {
-      if (iterations[index] > baseIteration) {
-        if (iterations[index] != previousIteration) {
-          previousIteration = iterations[index];
-          previousAgents =
-              agentsByIteration.computeIfAbsent(previousIteration, unused -> new BitSet(getSize()));
-        }
-        previousAgents.set(index);
+  /** Returns the updates that turn {@code base} into this table. */
+  public List<TokenUpdate> computeUpdates(TokenTable base) {
+    // The key is twice the iteration, plus 1 if the digest changes.
+    Map<Long, BitSet> agentsByKey = new TreeMap<>();
+    for (int index = 0; index < getSize(); index++) {
+      if (iterations[index] != base.iterations[index]) {
+        long key = 2 * iterations[index] + (digests[index] == base.digests[index] ? 0 : 1);
+        agentsByKey.computeIfAbsent(key, unused -> new BitSet()).set(index);
       }
     }
     List<TokenUpdate> updates = new ArrayList<>();
-    agentsByIteration.forEach(
-        (iteration, agents) -> {
-          byte[] changed = new byte[agents.cardinality()];
-          for (int rank = 0, index = -1; rank < changed.length; rank++) {
-            index = agents.nextSetBit(index + 1);
-            changed[rank] = ciphertexts[index];
-          }
-          updates.add(new TokenUpdate(iteration, agents, changed, new long[0]));
+    agentsByKey.forEach(
+        (key, agents) -> {
+          TokenTable changed = select(agents.stream().toArray());
+          updates.add(
+              new TokenUpdate(
+                  key / 2,
+                  agents,
+                  changed.ciphertexts,
+                  key % 2 == 0 ? new long[0] : changed.digests,
+                  changed.tags));
         });
     return updates;
-  }
-
-  /** Returns a checksum that detects accidental divergence between two tables. */
-  public long computeChecksum() {
-    long checksum = 0;
-    for (int index = 0; index < iterations.length; index++) {
-      checksum =
-          checksum * 0x9E3779B97F4A7C15L
-              + ((iterations[index] * 257 + ciphertexts[index]) ^ digests[index]);
-    }
-    return checksum;
   }
 }

@@ -7,19 +7,23 @@ import java.util.BitSet;
  *
  * @param agents indexes into a {@link TokenTable}
  * @param ciphertexts one per agent, in index order
- * @param digests one per agent for a join; empty for moves, which keep their digests
+ * @param digests one per agent, or empty if they keep their digests
+ * @param tags one per agent, or empty where only the selections matter
  */
-public record TokenUpdate(long iteration, BitSet agents, byte[] ciphertexts, long[] digests) {
+public record TokenUpdate(
+    long iteration, BitSet agents, byte[] ciphertexts, long[] digests, long[] tags) {
   public TokenUpdate {
     int count = agents.cardinality();
-    if (ciphertexts.length != count || (digests.length != 0 && digests.length != count)) {
+    if (ciphertexts.length != count
+        || (digests.length != 0 && digests.length != count)
+        || (tags.length != 0 && tags.length != count)) {
       throw new IllegalArgumentException(
-          count
-              + " agents have "
-              + ciphertexts.length
-              + " ciphertexts and "
-              + digests.length
-              + " digests");
+          "%s agents have %s ciphertexts, %s digests and %s tags"
+              .formatted(count, ciphertexts.length, digests.length, tags.length));
     }
+  }
+
+  public TokenUpdate withoutTags() {
+    return new TokenUpdate(iteration, agents, ciphertexts, digests, new long[0]);
   }
 }

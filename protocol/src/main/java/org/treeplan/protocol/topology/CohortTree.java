@@ -53,4 +53,9 @@ public final class CohortTree {
       child += childSize;
     }
   }
+
+  /** Returns the node that opens a cohort's sum. A leaf's parent does, unless that is the root. */
+  public int getOpeningNode(int cohort) {
+    return heights[cohort] == 0 && parents[cohort] > 0 ? parents[cohort] : cohort;
+  }
 }

@@ -1,81 +1,206 @@
 package org.treeplan.protocol.tree;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
-import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.RunAuthority;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
-import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.topology.CohortTree;
+import org.treeplan.protocol.topology.Role;
 
 /**
- * The tree node of one cohort. Between iterations it holds only caches, so any standby can replace
- * it.
+ * The tree node of one cohort in one iteration. It opens its pools, verifies them and its
+ * children's reports, and approves proposals. It keeps nothing, so any candidate can be the next
+ * collector.
  */
 public final class Collector {
-  /** Receives the result of an iteration. */
-  @FunctionalInterface
-  public interface Parent {
-    /** Takes the report, and all deltas that were offered for approval. */
-    void receiveReport(AgentMessage.Report report, List<long[]> offeredDeltas);
-  }
-
-  /** What a collector keeps between iterations. */
-  record Caches(TokenCache tokens, List<Failover> relays, FailureDetector failures) {}
+  /** The approved proposals, and all deltas that were offered for approval. */
+  public record Outcome(SealedContent.Report report, List<long[]> offeredDeltas) {}
 
   private final AgentContext context;
-  private final Caches caches;
-  private final Map<Integer, CollectorIteration> iterationsByLane = new HashMap<>();
+  private final RoleTask.Collect task;
+  private final IntConsumer onFaulty;
+  private final int aggregateWidth;
+  private final Map<Integer, Long> checksumsByPool = new HashMap<>();
+  private final List<SealedContent.Proposal> proposals = new ArrayList<>();
+  private final long[] statistics = new long[ReplyLayout.STATISTICS_WIDTH];
+  private int memberCount;
 
-  Collector(AgentContext context, int memberCount, int groupCount) {
+  private Collector(AgentContext context, RoleTask.Collect task, IntConsumer onFaulty) {
     this.context = context;
-    caches =
-        new Caches(
-            new TokenCache(context, memberCount),
-            Stream.generate(() -> new Failover(Topology.RELAY_COUNT, 0, 1))
-                .limit(groupCount)
-                .toList(),
-            new FailureDetector());
+    this.task = task;
+    this.onFaulty = onFaulty;
+    aggregateWidth = Aggregate.getWidth(context.getRequest().getSlotCount());
+    task.checksums().forEach(pool -> checksumsByPool.put(pool.pool(), pool.checksum()));
   }
 
-  /** Starts an iteration, which replaces an older one in the same lane. */
-  public void startIteration(Scope scope, AgentMessage.Down down, Parent parent) {
-    CollectorIteration previous = iterationsByLane.get(scope.kind().getLane());
-    if (previous != null) {
-      if (previous.getIteration() >= scope.iteration()) {
+  /** Leaves out damaged input, and passes its senders to {@code onFaulty}. */
+  public static Outcome collect(AgentContext context, RoleTask.Collect task, IntConsumer onFaulty) {
+    Collector collector = new Collector(context, task, onFaulty);
+    task.pools().forEach(collector::openPool);
+    task.reports().forEach(collector::openReport);
+    return collector.approveProposals();
+  }
+
+  /** Returns the sealed report for the parent, or else the feedback for the cohort's members. */
+  public static RoleResult report(
+      AgentContext context, RoleTask.Collect task, IntConsumer onFaulty) {
+    Scope scope = task.scope();
+    RunAuthority authority = context.getAuthority();
+    int parentCohort = authority.getTopology(scope.layout()).getTree().getParent(scope.cohort());
+    boolean isPermitted =
+        task.parent()
+            .map(
+                parent ->
+                    authority.permitsRole(
+                        Role.COLLECTOR, scope.layout(), parentCohort, parent.agent()))
+            .orElse(context.getRequest().tree().subtreeFeedback());
+    if (!context.getDrops().check(isPermitted, DropReason.OUT_OF_ROLE)) {
+      return new RoleResult.Declined();
+    }
+    SealedContent.Report report = collect(context, task, onFaulty).report();
+    if (task.parent().isPresent()) {
+      return new RoleResult.SealedOutput(context.getKey().seal(scope, task.parent().get(), report));
+    }
+    long[] delta = new long[Aggregate.getWidth(context.getRequest().getSlotCount())];
+    report
+        .proposals()
+        .forEach(proposal -> Aggregate.add(delta, ReplyLayout.getAggregate(proposal.words())));
+    return new RoleResult.Feedback(delta);
+  }
+
+  private void openPool(RoleTask.MaskedPool pool) {
+    long[] words = pool.words().clone();
+    for (Sealed sealed : pool.masks()) {
+      Optional<SealedContent.ReleasedMasks> released =
+          openInput(
+              sealed,
+              Role.HOLDER,
+              SealedContent.ReleasedMasks.class,
+              content -> Holder.isIntact(content.masks(), words.length));
+      if (released.isEmpty()) {
         return;
       }
-      previous.cancel();
+      long[] masks = released.get().masks().words();
+      Arrays.setAll(words, index -> words[index] - masks[index]);
     }
-    CollectorIteration iteration = new CollectorIteration(context, scope, down, caches, parent);
-    iterationsByLane.put(scope.kind().getLane(), iteration);
-    iteration.start();
-  }
-
-  void receive(Scope scope, int from, AgentMessage message) {
-    caches.failures().recordReply(from, scope.iteration());
-    CollectorIteration iteration = iterationsByLane.get(scope.kind().getLane());
-    if (message instanceof AgentMessage.Down down) {
-      receiveDown(scope, from, down);
-    } else if (iteration != null
-        && message instanceof AgentMessage.CohortTokens tokens
-        && from == scope.root()) {
-      caches.tokens().store(tokens.tokens());
-      iteration.receive(from, message);
-    } else if (iteration != null && iteration.getIteration() == scope.iteration()) {
-      iteration.receive(from, message);
+    SealedContent.Report opened =
+        new SealedContent.Report(
+            checksumsByPool.containsKey(pool.pool())
+                ? List.of(
+                    new SealedContent.Proposal(
+                        ReplyLayout.getDeltaSection(words), new int[] {pool.pool()}))
+                : List.of(),
+            ReplyLayout.getStatisticsSection(words),
+            pool.memberCount());
+    if (context.getDrops().check(isIntact(opened), DropReason.CHECKSUM)) {
+      addReport(opened);
     }
   }
 
-  private void receiveDown(Scope scope, int from, AgentMessage.Down down) {
-    Scope parentScope =
-        scope.withCohort(
-            context.getTopology(scope.layout()).getTree().getParent(scope.cohort()),
-            down.parentTeam());
-    if (from == context.getTeam(parentScope).collector()) {
-      startIteration(
-          scope, down, (report, offeredDeltas) -> context.send(parentScope, from, report));
+  private void openReport(Sealed sealed) {
+    openInput(sealed, Role.COLLECTOR, SealedContent.Report.class, this::isIntact)
+        .ifPresent(this::addReport);
+  }
+
+  private <T extends SealedContent> Optional<T> openInput(
+      Sealed sealed, Role senderRole, Class<T> type, Predicate<T> isIntact) {
+    Scope scope = task.scope();
+    if (!context
+        .getDrops()
+        .check(
+            context
+                .getAuthority()
+                .permitsRole(senderRole, scope.layout(), sealed.cohort(), sealed.sender()),
+            DropReason.OUT_OF_ROLE)) {
+      return Optional.empty();
     }
+    Optional<T> content = context.getKey().open(scope.iteration(), sealed, type).filter(isIntact);
+    if (!context.getDrops().check(content.isPresent(), DropReason.CHECKSUM)) {
+      onFaulty.accept(sealed.sender());
+    }
+    return content;
+  }
+
+  /** Each proposal must match the tokens of its pools, which no other proposal may name. */
+  private boolean isIntact(SealedContent.Report report) {
+    Set<Integer> namedPools = new HashSet<>();
+    for (SealedContent.Proposal proposal : report.proposals()) {
+      long expectedChecksum = 0;
+      for (int pool : proposal.pools()) {
+        Long checksum = checksumsByPool.get(pool);
+        if (checksum == null || !namedPools.add(pool)) {
+          return false;
+        }
+        expectedChecksum += checksum;
+      }
+      if (proposal.pools().length == 0
+          || proposal.words().length != aggregateWidth + 1
+          || ReplyLayout.computeChecksum(proposal.words()) != expectedChecksum) {
+        return false;
+      }
+    }
+    return report.statistics().length == statistics.length
+        && ReplyLayout.computeChecksum(report.statistics()) == 0;
+  }
+
+  private void addReport(SealedContent.Report report) {
+    proposals.addAll(report.proposals());
+    report
+        .proposals()
+        .forEach(proposal -> Arrays.stream(proposal.pools()).forEach(checksumsByPool::remove));
+    Aggregate.add(statistics, report.statistics());
+    memberCount += report.memberCount();
+  }
+
+  private Outcome approveProposals() {
+    proposals.sort(Comparator.comparingInt(proposal -> proposal.pools()[0]));
+    List<long[]> deltas =
+        proposals.stream().map(proposal -> ReplyLayout.getAggregate(proposal.words())).toList();
+    List<SealedContent.Proposal> approved =
+        deltas.isEmpty()
+            ? List.of()
+            : selectGroups(deltas).stream().map(this::mergeProposals).toList();
+    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), deltas);
+  }
+
+  private List<int[]> selectGroups(List<long[]> deltas) {
+    if (task.kind() == IterationKind.JOIN) {
+      return List.of(IntStream.range(0, deltas.size()).toArray());
+    }
+    CohortTree tree = context.getAuthority().getTopology(task.scope().layout()).getTree();
+    double rosterShare =
+        (double) tree.getSubtreeSize(task.scope().cohort()) / tree.getCohortCount();
+    return new Approver(context.getRequest().search())
+        .approve(task.signal().orElseThrow(), deltas, rosterShare);
+  }
+
+  private SealedContent.Proposal mergeProposals(int[] indexes) {
+    List<SealedContent.Proposal> group = Arrays.stream(indexes).mapToObj(proposals::get).toList();
+    return new SealedContent.Proposal(
+        Aggregate.sum(group.stream().map(SealedContent.Proposal::words).toList()),
+        group.stream()
+            .flatMapToInt(proposal -> Arrays.stream(proposal.pools()))
+            .sorted()
+            .toArray());
   }
 }

@@ -1,160 +1,223 @@
 package org.treeplan.protocol.tree;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.MaskKeys;
-import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Scope;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.runtime.AsyncValue;
-import org.treeplan.protocol.topology.Team;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.privacy.OpeningPolicy;
+import org.treeplan.protocol.privacy.SumSize;
+import org.treeplan.protocol.topology.Role;
+import org.treeplan.protocol.topology.Topology;
 
 /**
- * Holds one of the two masks of a cohort's replies. It accepts one list of replies per iteration
- * and releases each part once, so a collector cannot open two overlapping sums.
+ * Holds one of the masks of each reply of a cohort. It accepts one list per iteration, counts the
+ * movers itself, and releases each reply's mask at most once, so nobody can open a small sum or two
+ * overlapping ones.
  */
-final class Holder {
-  private record MaskRequest(BitSet parts, Consumer<long[]> recipient) {}
+public final class Holder {
+  private record CheckedList(
+      RoleTask.CheckList list, long[] masks, RoleResult.ListChecked result) {}
 
   private final AgentContext context;
-  private final AsyncValue<MaskKeys> memberKeys;
-  private final Map<Integer, Session> sessionsByLane = new HashMap<>();
+  private final Topology topology;
+  private final MaskKeys maskKeys;
+  private final int[] keyIds;
+  private final BitSet hidingMembers = new BitSet();
+  private final long[] releasedNonces;
+  private @Nullable CheckedList checked;
 
-  Holder(AgentContext context, AgentIdentity identity, int[] members) {
+  /** Creates the holder of a cohort, which releases no nonce up to {@code releasedNonce}. */
+  public Holder(AgentContext context, Scope scope, long releasedNonce) {
     this.context = context;
-    memberKeys =
-        new AsyncValue<>(
-            () ->
-                context
-                    .mapAgents(
-                        members,
-                        member ->
-                            identity.agreeMaskKey(
-                                member.publicKey(),
-                                context.getSpec().key(),
-                                member.number(),
-                                identity.getNumber()))
-                    .thenApply(MaskKeys::new));
+    topology = context.getAuthority().getTopology(scope.layout());
+    keyIds = new int[topology.getMemberCount(scope.cohort())];
+    maskKeys = new MaskKeys(keyIds.length);
+    releasedNonces = new long[keyIds.length];
+    Arrays.fill(releasedNonces, releasedNonce);
   }
 
-  void receive(Scope scope, int from, AgentMessage message) {
-    Session session =
-        sessionsByLane.compute(
-            scope.kind().getLane(),
-            (lane, current) ->
-                current == null || current.scope.iteration() < scope.iteration()
-                    ? new Session(scope)
-                    : current);
-    if (session.scope.equals(scope)) {
-      session.receive(from, message);
+  /** Agrees the new keys in the background, and then passes the result to {@code onResult}. */
+  public void checkList(RoleTask.CheckList list, Consumer<RoleResult> onResult) {
+    if (list.newKeys().isEmpty()) {
+      onResult.accept(sumMasks(list));
+      return;
+    }
+    list.newKeys().forEach(member -> context.runInBackground(() -> agreeKey(list.scope(), member)));
+    context.runInBackground(() -> onResult.accept(sumMasks(list)));
+  }
+
+  /** Returns the sealed masks. {@code onFaulty} receives the senders of damaged parts. */
+  public RoleResult releaseMasks(RoleTask.ReleaseMasks task, IntConsumer onFaulty) {
+    DropCounter drops = context.getDrops();
+    CheckedList own = checked;
+    if (own == null || !own.list().scope().equals(task.scope())) {
+      return decline(DropReason.OUT_OF_TURN);
+    }
+    Role recipientRole = task.release() == RoleTask.Release.FORWARD ? Role.HOLDER : Role.COLLECTOR;
+    if (!permitsRole(recipientRole, task, task.recipientCohort(), task.recipient().agent())) {
+      return decline(DropReason.OUT_OF_ROLE);
+    }
+    RoleTask.CheckList list = own.list();
+    OptionalInt moverCount =
+        ReplyLayout.openMoverCount(task.maskedCount(), task.countMasks(), list.offsets().length);
+    if (moverCount.isEmpty()
+        || Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
+      return decline(DropReason.CHECKSUM);
+    }
+    SumSize size =
+        new SumSize(
+            (int) Arrays.stream(list.offsets()).filter(hidingMembers::get).count(),
+            moverCount.getAsInt(),
+            list.joinCount());
+    long[] words = own.masks().clone();
+    long residual = Arrays.stream(own.result().residuals()).sum();
+    Set<Integer> cohorts = new HashSet<>(Set.of(task.scope().cohort()));
+    for (Sealed sealed : task.parts()) {
+      if (!cohorts.add(sealed.cohort())
+          || !permitsRole(Role.HOLDER, task, sealed.cohort(), sealed.sender())) {
+        return decline(DropReason.OUT_OF_ROLE);
+      }
+      Optional<SealedContent.ForwardedMasks> part =
+          context
+              .getKey()
+              .open(task.scope().iteration(), sealed, SealedContent.ForwardedMasks.class)
+              .filter(forwarded -> isIntact(forwarded.masks(), words.length));
+      if (part.isEmpty()) {
+        onFaulty.accept(sealed.sender());
+        return decline(DropReason.CHECKSUM);
+      }
+      Aggregate.add(words, part.get().masks().words());
+      residual += part.get().masks().residual();
+      size = size.add(part.get().size());
+    }
+    if (!drops.check(hasOnlyUnreleasedNonces(list) && canRelease(task, size), DropReason.PRIVACY)) {
+      return new RoleResult.Declined();
+    }
+    for (int row = 0; row < list.offsets().length; row++) {
+      releasedNonces[list.offsets()[row]] = getNonce(list, row);
+    }
+    return sealMasks(task, words, residual, size);
+  }
+
+  /** Returns whether {@code masks} has {@code width} words that match its residual. */
+  static boolean isIntact(SealedContent.MaskSum masks, int width) {
+    return masks.words().length == width
+        && ReplyLayout.computeResidual(masks.words()) == masks.residual();
+  }
+
+  private RoleResult sealMasks(
+      RoleTask.ReleaseMasks task, long[] words, long residual, SumSize size) {
+    long withheldResidual = 0;
+    if (task.release() == RoleTask.Release.STATISTICS) {
+      withheldResidual = ReplyLayout.computeChecksum(ReplyLayout.getDeltaSection(words));
+      ReplyLayout.clearDeltaSection(words);
+    }
+    SealedContent.MaskSum masks = new SealedContent.MaskSum(words, residual - withheldResidual);
+    SealedContent content =
+        task.release() == RoleTask.Release.FORWARD
+            ? new SealedContent.ForwardedMasks(masks, size)
+            : new SealedContent.ReleasedMasks(masks);
+    return new RoleResult.SealedOutput(
+        context.getKey().seal(task.scope(), task.recipient(), content));
+  }
+
+  private boolean canRelease(RoleTask.ReleaseMasks task, SumSize size) {
+    OpeningPolicy policy = context.getRequest().tree().toOpeningPolicy();
+    return switch (task.release()) {
+      case FORWARD -> task.parts().isEmpty();
+      case STATISTICS -> policy.canOpenStatistics(size);
+      case DELTA ->
+          policy.canOpenStatistics(size) && policy.canOpenDelta(size, task.participantCount());
+    };
+  }
+
+  private boolean permitsRole(Role role, RoleTask.ReleaseMasks task, int cohort, int agent) {
+    return context.getAuthority().permitsRole(role, task.scope().layout(), cohort, agent);
+  }
+
+  private void agreeKey(Scope scope, Party member) {
+    int offset = topology.getOffset(member.agent());
+    int keyId = Party.computeKeyId(member.publicKey());
+    if (topology.getCohort(member.agent()) == scope.cohort() && keyIds[offset] != keyId) {
+      maskKeys.setKey(
+          offset,
+          context
+              .getKey()
+              .agreeMaskKey(
+                  member.publicKey(), scope.layout(), member.agent(), context.getIndex()));
+      keyIds[offset] = keyId;
+      hidingMembers.set(offset, context.getRosterPolicy().hidesOthers(member.agent()));
     }
   }
 
-  /** The masks of one iteration. A part is the body mask of the own cohort or of a child's pool. */
-  private final class Session {
-    private final Scope scope;
-    private final Team team;
-    private final int subtreeEnd;
-    private final Map<Integer, long[]> masksByPart = new HashMap<>();
-    private final BitSet requestedParts = new BitSet();
-    private final List<MaskRequest> pendingRequests = new ArrayList<>();
-
-    Session(Scope scope) {
-      this.scope = scope;
-      team = context.getTeam(scope);
-      subtreeEnd =
-          scope.cohort()
-              + context.getTopology(scope.layout()).getTree().getSubtreeSize(scope.cohort());
+  private RoleResult sumMasks(RoleTask.CheckList list) {
+    if (checked != null && checked.list().scope().iteration() >= list.scope().iteration()) {
+      return decline(DropReason.OUT_OF_TURN);
     }
+    if (!hasDistinctKnownMembers(list)) {
+      return decline(DropReason.MALFORMED);
+    }
+    if (!hasOnlyUnreleasedNonces(list)) {
+      return decline(DropReason.PRIVACY);
+    }
+    long[] masks = new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
+    long[] residuals = new long[list.offsets().length];
+    long residualSum = 0;
+    for (int row = 0; row < residuals.length; row++) {
+      maskKeys.addMask(masks, list.offsets()[row], getNonce(list, row));
+      residuals[row] = ReplyLayout.computeResidual(masks) - residualSum;
+      residualSum += residuals[row];
+    }
+    long countMask = ReplyLayout.getCountWord(masks);
+    checked =
+        new CheckedList(
+            list, masks, new RoleResult.ListChecked(countMask, residuals, countMask + residualSum));
+    return checked.result();
+  }
 
-    void receive(int from, AgentMessage message) {
-      if (message instanceof AgentMessage.PooledMask pooled) {
-        if (pooled.part() > scope.cohort() && pooled.part() < subtreeEnd) {
-          masksByPart.putIfAbsent(pooled.part(), pooled.words());
-        }
-      } else if (from != team.collector()) {
-        return;
-      } else if (message instanceof AgentMessage.ReplyList list) {
-        acceptList(list);
-      } else if (message instanceof AgentMessage.OpenParts open) {
-        addRequest(
-            open.parts(),
-            sum ->
-                context.send(scope, team.collector(), new AgentMessage.MaskSum(open.parts(), sum)));
-      } else if (message instanceof AgentMessage.ForwardParts forward) {
-        addRequest(forward.parts(), sum -> forwardToParent(forward, sum));
+  private boolean hasDistinctKnownMembers(RoleTask.CheckList list) {
+    BitSet listed = new BitSet();
+    for (int offset : list.offsets()) {
+      if (offset < 0 || offset >= keyIds.length || keyIds[offset] == 0 || listed.get(offset)) {
+        return false;
       }
-      pendingRequests.removeIf(this::releaseIfComplete);
+      listed.set(offset);
     }
+    return list.nonceAges().length == list.offsets().length;
+  }
 
-    private void addRequest(BitSet parts, Consumer<long[]> recipient) {
-      if (!parts.isEmpty() && !parts.intersects(requestedParts) && parts.length() <= subtreeEnd) {
-        requestedParts.or(parts);
-        pendingRequests.add(new MaskRequest(parts, recipient));
-      }
-    }
-
-    private void acceptList(AgentMessage.ReplyList list) {
-      MaskKeys keys = memberKeys.poll();
-      if (keys == null) {
-        context.send(scope, team.collector(), new AgentMessage.HolderCold());
-      } else if (!masksByPart.containsKey(scope.cohort())) {
-        RunRequest request = context.getRequest();
-        long[] words = new long[ReplyLayout.getWidth(request.getSlotCount())];
-        int memberCount = list.members().cardinality();
-        for (int rank = 0, offset = -1; rank < memberCount; rank++) {
-          offset = list.members().nextSetBit(offset + 1);
-          keys.addMask(words, offset, list.nonces(), rank);
-        }
-        masksByPart.put(scope.cohort(), ReplyLayout.getBody(words));
-        context.send(
-            scope,
-            team.collector(),
-            new AgentMessage.MaskSum(
-                new BitSet(), ReplyLayout.getHeader(words, request.tree().canOpen(memberCount))));
+  private boolean hasOnlyUnreleasedNonces(RoleTask.CheckList list) {
+    for (int row = 0; row < list.offsets().length; row++) {
+      if (list.nonceAges()[row] < 0 || getNonce(list, row) <= releasedNonces[list.offsets()[row]]) {
+        return false;
       }
     }
+    return true;
+  }
 
-    /**
-     * A child's holder may deliver its mask after the collector's request, so this waits for all
-     * parts.
-     */
-    private boolean releaseIfComplete(MaskRequest request) {
-      boolean isComplete = request.parts().stream().allMatch(masksByPart::containsKey);
-      if (isComplete) {
-        request
-            .recipient()
-            .accept(
-                Aggregate.sum(
-                    request.parts().stream()
-                        .mapToObj(part -> Objects.requireNonNull(masksByPart.get(part)))
-                        .toList()));
-      }
-      return isComplete;
-    }
+  private static long getNonce(RoleTask.CheckList list, int row) {
+    return list.scope().iteration() - list.nonceAges()[row];
+  }
 
-    private void forwardToParent(AgentMessage.ForwardParts forward, long[] sum) {
-      Scope parent =
-          scope.withCohort(
-              context.getTopology(scope.layout()).getTree().getParent(scope.cohort()),
-              forward.parentTeam());
-      context.send(
-          parent,
-          context.getTeam(parent).getHolder(team.findSide(context.getIndex())),
-          new AgentMessage.PooledMask(forward.parts().nextSetBit(0), sum));
-      if (scope.kind().isJoin()) {
-        context.send(
-            scope, team.collector(), new AgentMessage.MaskSum(forward.parts(), new long[1]));
-      }
-    }
+  private RoleResult decline(DropReason reason) {
+    context.getDrops().recordDrop(reason);
+    return new RoleResult.Declined();
   }
 }

@@ -29,8 +29,7 @@ final class Encodings {
             return deriveEnum(type);
           }
           if (type.isRecord()) {
-            Encoding direct = DirectEncodings.findEncoding(type);
-            return direct != null ? direct : deriveRecord(type);
+            return deriveRecord(type);
           }
           if (type.isSealed()) {
             return deriveSealed(type);

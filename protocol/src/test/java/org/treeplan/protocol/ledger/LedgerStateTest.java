@@ -30,7 +30,6 @@ import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;

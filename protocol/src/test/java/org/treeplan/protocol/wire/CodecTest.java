@@ -11,7 +11,6 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
-import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Message;
 
 class CodecTest {

@@ -96,7 +96,7 @@ public final class SearchCommand implements Callable<Integer> {
             TreeSettings.DEFAULT_MIN_MOVERS,
             seed,
             subtreeFeedback,
-            true,
+            0,
             1);
     SearchModel model =
         new SearchModel(plans, (int) (plans.size() * (1 - lateShare)), search, tree);

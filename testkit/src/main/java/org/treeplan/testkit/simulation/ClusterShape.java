@@ -5,7 +5,8 @@ import java.util.stream.IntStream;
 /**
  * The machines of a simulation. Agents are divided evenly among the hosts, in number order.
  *
- * @param natHostCount how many hosts, counted from the last, accept no connections
+ * @param natHostCount how many hosts, counted from the last, have no address. If all have none and
+ *     one agent each, they are enrolled homes
  */
 public record ClusterShape(
     int agentCount,
@@ -20,6 +21,11 @@ public record ClusterShape(
 
   public IntStream streamAgents(int host) {
     return IntStream.range(getFirstAgent(host), getFirstAgent(host + 1));
+  }
+
+  /** Returns the number of the first host that is no stand-in. */
+  public int getFirstEnrolledHost() {
+    return natHostCount == agentCount ? 0 : hostCount;
   }
 
   public boolean isBehindNat(int peer) {

@@ -59,6 +59,8 @@ public abstract class Machine {
 
   abstract void startNode();
 
+  abstract void onDisconnected(int otherPeer);
+
   abstract void receive(int from, Message message);
 
   private static SimulatedProcess createProcess(Simulation simulation) {

@@ -23,6 +23,9 @@ public interface Observer {
    */
   default void onCommit(Command command, Reply reply, byte[] entry) {}
 
+  /** The log tells a replica that {@code command} is committed. */
+  default void onAcknowledge(Command command, Reply reply) {}
+
   /** A replica writes {@code snapshot} to its disk. */
   default void onSnapshot(byte[] snapshot) {}
 

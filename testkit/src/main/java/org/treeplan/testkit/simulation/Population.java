@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,7 +11,8 @@ import java.util.random.RandomGenerator;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.crypto.Cryptography;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.Fingerprints;
@@ -22,9 +22,6 @@ import org.treeplan.protocol.registry.RegistryCommand;
 /**
  * The ground truth: every agent's secret and every plan set that it has submitted. An agent's
  * number equals its roster index.
- *
- * <p>X25519 would take most of a simulation's CPU time, so two agents' shared secret is the XOR of
- * their random public keys. Key derivation, masks and tokens are the product's.
  */
 public final class Population {
   private final long seed;
@@ -35,23 +32,17 @@ public final class Population {
   private final PlanDisk submittedPlans = new PlanDisk();
   private final Registry.Snapshot registry;
 
-  Population(ClusterShape shape, RandomGenerator random) {
+  Population(ClusterShape shape, Cryptography cryptography, RandomGenerator random) {
     this.shape = shape;
     seed = random.nextLong();
     for (int agent = 0; agent < shape.agentCount(); agent++) {
       byte[] secret = new byte[AgentIdentity.SECRET_BYTES];
-      byte[] publicKey = new byte[Keys.KEY_BYTES];
+
       random.nextBytes(secret);
-      random.nextBytes(publicKey);
+
       int number = agent;
-      identityFactories.add(
-          floor ->
-              new AgentIdentity(
-                  number,
-                  secret,
-                  floor,
-                  (privateKey, peerKey) ->
-                      new BigInteger(publicKey).xor(new BigInteger(peerKey)).toByteArray()));
+      identityFactories.add(floor -> new AgentIdentity(number, secret, floor, PlanSet.MAX_WATTS));
+      byte[] publicKey = getIdentity(agent).computePublicKey(cryptography);
       enrollments.add(
           new AgentTable.Row(
               "agent-" + agent,
@@ -108,7 +99,7 @@ public final class Population {
     return new PlanSet(watts, localCosts, revision % watts.length);
   }
 
-  Registry createRegistry() {
-    return new Registry(registry);
+  LedgerState createLedgerState() {
+    return new LedgerState(new Registry(registry), shape.getFirstEnrolledHost());
   }
 }

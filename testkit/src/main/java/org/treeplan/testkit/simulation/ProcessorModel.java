@@ -3,8 +3,10 @@ package org.treeplan.testkit.simulation;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 
 import java.util.random.RandomGenerator;
-import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.runtime.Peers;
 
 /**
  * One core per machine, which all its messages queue for. The costs and stalls are fitted to a
@@ -46,10 +48,7 @@ final class ProcessorModel {
 
   /** Returns the time at which a message that arrives at {@code nowNanos} has been processed. */
   long enqueueInput(long nowNanos, int byteCount, Message message) {
-    return enqueueWork(
-        nowNanos,
-        byteCount,
-        message instanceof Message.Envelope envelope ? getHandlerNanos(envelope.body()) : 0);
+    return enqueueWork(nowNanos, byteCount, getHandlerNanos(message));
   }
 
   private long enqueueWork(long nowNanos, int byteCount, long extraNanos) {
@@ -66,14 +65,25 @@ final class ProcessorModel {
     return idleAtNanos;
   }
 
-  private static long getHandlerNanos(AgentMessage message) {
-    if (message instanceof AgentMessage.MemberPoll) {
-      return DECISION_NANOS;
-    } else if (message instanceof AgentMessage.ReplyList list) {
-      return MASK_NANOS * list.members().cardinality();
-    } else if (message instanceof AgentMessage.Report report) {
-      return APPROVAL_NANOS_PER_COHORT * report.batches().size();
+  private static long getHandlerNanos(Message message) {
+    if (message instanceof Message.HostPoll poll) {
+      return DECISION_NANOS
+          * poll.cohorts().stream().mapToInt(cohort -> cohort.agents().length).sum();
     }
-    return message instanceof AgentMessage.Down ? SIGNAL_NANOS : 0;
+    if (!(message instanceof Message.Forwarded forwarded)
+        || Peers.isHost(forwarded.peer())
+        || !(forwarded.call() instanceof Call.RoleRequest request)) {
+      return 0;
+    }
+    if (request.task() instanceof RoleTask.CheckList list) {
+      return MASK_NANOS * list.offsets().length;
+    } else if (request.task() instanceof RoleTask.Collect collect) {
+      return APPROVAL_NANOS_PER_COHORT * collect.checksums().size();
+    }
+    return request.task() instanceof RoleTask.Decide decide
+        ? SIGNAL_NANOS
+            + APPROVAL_NANOS_PER_COHORT
+                * decide.sums().map(sums -> sums.checksums().size()).orElse(0)
+        : 0;
   }
 }

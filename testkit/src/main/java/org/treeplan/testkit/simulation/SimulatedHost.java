@@ -35,9 +35,10 @@ public final class SimulatedHost extends Machine {
             getProcess(),
             simulation.getNetwork().createEndpoint(this),
             simulation.getRandom().split(),
+            simulation.getCryptography(),
             disk,
             simulation.getAgentFaults(),
-            simulation::getTopologies);
+            simulation.getDrops());
     node =
         new HostNode(
             environment,
@@ -49,5 +50,16 @@ public final class SimulatedHost extends Machine {
   @Override
   void receive(int from, Message message) {
     getNode().receive(from, message);
+  }
+
+  @Override
+  void onDisconnected(int peer) {
+    getNode().onDisconnected(peer);
+  }
+
+  void notifyPlans(int agent, String date) {
+    if (node != null) {
+      node.notifyPlans(agent, date);
+    }
   }
 }

@@ -16,7 +16,7 @@ import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.wire.Codec;
 
@@ -48,11 +48,14 @@ public final class SimulatedLog {
   private long maxLagNanos = MAX_STEP_NANOS;
 
   SimulatedLog(
-      Simulation simulation, EventQueue events, RandomGenerator random, Registry registry) {
+      Simulation simulation,
+      EventQueue events,
+      RandomGenerator random,
+      LedgerState committedState) {
     this.simulation = simulation;
     this.events = events;
     this.random = random;
-    committedState = new LedgerState(registry);
+    this.committedState = committedState;
   }
 
   public static byte[] encodeSnapshot(LedgerState state) {

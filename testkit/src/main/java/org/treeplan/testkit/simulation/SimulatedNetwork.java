@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.wire.Codec;
 
 /**
@@ -96,10 +97,28 @@ public final class SimulatedNetwork {
       }
 
       @Override
+      public void disconnect(int peer) {
+        if (process.isAlive()) {
+          closeConnection(machine, simulation.getMachine(peer));
+        }
+      }
+
+      @Override
       public List<Integer> getReplicas() {
         return replicas;
       }
     };
+  }
+
+  /** A crash closes no connection, as in a power loss, so only this does. */
+  private void closeConnection(Machine closer, Machine other) {
+    Message probe = new Message.Watch(false);
+    if (filters.stream()
+        .noneMatch(filter -> filter.dropsMessage(closer.getPeer(), other.getPeer(), probe))) {
+      other
+          .getProcess()
+          .schedule(shape.link().roundTripNanos(), () -> other.onDisconnected(closer.getPeer()));
+    }
   }
 
   private void sendMessage(Machine sender, Machine receiver, Message message) {
@@ -136,7 +155,9 @@ public final class SimulatedNetwork {
    * be made.
    */
   private OptionalLong transmitBytes(Machine sender, Machine receiver, int byteCount) {
-    LinkModel link = shape.link();
+    // The operator's machines share a data center.
+    LinkModel link =
+        sender.getPeer() < 0 && receiver.getPeer() < 0 ? LinkModel.DATA_CENTER : shape.link();
     long nowNanos = events.getNanos();
     Connection connection = new Connection(sender.getProcess(), receiver.getProcess());
     Long earliestNanos = lastArrivalNanos.get(connection);
@@ -146,7 +167,7 @@ public final class SimulatedNetwork {
             ? nowNanos
             : processor.enqueueOutput(nowNanos, byteCount, earliestNanos == null);
     if (earliestNanos == null) {
-      if (shape.isBehindNat(receiver.getPeer())) {
+      if (Peers.isHost(receiver.getPeer())) {
         return OptionalLong.empty();
       }
       earliestNanos =

@@ -6,19 +6,24 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.coordinator.ReplicaNode;
 import org.treeplan.protocol.ledger.Ledger;
-import org.treeplan.protocol.ledger.LedgerNode;
+import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.ledger.ReplicaEnvironment;
+import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.wire.Codec;
 
 /**
- * A machine that runs the real {@link LedgerNode} on its own {@link LedgerState}, which lags behind
- * the log.
+ * A machine that runs the real {@link ReplicaNode} on its own {@link LedgerState}, which lags
+ * behind the log.
  */
 public final class SimulatedReplica extends Machine {
   private @Nullable Ledger ledger;
-  private @Nullable LedgerNode node;
+  private @Nullable ReplicaNode node;
   private byte[] snapshot = new byte[0];
   private int snapshotIndex;
   private int appliedCount;
@@ -87,7 +92,7 @@ public final class SimulatedReplica extends Machine {
 
   @Override
   void startNode() {
-    LedgerState state = new LedgerState(simulation.getPopulation().createRegistry());
+    LedgerState state = simulation.getPopulation().createLedgerState();
     appliedCount = snapshotIndex;
     leaderHint = false;
     if (snapshotIndex > 0) {
@@ -97,19 +102,53 @@ public final class SimulatedReplica extends Machine {
         throw new UncheckedIOException(e);
       }
     }
-    ledger = new Ledger(simulation.getMutation().wrapLog(new LogClient()), state);
+    ledger =
+        new Ledger(
+            new ObservedLog(simulation, simulation.getMutation().wrapLog(new LogClient())), state);
     node =
-        new LedgerNode(
-            ledger,
-            getProcess(),
-            simulation.getNetwork().createEndpoint(this),
-            this::getWallClockMillis);
+        new ReplicaNode(
+            new ReplicaEnvironment(
+                ledger,
+                simulation.getCryptography(),
+                getProcess(),
+                simulation.getNetwork().createEndpoint(this),
+                this::getWallClockMillis,
+                simulation.getDrops()));
     node.start();
   }
 
   @Override
   void receive(int from, Message message) {
     Objects.requireNonNull(node).receive(from, message);
+  }
+
+  @Override
+  void onDisconnected(int peer) {
+    Objects.requireNonNull(node).onDisconnected(peer);
+  }
+
+  private record ObservedLog(Simulation simulation, ReplicatedLog log) implements ReplicatedLog {
+    @Override
+    public CompletableFuture<byte[]> append(byte[] command) {
+      return log.append(command)
+          .thenApply(
+              result -> {
+                Command decoded = LedgerFormat.decodeCommand(command);
+                Reply reply = Codec.of(Reply.class).decode(result);
+                simulation.notifyObservers(observer -> observer.onAcknowledge(decoded, reply));
+                return result;
+              });
+    }
+
+    @Override
+    public CompletableFuture<@Nullable Void> awaitReadBarrier() {
+      return log.awaitReadBarrier();
+    }
+
+    @Override
+    public boolean isLeader() {
+      return log.isLeader();
+    }
   }
 
   private final class LogClient implements ReplicatedLog {

@@ -8,12 +8,13 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.run.TopologyCache;
+import org.treeplan.protocol.authority.DropCounter;
 
 /** A whole cluster of real protocol nodes on one thread. Its seed determines every event. */
 public final class Simulation {
   private final EventQueue events = new EventQueue();
-  private final TopologyCache topologies = new TopologyCache();
+  private final SimulatedCryptography cryptography;
+  private final DropCounter drops = new DropCounter();
   private final List<Observer> observers = new ArrayList<>();
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedReplica> replicas = new ArrayList<>();
@@ -30,10 +31,11 @@ public final class Simulation {
   public Simulation(long seed, ClusterShape shape) {
     this.shape = shape;
     random = new SplittableRandom(seed);
-    population = new Population(shape, random.split());
+    cryptography = new SimulatedCryptography(new SplittableRandom(seed));
+    population = new Population(shape, cryptography, random.split());
     agentFaults = new AgentFaultTable(events, shape.agentCount());
     network = new SimulatedNetwork(this, events, random.split(), shape);
-    log = new SimulatedLog(this, events, random.split(), population.createRegistry());
+    log = new SimulatedLog(this, events, random.split(), population.createLedgerState());
     IntStream.range(0, shape.hostCount()).forEach(host -> hosts.add(new SimulatedHost(this, host)));
     IntStream.range(0, shape.replicaCount())
         .forEach(index -> replicas.add(new SimulatedReplica(this, -1 - index)));
@@ -63,6 +65,7 @@ public final class Simulation {
   public void submitPlans(int agent, String date, PlanSet plans) {
     population.getSubmittedPlans().addVersion(agent, date, plans);
     hosts.get(shape.getHost(agent)).getDisk().addVersion(agent, date, plans);
+    hosts.get(shape.getHost(agent)).notifyPlans(agent, date);
   }
 
   /** Returns the true time of day, from which each replica's clock differs by its skew. */
@@ -115,8 +118,13 @@ public final class Simulation {
     return log;
   }
 
-  public TopologyCache getTopologies() {
-    return topologies;
+  public SimulatedCryptography getCryptography() {
+    return cryptography;
+  }
+
+  /** Returns the dropped messages of all machines. */
+  public DropCounter getDrops() {
+    return drops;
   }
 
   Mutation getMutation() {

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerFormat;
-import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
@@ -27,7 +28,7 @@ public final class LedgerChecker implements Observer {
 
   private final Simulation simulation;
   private final RoundChecker rounds;
-  private final Map<Long, RoundId> proposalsByRequestId = new HashMap<>();
+
   private final Set<RoundId> committedRounds = new HashSet<>();
   private final Map<Long, Integer> epochsByRun = new HashMap<>();
 
@@ -38,22 +39,24 @@ public final class LedgerChecker implements Observer {
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
-    if (message instanceof Message.LedgerRequest request
-        && request.request() instanceof Command.CommitRound commit) {
-      proposalsByRequestId.put(request.id(), new RoundId(commit.run(), commit.id()));
-    } else if (message instanceof Message.LedgerResponse response) {
-      if (response.reply() instanceof Reply.Refused refused) {
-        require(
-            !refused.message().contains("internal error"),
-            Invariant.NO_EXCEPTION,
-            () -> "replica " + from + " failed on a request of host " + to);
-      } else {
-        RoundId proposal = proposalsByRequestId.get(response.id());
-        require(
-            proposal == null || committedRounds.contains(proposal),
-            Invariant.DURABLE,
-            () -> proposal + " is acknowledged, but not in the log");
-      }
+    if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.LedgerResponse response
+        && response.reply() instanceof Reply.Refused refused) {
+      require(
+          !refused.message().contains("internal error"),
+          Invariant.NO_EXCEPTION,
+          () -> "replica " + from + " failed on a request of host " + forwarded.peer());
+    }
+  }
+
+  @Override
+  public void onAcknowledge(Command command, Reply reply) {
+    if (command instanceof Command.CommitRound commit && !(reply instanceof Reply.Refused)) {
+      RoundId round = new RoundId(commit.run(), commit.id());
+      require(
+          committedRounds.contains(round),
+          Invariant.DURABLE,
+          () -> round + " is acknowledged, but not in the log");
     }
   }
 

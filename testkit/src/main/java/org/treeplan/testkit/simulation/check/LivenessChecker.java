@@ -2,16 +2,21 @@ package org.treeplan.testkit.simulation.check;
 
 import static org.treeplan.testkit.simulation.Violation.require;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.message.AgentMessage;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
@@ -25,10 +30,11 @@ public final class LivenessChecker implements Observer {
   private final Simulation simulation;
   private final RoundChecker rounds;
 
-  /**
-   * Per run id, the agents whose reply to a move iteration was in time for their collector's list.
-   */
+  /** Per run id, the agents whose reply to a move iteration was in time for their holders' list. */
   private final Map<String, BitSet> listedAgents = new HashMap<>();
+
+  private final Map<Long, Poll> pollsByRun = new HashMap<>();
+  private final OpenedJoins openedJoins = new OpenedJoins();
 
   public LivenessChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -37,14 +43,21 @@ public final class LivenessChecker implements Observer {
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
-    if (message instanceof Message.Envelope envelope
-        && envelope.scope().kind() == IterationKind.MOVE
-        && envelope.body() instanceof AgentMessage.ReplyList list) {
-      Topology topology = rounds.getTopology(envelope);
-      BitSet listed = getListedAgents(rounds.getRun(envelope.run()));
-      list.members().stream()
-          .forEach(offset -> listed.set(topology.getMember(envelope.scope().cohort(), offset)));
+    if (message instanceof Message.RelayPoll relay) {
+      pollsByRun.put(relay.poll().getRun(), relay.poll());
+    } else if (message instanceof Message.Forwarded forwarded
+        && Peers.isHost(to)
+        && forwarded.call() instanceof Call.RoleRequest request
+        && request.task() instanceof RoleTask.CheckList list) {
+      Poll poll = Objects.requireNonNull(pollsByRun.get(request.run()));
+      if (poll.kind() == IterationKind.MOVE && poll.iteration() == list.scope().iteration()) {
+        Topology topology = rounds.getTopology(poll);
+        BitSet listed = getListedAgents(rounds.getRun(request.run()));
+        Arrays.stream(list.offsets())
+            .forEach(offset -> listed.set(topology.getMember(list.scope().cohort(), offset)));
+      }
     }
+    openedJoins.observeMessage(message);
   }
 
   public void checkFinal(RunTruth run) {
@@ -66,7 +79,10 @@ public final class LivenessChecker implements Observer {
             .filter(agent -> isAvailable(run, agent))
             .collect(BitSet::new, BitSet::set, BitSet::or);
     BitSet unjoined = (BitSet) available.clone();
-    unjoined.andNot(run.findRecordedJoiners());
+    available.stream()
+        .filter(agent -> run.getLatestSelection(agent).planIndex() >= 0)
+        .forEach(unjoined::clear);
+    unjoined.andNot(openedJoins.getJoiners(run.getSpec().key()));
     require(
         unjoined.cardinality() < run.getRequest().tree().minMovers(),
         Invariant.LIVE,

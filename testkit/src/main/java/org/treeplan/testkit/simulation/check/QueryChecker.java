@@ -51,7 +51,7 @@ public final class QueryChecker implements Observer {
   /** Queries directly after a change to a run, when a stale answer is most likely. */
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
-    if (command instanceof Command.Fenced || command instanceof Command.ApplyDeadlines) {
+    if (command instanceof Command.Fenced || command instanceof Command.FinalizeIfDue) {
       simulation.getEvents().schedule(0, this::sendRandomQueries);
     }
   }

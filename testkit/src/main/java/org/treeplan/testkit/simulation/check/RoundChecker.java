@@ -12,10 +12,14 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
@@ -50,16 +54,19 @@ public final class RoundChecker implements Observer {
     return !unfinishedRuns.isEmpty();
   }
 
-  /** Returns the layout that {@code envelope} belongs to. */
-  public Topology getTopology(Message.Envelope envelope) {
-    return simulation
-        .getTopologies()
-        .getTopology(getRun(envelope.run()).getSpec(), envelope.scope().layout());
+  /** Returns the layout that {@code poll} belongs to. */
+  public Topology getTopology(Poll poll) {
+    RunSpec spec = getRun(poll.getRun()).getSpec();
+    RosterPolicy policy =
+        new RosterPolicy(state.createRosterIndex(spec.roster()), spec.request().tree());
+    return new Topology(
+        poll.grant().grant().createPlacement(policy), policy.settings(), poll.layout());
   }
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
-    if (message instanceof Message.LedgerResponse response
+    if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.LedgerResponse response
         && response.reply() instanceof Reply.Spec reply) {
       RunTruth run = runs.get(reply.spec().number() - 1);
       run.setSpec(reply.spec());
@@ -89,9 +96,6 @@ public final class RoundChecker implements Observer {
               });
     }
     unfinishedRuns.removeIf(RunTruth::isFinal);
-    if (command instanceof Command.RecordJoins joins && reply instanceof Reply.Done) {
-      getRun(joins.run()).recordJoins(joins.batch());
-    }
   }
 
   private void addRound(RunTruth run, Round round, Command command) {
@@ -100,10 +104,10 @@ public final class RoundChecker implements Observer {
         round.number() == run.getRounds().size(),
         Invariant.DURABLE,
         () -> name + " follows " + run.getRounds().size() + " rounds");
-    if (round.number() == 0) {
-      run.applyStart();
-    } else {
-      run.applyCommit((Command.CommitRound) command);
+    if (command instanceof Command.CommitJoins commit && !round.isFinal()) {
+      run.applyUpdates(commit.joins());
+    } else if (round.number() > 0) {
+      run.applyUpdates(((Command.CommitRound) command).content());
       Objective objective = run.getRequest().search().objective();
       require(
           objective
@@ -113,7 +117,9 @@ public final class RoundChecker implements Observer {
           Invariant.MONOTONE,
           () -> name + " costs more than the previous round");
     }
+    run.setRequest(state.getRun(run.getId()).request());
     long[] sum = new long[round.total().length];
+    int[][] watts = new int[simulation.getShape().agentCount()][];
     short[] planIndexes = new short[simulation.getShape().agentCount()];
     for (int agent = 0; agent < planIndexes.length; agent++) {
       Selection selection = run.getLatestSelection(agent);
@@ -121,6 +127,7 @@ public final class RoundChecker implements Observer {
           selection.kind() != Selection.Kind.UNRESOLVED,
           Invariant.EXACT,
           () -> name + " counts agent " + selection.agent() + " at plans that it never submitted");
+      watts[agent] = selection.watts();
       planIndexes[agent] = (short) selection.planIndex();
       selection
           .plans()
@@ -137,6 +144,8 @@ public final class RoundChecker implements Observer {
                 + ", but its selections sum to "
                 + Arrays.toString(sum));
     run.getRounds()
-        .add(new RunTruth.CommittedRound(round, simulation.getEvents().getNanos(), planIndexes));
+        .add(
+            new RunTruth.CommittedRound(
+                round, simulation.getEvents().getNanos(), planIndexes, watts));
   }
 }

@@ -11,7 +11,9 @@ import org.treeplan.testkit.simulation.Observer;
 record TracePrinter(EventQueue events) implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
-    if (!(message instanceof Message.Heartbeat)) {
+    if (!(message instanceof Message.Heartbeat
+        || message instanceof Message.Presence
+        || message instanceof Message.RunList)) {
       printLine("send " + from + " -> " + to + " " + message);
     }
   }

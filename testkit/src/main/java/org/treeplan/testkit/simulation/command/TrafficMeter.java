@@ -3,10 +3,15 @@ package org.treeplan.testkit.simulation.command;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.treeplan.protocol.message.AgentMessage;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
 
 /** Measures encoded bytes, without TLS and TCP overhead, in a simulation of one run. */
@@ -16,6 +21,8 @@ final class TrafficMeter implements Observer {
   private final Map<String, Long> figures = new TreeMap<>();
   private final Map<RoleIteration, Long> roleBytes = new HashMap<>();
   private final long[] memberBytes;
+  private final Map<Long, String> rolesByRequestId = new HashMap<>();
+  private @Nullable Poll poll;
 
   TrafficMeter(int agentCount) {
     memberBytes = new long[agentCount];
@@ -30,23 +37,34 @@ final class TrafficMeter implements Observer {
     if (from < 0) {
       figures.merge("ledger_sent_bytes", (long) bytes.length, Long::sum);
     }
-    if (message instanceof Message.LedgerResponse response
-        && response.reply() instanceof Reply.Spec) {
-      recordMaximum("run_spec_bytes", bytes.length);
-    } else if (message instanceof Message.Envelope envelope) {
-      if (envelope.body() instanceof AgentMessage.MemberReply
-          || envelope.body() instanceof AgentMessage.Abstention) {
-        memberBytes[envelope.from()] += bytes.length;
-        recordMaximum("member_bytes_per_iteration", bytes.length);
-        recordMaximum("member_bytes_per_run", memberBytes[envelope.from()]);
-      } else {
-        RoleIteration key =
-            new RoleIteration(getRole(envelope), envelope.from(), envelope.scope().iteration());
-        recordMaximum(
-            key.role()
-                + (envelope.scope().kind().isJoin() ? "_bytes_per_join" : "_bytes_per_iteration"),
-            roleBytes.merge(key, (long) bytes.length, Long::sum));
-      }
+    if (message instanceof Message.RelayPoll relay) {
+      poll = relay.poll();
+    } else if (message instanceof Message.MemberAnswer answer) {
+      memberBytes[answer.member().agent()] += bytes.length;
+      recordMaximum("member_bytes_per_iteration", bytes.length);
+      recordMaximum("member_bytes_per_run", memberBytes[answer.member().agent()]);
+    } else if (message instanceof Message.HostPoll) {
+      recordMaximum("host_poll_bytes", bytes.length);
+    } else if (message instanceof Message.Forwarded forwarded) {
+      recordCall(from, forwarded.call(), bytes.length);
+    }
+  }
+
+  private void recordCall(int from, Call call, long byteCount) {
+    if (call instanceof Call.LedgerResponse response && response.reply() instanceof Reply.Spec) {
+      recordMaximum("run_spec_bytes", byteCount);
+    } else if (call instanceof Call.RoleRequest request) {
+      rolesByRequestId.put(request.id(), getRole(request.task()));
+    } else if (call instanceof Call.RoleResponse response && Peers.isHost(from) && poll != null) {
+      RoleIteration key =
+          new RoleIteration(
+              rolesByRequestId.getOrDefault(response.id(), ""),
+              response.sender().agent(),
+              poll.iteration());
+      recordMaximum(
+          key.role()
+              + (poll.kind() == IterationKind.JOIN ? "_bytes_per_join" : "_bytes_per_iteration"),
+          roleBytes.merge(key, byteCount, Long::sum));
     }
   }
 
@@ -55,7 +73,7 @@ final class TrafficMeter implements Observer {
     figures.merge("log_bytes", (long) entry.length, Long::sum);
     if (command instanceof Command.Fenced) {
       recordMaximum(
-          command instanceof Command.RecordJoins ? "join_entry_bytes" : "round_entry_bytes",
+          command instanceof Command.CommitJoins ? "join_entry_bytes" : "round_entry_bytes",
           entry.length);
     }
   }
@@ -64,19 +82,10 @@ final class TrafficMeter implements Observer {
     figures.merge(name, value, Math::max);
   }
 
-  private static String getRole(Message.Envelope envelope) {
-    AgentMessage body = envelope.body();
-    if (body instanceof AgentMessage.MemberPoll || body instanceof AgentMessage.RelayReply) {
-      return "relay";
-    }
-    if (body instanceof AgentMessage.MaskSum
-        || body instanceof AgentMessage.PooledMask
-        || body instanceof AgentMessage.HolderCold) {
+  private static String getRole(RoleTask task) {
+    if (task instanceof RoleTask.CheckList || task instanceof RoleTask.ReleaseMasks) {
       return "holder";
     }
-    if (body instanceof AgentMessage.CohortTokens) {
-      return "root_token_refill";
-    }
-    return envelope.scope().cohort() == 0 ? "root" : "collector";
+    return task instanceof RoleTask.Collect ? "collector" : "root";
   }
 }

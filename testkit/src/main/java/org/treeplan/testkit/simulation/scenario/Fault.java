@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.testkit.simulation.EventQueue;
 import org.treeplan.testkit.simulation.SimulatedHost;
@@ -85,15 +86,17 @@ enum Fault {
           network.addFilter((from, to, message) -> from == peer, durationNanos);
       case HOST_LEDGER_LOSS ->
           network.addFilter(
-              (from, to, message) -> Math.min(from, to) < 0 && Math.max(from, to) == peer,
+              (from, to, message) -> (from == peer || to == peer) && isLedgerCall(message),
               durationNanos);
       case HOST_PEER_LOSS ->
           network.addFilter(
-              (from, to, message) -> Math.min(from, to) >= 0 && (from == peer || to == peer),
+              (from, to, message) -> (from == peer || to == peer) && !isLedgerCall(message),
               durationNanos);
       case HEARTBEAT_LOSS ->
           network.addFilter(
-              (from, to, message) -> message instanceof Message.Heartbeat, durationNanos);
+              (from, to, message) ->
+                  message instanceof Message.Heartbeat || message instanceof Message.Presence,
+              durationNanos);
       case PLAN_RESUBMISSION -> submitPlans(simulation, date, host, random.nextInt(1, 4));
       case CORRELATED_OUTAGE ->
           IntStream.range(0, (int) Math.ceil(hosts.size() * random.nextDouble(0.1, 0.35)))
@@ -123,6 +126,14 @@ enum Fault {
               .forEach(
                   machine -> machine.crashFor(random.nextLong(durationNanos / 2, durationNanos)));
     }
+  }
+
+  private static boolean isLedgerCall(Message message) {
+    return message instanceof Message.Watch
+        || message instanceof Message.RunList
+        || (message instanceof Message.Forwarded forwarded
+            && (forwarded.call() instanceof Call.LedgerRequest
+                || forwarded.call() instanceof Call.LedgerResponse));
   }
 
   private static void submitPlans(

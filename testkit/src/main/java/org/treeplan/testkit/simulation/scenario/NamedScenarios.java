@@ -11,9 +11,10 @@ import java.util.stream.IntStream;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
@@ -50,20 +51,21 @@ public final class NamedScenarios {
   private static final int MAX_HOST_COUNT = 100;
   private static final int AGENTS_PER_SMALL_MACHINE = 40;
 
-  /** The messages that a collector sends or receives in a move iteration, in order. */
+  /** The messages of one cohort in a move iteration, in order. */
   private static final List<Class<?>> COLLECTOR_STEPS =
       List.of(
-          AgentMessage.Down.class,
-          AgentMessage.RelayPoll.class,
-          AgentMessage.RelayReply.class,
-          AgentMessage.ReplyList.class,
-          AgentMessage.MaskSum.class,
-          AgentMessage.OpenParts.class,
-          AgentMessage.Report.class);
+          Message.RelayPoll.class,
+          Message.HostPoll.class,
+          Message.RelayReply.class,
+          RoleTask.CheckList.class,
+          RoleResult.ListChecked.class,
+          RoleTask.ReleaseMasks.class,
+          RoleTask.Collect.class);
 
   private final CheckedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
+  private final StepObserver steps = new StepObserver();
   private final int agentCount;
   private final RunRequest request;
 
@@ -81,12 +83,13 @@ public final class NamedScenarios {
             new ClusterShape(
                 agentCount,
                 atHome ? agentCount : standInHostCount,
-                0,
+                atHome ? agentCount : 0,
                 3,
                 HomeGenerator.SLOT_COUNT,
                 atHome ? LinkModel.HOME : LinkModel.DATA_CENTER));
     simulation = cluster.getSimulation();
     random = simulation.getRandom().split();
+    simulation.addObserver(steps);
     if (onSmallMachines) {
       simulation.getNetwork().limitProcessors();
     }
@@ -125,7 +128,7 @@ public final class NamedScenarios {
     return new Scenario(builder.cluster, 0);
   }
 
-  private void addFaults(Name name, Class<?> step) {
+  private void addFaults(Name name, Class<?> stepType) {
     switch (name) {
       case RANDOM, RANDOM_LONG, FAULT_FREE, HOME_LINKS, SHORT_RUN -> {}
       case STRAGGLERS -> {
@@ -133,33 +136,30 @@ public final class NamedScenarios {
         drawAgents(0.005).forEach(agent -> delayAgent(agent, PERMANENT_NANOS));
       }
       case SUBTREE_LOSS, DEEP_TREE -> {
-        failRootChild(step, 1, Fault.AGENT_CRASH, 300 * MILLISECOND);
+        failRootChild(stepType, 1, Fault.AGENT_CRASH, 300 * MILLISECOND);
         // It resumes after its replacement, so the old and the new collector both speak.
-        failRootChild(step, 3, Fault.AGENT_PAUSE, 300 * MILLISECOND);
+        failRootChild(stepType, 3, Fault.AGENT_PAUSE, 300 * MILLISECOND);
       }
       case CHURN -> addChurn();
       case OUTAGE -> {
         simulation
             .getEvents()
             .schedule(0, () -> injectFault(Fault.CORRELATED_OUTAGE, 0, START_NANOS + 30 * SECOND));
-        runAfterRounds(2, envelope -> injectFault(Fault.CORRELATED_OUTAGE, 0, 20 * SECOND));
+        runAfterRounds(2, step -> injectFault(Fault.CORRELATED_OUTAGE, 0, 20 * SECOND));
       }
       case ROOT_AND_LEDGER -> {
+        runAfterRounds(1, step -> injectFault(Fault.HOST_PAUSE, step.getRoot(), 65 * SECOND));
         runAfterRounds(
-            1, envelope -> injectFault(Fault.HOST_PAUSE, envelope.scope().root(), 65 * SECOND));
+            2, step -> simulation.getLog().findLeader().orElseThrow().pauseFor(65 * SECOND));
         runAfterRounds(
-            2, envelope -> simulation.getLog().findLeader().orElseThrow().pauseFor(65 * SECOND));
-        runAfterRounds(
-            3,
-            envelope -> injectFault(Fault.HOST_INBOUND_LOSS, envelope.scope().root(), 20 * SECOND));
-        runAfterRounds(5, envelope -> injectFault(Fault.POWER_LOSS, 0, 10 * SECOND));
+            3, step -> injectFault(Fault.HOST_INBOUND_LOSS, step.getRoot(), 20 * SECOND));
+        runAfterRounds(5, step -> injectFault(Fault.POWER_LOSS, 0, 10 * SECOND));
       }
       case STANDARD, SMALL_MACHINES -> {
         rotateStragglers();
         addChurn();
-        failRootChild(step, 2, Fault.AGENT_CRASH, 5 * SECOND);
-        runAfterRounds(
-            4, envelope -> injectFault(Fault.AGENT_PAUSE, envelope.scope().root(), 5 * SECOND));
+        failRootChild(stepType, 2, Fault.AGENT_CRASH, 5 * SECOND);
+        runAfterRounds(4, step -> injectFault(Fault.AGENT_PAUSE, step.getRoot(), 5 * SECOND));
       }
     }
   }
@@ -181,36 +181,27 @@ public final class NamedScenarios {
             drawAgents(0.01)
                 .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, PERMANENT_NANOS));
     crashAgents.run();
-    runAfterRounds(3, envelope -> simulation.getEvents().schedule(2 * MILLISECOND, crashAgents));
+    runAfterRounds(3, step -> simulation.getEvents().schedule(2 * MILLISECOND, crashAgents));
   }
 
-  /** Fails the collector of cohort 1 when it sends or is sent a {@code step} message. */
-  private void failRootChild(Class<?> step, int roundCount, Fault fault, long durationNanos) {
-    simulation.addObserver(
-        new MessageTrigger(
-            1,
-            envelope ->
-                isMoveAfter(roundCount, envelope)
-                    && envelope.scope().cohort() == 1
-                    && step.isInstance(envelope.body()),
-            envelope ->
-                injectFault(
-                    fault,
-                    cluster
-                        .getRounds()
-                        .getTopology(envelope)
-                        .getTeam(1, envelope.scope().team(), envelope.scope().root())
-                        .collector(),
-                    durationNanos)));
+  /** Fails the collector of cohort 1 when that cohort has a message of {@code type}. */
+  private void failRootChild(Class<?> type, int roundCount, Fault fault, long durationNanos) {
+    steps.addTrigger(
+        1,
+        step ->
+            isMoveAfter(roundCount, step)
+                && step.cohort() == 1
+                && step.type() == type
+                && steps.findCollector(1).isPresent(),
+        step -> injectFault(fault, steps.findCollector(1).orElseThrow(), durationNanos));
   }
 
-  private void runAfterRounds(int roundCount, Consumer<Message.Envelope> action) {
-    simulation.addObserver(
-        new MessageTrigger(1, envelope -> isMoveAfter(roundCount, envelope), action));
+  private void runAfterRounds(int roundCount, Consumer<ProtocolStep> action) {
+    steps.addTrigger(1, step -> isMoveAfter(roundCount, step), action);
   }
 
-  private boolean isMoveAfter(int roundCount, Message.Envelope envelope) {
-    return envelope.scope().kind() == IterationKind.MOVE
+  private boolean isMoveAfter(int roundCount, ProtocolStep step) {
+    return step.poll().kind() == IterationKind.MOVE
         && cluster.getLatestRun().getRounds().size() >= roundCount;
   }
 

@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
@@ -29,11 +28,11 @@ final class RandomScenario {
   private static final long START_NANOS = 4 * SECOND;
   private static final long LONG_FAULT_NANOS = 65 * SECOND;
   private static final List<Fault> FAULTS = List.of(Fault.values());
-  private static final Class<?>[] MESSAGE_TYPES = AgentMessage.class.getPermittedSubclasses();
 
   private final RandomGenerator random;
   private final CheckedCluster cluster;
   private final Simulation simulation;
+  private final StepObserver steps = new StepObserver();
   private final int agentCount;
   private final boolean hasLongFault;
   private final long healNanos;
@@ -61,6 +60,7 @@ final class RandomScenario {
                 8,
                 link));
     simulation = cluster.getSimulation();
+    simulation.addObserver(steps);
     hasLongFault = random.nextInt(30) == 0;
     healNanos = 10 * SECOND + (hasLongFault ? LONG_FAULT_NANOS : 0);
   }
@@ -115,7 +115,7 @@ final class RandomScenario {
         random.nextInt(Math.min(cohortSize, 4)) + 1,
         random.nextLong(),
         random.nextInt(4) == 0,
-        random.nextInt(4) > 0,
+        random.nextInt(4) > 0 ? 0 : 2,
         random.nextInt(4) == 0 ? 0.8 : 1);
   }
 
@@ -175,20 +175,14 @@ final class RandomScenario {
               random.nextLong(2 * START_NANOS), () -> injector.accept(random.nextInt(agentCount)));
       return;
     }
-    Class<?> type = MESSAGE_TYPES[random.nextInt(MESSAGE_TYPES.length)];
+    Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
     boolean duringJoin = random.nextInt(4) == 0;
-    simulation.addObserver(
-        new MessageTrigger(
-            drawLogUniform(1, duringJoin ? 8 : 60),
-            envelope ->
-                type.isInstance(envelope.body())
-                    && (duringJoin
-                        ? envelope.scope().kind().isJoin()
-                        : envelope.scope().kind() == IterationKind.MOVE),
-            envelope ->
-                injector.accept(
-                    List.of(envelope.from(), envelope.to(), envelope.scope().root())
-                        .get(random.nextInt(3)))));
+    steps.addTrigger(
+        drawLogUniform(1, duringJoin ? 8 : 60),
+        step ->
+            step.type() == type
+                && step.poll().kind() == (duringJoin ? IterationKind.JOIN : IterationKind.MOVE),
+        step -> injector.accept(random.nextInt(3) < 2 ? step.agent() : step.getRoot()));
   }
 
   private double drawRate(double maxRate) {

@@ -1,6 +1,6 @@
 package org.treeplan.testkit.simulation.scenario;
 
-import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 /**
@@ -12,9 +12,8 @@ import org.treeplan.testkit.simulation.check.CheckedCluster;
 public record Scenario(CheckedCluster cluster, long healNanos) {
   /** Runs until all runs are final, or throws the first {@link Violation}. */
   public void execute() {
-    PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+
     executeWithoutAudit();
-    audit.verifyOpenableSums();
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;

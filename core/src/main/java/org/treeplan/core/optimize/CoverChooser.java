@@ -1,0 +1,60 @@
+package org.treeplan.core.optimize;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * Draws the changes that hide other homes' joins in a sum. A home whose own {@code beta} is 1 has
+ * asked not to move, and is never drawn.
+ */
+public final class CoverChooser {
+  /** Raises the exponent of the share for a change that is not neutral at the current prices. */
+  private static final double RELUCTANCE = 2;
+
+  private CoverChooser() {}
+
+  /** Returns a random plan with probability {@code share}, and otherwise the default plan. */
+  public static int chooseJoin(PlanSet plans, double share, long privateRandomSeed) {
+    SplittableRandom random = new SplittableRandom(privateRandomSeed);
+    return mayMove(plans) && random.nextDouble() < share
+        ? random.nextInt(plans.getPlanCount())
+        : plans.getDefaultIndex();
+  }
+
+  /**
+   * Returns the working plan, or the other plan whose price is closest to it. The probability of
+   * the latter is {@code share} for an indifferent home, less for others, and 1 if {@code share}
+   * is.
+   */
+  public static int chooseMove(
+      PlanSet plans, MemberSignal signal, int workingIndex, double share, long privateRandomSeed) {
+    double draw = new SplittableRandom(privateRandomSeed).nextDouble();
+    if (draw >= share || !mayMove(plans)) {
+      return workingIndex;
+    }
+    int[] prices = signal.prices();
+    int[] working = plans.getWatts(workingIndex);
+    int bestIndex = workingIndex;
+    double bestImbalance = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < plans.getPlanCount(); index++) {
+      int[] watts = plans.getWatts(index);
+      double net = 0;
+      double gross = 1;
+      for (int slot = 0; slot < prices.length; slot++) {
+        double change = (double) prices[slot] * (watts[slot] - working[slot]);
+        net += change;
+        gross += Math.abs(change);
+      }
+      if (Math.abs(net) / gross < bestImbalance && !Arrays.equals(watts, working)) {
+        bestImbalance = Math.abs(net) / gross;
+        bestIndex = index;
+      }
+    }
+    return draw < StrictMath.pow(share, 1 + RELUCTANCE * bestImbalance) ? bestIndex : workingIndex;
+  }
+
+  private static boolean mayMove(PlanSet plans) {
+    return plans.getBeta().orElse(0.0) < 1;
+  }
+}

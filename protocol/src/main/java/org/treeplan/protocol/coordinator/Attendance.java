@@ -1,0 +1,207 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.token.TokenTable;
+
+/** What the coordinator knows of each member: its key, its status and whether it answers. */
+final class Attendance {
+  private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
+
+  /**
+   * An excluded device is polled again after a restart or new plans, until it has failed this
+   * often.
+   */
+  private static final int MAX_FAULT_COUNT = 3;
+
+  private final CoordinatedRun run;
+  private final MemberStatus[] statuses;
+  private final Message.@Nullable Announcement[] announcements;
+  private final int[] keyIds;
+
+  /** The gateway that has polled each member last. Only that one forwards its poll requests. */
+  private final int[] pollingGateways;
+
+  private final long[] silentSinceNanos;
+  private final BitSet silentAgents = new BitSet();
+  private final BitSet promptAgents = new BitSet();
+
+  /** The members whose status is current, so that a roll call can skip them. */
+  private final BitSet settledAgents = new BitSet();
+
+  /** The joined members that could not take part in a move, and have not answered since. */
+  private final BitSet absentAgents = new BitSet();
+
+  private final Map<Integer, Integer> faultCounts = new TreeMap<>();
+
+  Attendance(CoordinatedRun run, int agentCount) {
+    this.run = run;
+    statuses = new MemberStatus[agentCount];
+    Arrays.fill(statuses, MemberStatus.UNKNOWN);
+    announcements = new Message.Announcement[agentCount];
+    keyIds = new int[agentCount];
+    pollingGateways = new int[agentCount];
+    silentSinceNanos = new long[agentCount];
+  }
+
+  /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
+  boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
+    boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
+    if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
+      return false;
+    }
+    pollingGateways[agent] = gateway;
+    settledAgents.clear(agent);
+    promptAgents.clear(agent);
+    if (!silentAgents.get(agent)) {
+      silentAgents.set(agent);
+      silentSinceNanos[agent] = nowNanos;
+    }
+    return !isFaulty(agent) || readmit(agent);
+  }
+
+  void recordReply(Message.RelayReply reply) {
+    for (Message.Announcement announcement : reply.announcements()) {
+      announcements[announcement.agent()] = announcement;
+      keyIds[announcement.agent()] = Party.computeKeyId(announcement.publicKey());
+    }
+    for (Message.AnswerGroup group : reply.answers()) {
+      for (int agent : group.agents()) {
+        recordAnswer(agent, group);
+      }
+    }
+    Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
+  }
+
+  /** Records that the root has accepted a join or a revision of {@code agent}. */
+  void recordJoin(int agent) {
+    statuses[agent] = isFaulty(agent) ? MemberStatus.FAULTY : MemberStatus.ACTIVE;
+  }
+
+  /** Makes the next roll call poll everyone, since a rollback may have changed any status. */
+  void unsettleAll() {
+    IntStream.range(0, statuses.length)
+        .filter(agent -> !isFaulty(agent))
+        .forEach(settledAgents::clear);
+  }
+
+  /** Stops polling {@code agent} and giving it roles. It stays counted at its working token. */
+  void excludeFaulty(int agent, String cause) {
+    if (!isFaulty(agent)) {
+      statuses[agent] = MemberStatus.FAULTY;
+      faultCounts.merge(agent, 1, Integer::sum);
+      LOG.warn("Run {} excludes the device of {}: {}", run.spec.id(), run.getAgentId(agent), cause);
+    }
+    settledAgents.set(agent);
+    pollingGateways[agent] = run.getGateway(agent);
+  }
+
+  boolean isFaulty(int agent) {
+    return statuses[agent] == MemberStatus.FAULTY;
+  }
+
+  IntStream streamFaulty() {
+    return faultCounts.keySet().stream().mapToInt(Integer::intValue).filter(this::isFaulty);
+  }
+
+  boolean isPrompt(int agent) {
+    return promptAgents.get(agent) && run.getGateway(agent) != Routes.NONE;
+  }
+
+  boolean canTakeRole(int agent) {
+    return keyIds[agent] != 0
+        && !isFaulty(agent)
+        && statuses[agent] != MemberStatus.REFUSING
+        && isReachable(agent, run.scheduler.getNanoTime());
+  }
+
+  int getKeyId(int agent) {
+    return keyIds[agent];
+  }
+
+  /** Requires that {@code agent} has announced a key, like {@link #getPowerLimitWatts}. */
+  Party getParty(int agent) {
+    return new Party(agent, Objects.requireNonNull(announcements[agent]).publicKey());
+  }
+
+  int getPowerLimitWatts(int agent) {
+    return Objects.requireNonNull(announcements[agent]).powerLimitWatts();
+  }
+
+  /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
+  Census takeCensus(
+      IterationKind kind, TokenTable tokens, int lateReplyCount, boolean canRetryJoin) {
+    long nowNanos = run.scheduler.getNanoTime();
+    int presentCount = 0;
+    int activeCount = 0;
+    int waitingCount = 0;
+    int returnedCount = 0;
+    for (int agent = 0; agent < statuses.length; agent++) {
+      MemberStatus status = statuses[agent];
+      boolean isReachable = isReachable(agent, nowNanos);
+      boolean isActive =
+          isReachable
+              && (status == MemberStatus.ACTIVE
+                  || status == MemberStatus.READY
+                  || status == MemberStatus.UNKNOWN);
+      presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
+      waitingCount +=
+          isReachable && (status == MemberStatus.READY || status == MemberStatus.JOINING) ? 1 : 0;
+      if (tokens.isJoined(agent) && isActive) {
+        activeCount++;
+        if (absentAgents.get(agent) && settledAgents.get(agent)) {
+          absentAgents.clear(agent);
+          returnedCount++;
+        }
+      } else if (tokens.isJoined(agent) && kind == IterationKind.MOVE && !isFaulty(agent)) {
+        absentAgents.set(agent);
+        settledAgents.set(agent, isReachable && settledAgents.get(agent));
+      }
+    }
+    return new Census(
+        presentCount,
+        tokens.countJoined(),
+        activeCount,
+        waitingCount,
+        returnedCount,
+        lateReplyCount,
+        canRetryJoin);
+  }
+
+  private void recordAnswer(int agent, Message.AnswerGroup group) {
+    silentAgents.clear(agent);
+    promptAgents.set(agent, group.isPrompt());
+    if (group.status() == MemberStatus.FAULTY) {
+      excludeFaulty(agent, "its secret is not the enrolled one, or its answer is malformed");
+    } else if (group.status() != MemberStatus.UNKNOWN && !isFaulty(agent)) {
+      statuses[agent] = group.status();
+      settledAgents.set(agent);
+    }
+  }
+
+  private boolean readmit(int agent) {
+    if (faultCounts.getOrDefault(agent, 0) < MAX_FAULT_COUNT) {
+      statuses[agent] = MemberStatus.UNKNOWN;
+    }
+    return !isFaulty(agent);
+  }
+
+  private boolean isReachable(int agent, long nowNanos) {
+    return run.getGateway(agent) != Routes.NONE
+        && (!silentAgents.get(agent)
+            || nowNanos - silentSinceNanos[agent] < Timeouts.MAX_LATENCY_NANOS);
+  }
+}

@@ -1,0 +1,17 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.List;
+import org.treeplan.protocol.message.CohortSum;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.privacy.SumSize;
+
+/**
+ * A cohort's masked sum whose every reply has been verified.
+ *
+ * @param countMasks per holder, the evidence for the mover count
+ */
+record Batch(CohortSum sum, List<Party> holders, long[] countMasks, SumSize size) {
+  static SumSize sumSizes(List<Batch> batches) {
+    return batches.stream().map(Batch::size).reduce(SumSize.EMPTY, SumSize::add);
+  }
+}

@@ -1,0 +1,137 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.ledger.ReplicaEnvironment;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.privacy.JoinCover;
+import org.treeplan.protocol.privacy.OpeningPolicy;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.CancellableScheduler;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.FailureDetector;
+import org.treeplan.protocol.timing.RootLease;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/** What the coordinator of one run keeps across epochs. Another replica can rebuild all of it. */
+final class CoordinatedRun {
+  /** The steps whose requests go to many roles at once. */
+  enum Step {
+    CHECK,
+    RELEASE,
+    COLLECT
+  }
+
+  private static final long RETRY_NANOS = 50_000_000;
+
+  final ReplicaEnvironment environment;
+  final CancellableScheduler scheduler;
+  final Routes routes;
+  final RunSpec spec;
+  final RosterPolicy rosterPolicy;
+  final OpeningPolicy openingPolicy;
+  final Attendance attendance;
+  final JoinCover joinCover;
+  final RootLease lease = new RootLease();
+  final ReplyValidity replyValidity = new ReplyValidity();
+
+  /** The roster index of the latest root. */
+  int root = -1;
+
+  private final int[] hosts;
+  private final Map<Step, FailureDetector> detectors = new EnumMap<>(Step.class);
+  private long lastRequestId;
+
+  CoordinatedRun(ReplicaEnvironment environment, Routes routes, RunSpec spec) {
+    this.environment = environment;
+    this.routes = routes;
+    this.spec = spec;
+    scheduler = new CancellableScheduler(environment.scheduler());
+    RosterIndex roster = getState().createRosterIndex(spec.roster());
+    rosterPolicy = new RosterPolicy(roster, spec.request().tree());
+    openingPolicy = spec.request().tree().toOpeningPolicy();
+    hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
+    attendance = new Attendance(this, hosts.length);
+    joinCover = new JoinCover(openingPolicy);
+    for (Step step : Step.values()) {
+      detectors.put(step, new FailureDetector(scheduler::getNanoTime));
+    }
+    // An answer to an earlier coordinator must match no request of this one.
+    lastRequestId = scheduler.getNanoTime();
+  }
+
+  LedgerState getState() {
+    return environment.ledger().getLocalState();
+  }
+
+  int getHost(int agent) {
+    return hosts[agent];
+  }
+
+  int getGateway(int agent) {
+    return routes.getGateway(hosts[agent]);
+  }
+
+  String getAgentId(int agent) {
+    return getState().readRegistry(registry -> registry.getAgent(getAgentNumber(agent)).id());
+  }
+
+  int getAgentNumber(int agent) {
+    return rosterPolicy.roster().getAgentNumber(agent);
+  }
+
+  FailureDetector getDetector(Step step) {
+    return Objects.requireNonNull(detectors.get(step));
+  }
+
+  /** Returns whether the detector of any step gives {@code verdict} on {@code agent}. */
+  boolean hasVerdict(int agent, BiPredicate<FailureDetector, Integer> verdict) {
+    return detectors.values().stream().anyMatch(detector -> verdict.test(detector, agent));
+  }
+
+  long allocateRequestId() {
+    return ++lastRequestId;
+  }
+
+  /** Sends {@code request} through its agent's gateway, and returns whether there is one. */
+  boolean sendRequest(Call.RoleRequest request) {
+    int gateway = getGateway(request.agent());
+    if (gateway != Routes.NONE) {
+      environment.network().send(gateway, new Message.Forwarded(hosts[request.agent()], request));
+    }
+    return gateway != Routes.NONE;
+  }
+
+  /** Repeats a ledger call until it has an outcome, which is handled on {@code callbacks}. */
+  <T> void callLedger(
+      Scheduler callbacks,
+      Function<Ledger, CompletableFuture<T>> call,
+      Consumer<T> onResult,
+      Consumer<RefusedException> onRefused) {
+    var unused =
+        call.apply(environment.ledger())
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure == null) {
+                    callbacks.execute(() -> onResult.accept(result));
+                  } else if (failure.getCause() instanceof RefusedException refusal
+                      && refusal.getReason() != RefusedException.Reason.UNAVAILABLE) {
+                    callbacks.execute(() -> onRefused.accept(refusal));
+                  } else {
+                    Runnable retry = () -> callLedger(callbacks, call, onResult, onRefused);
+                    callbacks.execute(() -> callbacks.schedule(RETRY_NANOS, retry));
+                  }
+                });
+  }
+}

@@ -1,0 +1,74 @@
+package org.treeplan.protocol.coordinator;
+
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.Order;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.timing.Timeouts;
+
+/** Decides whether a root's decision is well-formed and within its authority. */
+final class DecisionChecker {
+  private static final int MAX_CHECKPOINT_BYTES = 16 << 20;
+
+  private DecisionChecker() {}
+
+  /** {@code task} is what the root has answered, and {@code hasRounds} whether round 0 exists. */
+  static boolean isValid(
+      RunSpec spec, RoleTask.Decide task, boolean hasRounds, RoleResult.Decision decision) {
+    if (decision
+        .round()
+        .filter(round -> round.checkpoint().length > MAX_CHECKPOINT_BYTES)
+        .isPresent()) {
+      return false;
+    }
+    // Before round 0, the only sum is that of the joins, and it is committed at once.
+    boolean changesTotal = decision.round().isPresent() || decision.approvedPools().length > 0;
+    return switch (decision.action()) {
+      case RELOAD ->
+          task.baseline().isEmpty()
+              && (hasRounds
+                  || (decision.round().isPresent() && decision.approvedPools().length > 0));
+      case FINALIZE -> hasRounds && spec.request().finalizeWhenConverged();
+      case ITERATE ->
+          (hasRounds || !changesTotal)
+              && decision
+                  .order()
+                  .filter(order -> isValid(spec, task, hasRounds, order))
+                  .isPresent();
+    };
+  }
+
+  private static boolean isValid(
+      RunSpec spec, RoleTask.Decide task, boolean hasRounds, Order order) {
+    boolean isDue =
+        switch (order.kind()) {
+          case ROLL_CALL -> true;
+          case DRY_RUN -> !hasRounds;
+          case JOIN ->
+              hasRounds || spec.canStart(task.millisUntilStart(), task.census().waitingCount());
+          case MOVE -> hasRounds;
+        };
+    RunRequest request = spec.request();
+    return isDue
+        && isInRange(order.waitNanos(), Timeouts.MAX_LATENCY_NANOS)
+        && isInRange(order.delayNanos(), Timeouts.IDLE_INTERVAL_NANOS)
+        && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())
+        && order
+            .signal()
+            .map(signal -> hasSlotCount(signal, request.getSlotCount()))
+            .orElse(!hasRounds);
+  }
+
+  private static boolean hasSlotCount(Signal signal, int slotCount) {
+    return signal.total().length == Aggregate.getWidth(slotCount)
+        && signal.forecast().length == slotCount
+        && (signal.boundWeights().length == 0 || signal.boundWeights().length == slotCount);
+  }
+
+  private static boolean isInRange(long nanos, long maxNanos) {
+    return nanos >= 0 && nanos <= maxNanos;
+  }
+}

@@ -1,0 +1,275 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.core.optimize.Approver;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.ledger.RunHead;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.CohortSum;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Order;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.runtime.CancellableScheduler;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * The coordinator's work for one root: it runs the root's orders, and keeps the tokens that belong
+ * to the root's working total. Total and tokens change only together, by whole approved pools.
+ */
+final class Epoch {
+  private static final Logger LOG = LoggerFactory.getLogger(Epoch.class);
+  private static final int SENDS_PER_LEASE = 3;
+
+  private final CoordinatedRun run;
+  private final CancellableScheduler scheduler;
+  private final SignedGrant grant;
+  private final Party root;
+  private final RoleCalls calls;
+  private final Committer committer;
+  private final JoinGate joinGate;
+  private final HealthReporter health;
+  private final Runnable onEnded;
+  private Layout layout;
+  private TokenTable tokens = TokenTable.create(0);
+  private boolean hasRounds;
+  private long lastId;
+  private @Nullable Iteration iteration;
+  private Call.@Nullable RoleRequest pendingDecision;
+
+  Epoch(
+      CoordinatedRun run,
+      RootElection.Result elected,
+      Layout layout,
+      HealthReporter health,
+      Runnable onEnded) {
+    this.run = run;
+    this.layout = layout;
+    this.health = health;
+    this.onEnded = onEnded;
+    grant = elected.grant();
+    root = elected.root();
+    scheduler = new CancellableScheduler(run.scheduler);
+    calls = new RoleCalls(run, scheduler, grant);
+    committer = new Committer(run, scheduler, grant.grant().epoch(), this::handleRefusal);
+    joinGate = new JoinGate(run, committer, elected.head().mayHaveOpenedJoins());
+    lastId = (long) grant.grant().epoch() << Integer.SIZE;
+  }
+
+  /** Continues from the committed state {@code head}. */
+  void load(RunHead head) {
+    tokens = head.tokens().copy();
+    hasRounds = head.baseline().isRound();
+    committer.setBase(head);
+    iteration = null;
+    run.attendance.unsettleAll();
+    askRoot(
+        Optional.of(head.baseline()),
+        run.attendance.takeCensus(IterationKind.ROLL_CALL, tokens, 0, false),
+        Optional.empty());
+  }
+
+  Layout getLayout() {
+    return layout;
+  }
+
+  void receiveReply(int gateway, Message.RelayReply reply) {
+    if (iteration != null && !scheduler.isCancelled()) {
+      iteration.receiveReply(gateway, reply);
+    }
+  }
+
+  void receiveResponse(int host, Call.RoleResponse response) {
+    if (!scheduler.isCancelled()) {
+      calls.receiveResponse(host, response);
+    }
+  }
+
+  private void askRoot(
+      Optional<RoleTask.Baseline> baseline, Census census, Optional<RoleTask.Collect> sums) {
+    long nowMillis = run.environment.wallClockMillis().getAsLong();
+    RoleTask.Decide task =
+        new RoleTask.Decide(
+            baseline,
+            census,
+            sums,
+            run.spec.getStartAtMillis() - nowMillis,
+            run.spec.getFinalizeAtMillis() - nowMillis);
+    boolean isSearching = hasRounds && sums.isPresent();
+    long sentNanos = scheduler.getNanoTime();
+    pendingDecision =
+        calls.createRequest(
+            root,
+            task,
+            result -> {
+              pendingDecision = null;
+              run.lease.getTimeout(isSearching).recordDuration(scheduler.getNanoTime() - sentNanos);
+              handleResult(task, result);
+            });
+    sendUntilAnswered(pendingDecision, isSearching, SENDS_PER_LEASE);
+  }
+
+  private void sendUntilAnswered(
+      Call.RoleRequest request, boolean isSearching, int remainingSends) {
+    if (pendingDecision == null || pendingDecision.id() != request.id()) {
+      return;
+    }
+    if (remainingSends == 0) {
+      run.lease.getTimeout(isSearching).recordExpiry();
+      end("its lease has expired");
+    } else if (run.sendRequest(request)) {
+      scheduler.schedule(
+          run.lease.getNanos(isSearching) / SENDS_PER_LEASE,
+          () -> sendUntilAnswered(request, isSearching, remainingSends - 1));
+    } else {
+      end("it is disconnected");
+    }
+  }
+
+  private void handleResult(RoleTask.Decide task, RoleResult result) {
+    if (!(result instanceof RoleResult.Decision decision)
+        || run.attendance.isFaulty(root.agent())) {
+      end("it has restarted or is faulty");
+      return;
+    }
+    List<Pool> approved =
+        Arrays.stream(decision.approvedPools())
+            .distinct()
+            .mapToObj(
+                pool -> Optional.ofNullable(iteration).flatMap(last -> last.findOpenedPool(pool)))
+            .flatMap(Optional::stream)
+            .toList();
+    if (approved.size() < decision.approvedPools().length
+        || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)) {
+      run.environment.drops().recordDrop(DropReason.MALFORMED);
+      run.attendance.excludeFaulty(root.agent(), "its decision as the root is invalid");
+      end("it is faulty");
+      return;
+    }
+    approved.forEach(pool -> pool.batches().forEach(batch -> replaceTokens(batch.sum())));
+    decision.round().ifPresent(this::commitRound);
+    health.recordDecision(task.census(), decision.status(), committer.countCommittedJoins());
+    switch (decision.action()) {
+      case ITERATE -> {
+        Order order = decision.order().orElseThrow();
+        scheduler.schedule(order.delayNanos(), () -> startIteration(order, task.census()));
+      }
+      case RELOAD -> committer.whenIdle(this::reload);
+      case FINALIZE -> committer.finalizeRun();
+    }
+  }
+
+  private void replaceTokens(CohortSum sum) {
+    for (int row = 0; row < sum.agents().length; row++) {
+      int agent = sum.agents()[row];
+      Token token = sum.tokens().get(row);
+      if (token.hasOtherPlansThan(tokens.get(agent))) {
+        run.attendance.recordJoin(agent);
+      }
+      tokens.set(agent, token);
+    }
+  }
+
+  private void commitRound(RoundProposal round) {
+    if (hasRounds) {
+      committer.commitRound(++lastId, round, tokens);
+    } else {
+      committer.commitJoins(round, tokens);
+    }
+  }
+
+  private void reload() {
+    run.callLedger(
+        scheduler,
+        ledger -> ledger.read(state -> state.getHead(run.spec.key())),
+        this::load,
+        this::handleRefusal);
+  }
+
+  private void startIteration(Order order, Census census) {
+    if (order.redraws() || layout.needsRedraw()) {
+      layout =
+          new Layout(
+              run,
+              grant.grant().createPlacement(run.rosterPolicy),
+              new Message.LayoutState(layout.getNumber() + 1, 0, new int[0]));
+    }
+    Poll poll =
+        new Poll(
+            grant,
+            ++lastId,
+            order.kind(),
+            layout.getNumber(),
+            hasRounds,
+            order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
+            order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds, census) : 0);
+    IterationContext context =
+        new IterationContext(
+            run,
+            scheduler,
+            calls,
+            layout,
+            tokens,
+            poll,
+            run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()));
+    long startNanos = scheduler.getNanoTime();
+    iteration =
+        new Iteration(
+            context,
+            new ReportTree(context, order.signal(), root),
+            joinGate,
+            hasRounds ? census.activeCount() + census.waitingCount() : 0,
+            () -> finishIteration(scheduler.getNanoTime() - startNanos));
+    iteration.start();
+  }
+
+  private void finishIteration(long durationNanos) {
+    Iteration finished = Objects.requireNonNull(iteration);
+    if (finished.hasOpenedDelta()) {
+      layout.recordOpening();
+    }
+    Census census =
+        run.attendance.takeCensus(
+            finished.getKind(), tokens, finished.getLateReplyCount(), joinGate.canRetry());
+    health.recordIteration(finished, durationNanos);
+    LOG.debug(
+        "{} {}/{} took {} us and released {} cohorts: {}",
+        finished.getKind(),
+        grant.grant().epoch(),
+        (int) lastId,
+        durationNanos / 1000,
+        finished.countReleasedCohorts(),
+        census);
+    askRoot(Optional.empty(), census, finished.findRootTask());
+  }
+
+  private void handleRefusal(RefusedException refusal) {
+    if (refusal.getReason() == RefusedException.Reason.INVALID) {
+      run.environment.drops().recordDrop(DropReason.CHECKSUM);
+      run.attendance.excludeFaulty(
+          root.agent(), "the ledger refused its round: " + refusal.getMessage());
+    }
+    end(refusal.getMessage());
+  }
+
+  private void end(String cause) {
+    LOG.info(
+        "Run {} replaces the root of epoch {}: {}", run.spec.id(), grant.grant().epoch(), cause);
+    scheduler.cancel();
+    onEnded.run();
+  }
+}

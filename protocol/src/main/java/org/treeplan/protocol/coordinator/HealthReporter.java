@@ -1,0 +1,55 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.Optional;
+import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.topology.CohortTree;
+
+/** Assembles the {@link TreeHealth} of a run from what its epochs observe. */
+final class HealthReporter {
+  private final CoordinatedRun run;
+  private RoleResult.SearchStatus status = new RoleResult.SearchStatus(0, false, false);
+  private int activeCount;
+  private int waitingCount;
+  private int releasedCohortCount = Integer.MAX_VALUE;
+  private long iterationNanos;
+
+  HealthReporter(CoordinatedRun run) {
+    this.run = run;
+  }
+
+  void recordDecision(Census census, RoleResult.SearchStatus rootStatus, int committedJoinCount) {
+    status = rootStatus;
+    activeCount = census.activeCount();
+    waitingCount = Math.max(0, census.waitingCount() + census.joinedCount() - committedJoinCount);
+  }
+
+  void recordIteration(Iteration iteration, long durationNanos) {
+    if (iteration.getKind() == IterationKind.MOVE || iteration.getKind() == IterationKind.DRY_RUN) {
+      releasedCohortCount = iteration.countReleasedCohorts();
+      iterationNanos = durationNanos;
+    }
+  }
+
+  TreeHealth createHealth(Layout layout) {
+    CohortTree tree = layout.getTree();
+    return new TreeHealth(
+        run.getAgentNumber(run.root),
+        tree.getChildren(0).stream()
+            .mapToObj(layout::chooseCollector)
+            .flatMap(Optional::stream)
+            .mapToInt(collector -> run.getAgentNumber(collector.agent()))
+            .toArray(),
+        tree.getCohortCount(),
+        Math.max(0, tree.getCohortCount() - releasedCohortCount),
+        activeCount,
+        waitingCount,
+        iterationNanos / 1000,
+        status.iterationCount(),
+        status.isIdle(),
+        status.hasRejectedJoins(),
+        run.attendance.streamFaulty().map(run::getAgentNumber).toArray());
+  }
+}

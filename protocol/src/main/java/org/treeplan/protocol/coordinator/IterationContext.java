@@ -1,0 +1,75 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * What all steps of one iteration share.
+ *
+ * @param scheduler is cancelled when the epoch ends
+ * @param tokens the working tokens, which do not change during the iteration
+ */
+record IterationContext(
+    CoordinatedRun run,
+    Scheduler scheduler,
+    RoleCalls calls,
+    Layout layout,
+    TokenTable tokens,
+    Poll poll,
+    Message.RelayRules rules) {
+  Scope createScope(int cohort) {
+    return new Scope(poll.iteration(), poll.layout(), cohort);
+  }
+
+  <T extends RoleResult> void callAll(
+      CoordinatedRun.Step step,
+      List<RoleCalls.Assignment> assignments,
+      Class<T> resultType,
+      Consumer<List<Optional<T>>> onResults) {
+    calls.callAll(step, assignments, resultType, rules.waitNanos(), onResults);
+  }
+
+  /**
+   * Gives each holder of each item's team a task, and passes an item to {@code onAnswered} only if
+   * all its holders have answered.
+   */
+  <I, T extends RoleResult> void callTeams(
+      CoordinatedRun.Step step,
+      List<I> items,
+      BiFunction<I, Integer, RoleCalls.Assignment> assignSide,
+      Class<T> resultType,
+      BiConsumer<I, List<T>> onAnswered,
+      Runnable onFinished) {
+    int sideCount = run.rosterPolicy.getHolderCount();
+    callAll(
+        step,
+        items.stream()
+            .flatMap(
+                item ->
+                    IntStream.range(0, sideCount).mapToObj(side -> assignSide.apply(item, side)))
+            .toList(),
+        resultType,
+        results -> {
+          for (int index = 0; index < items.size(); index++) {
+            List<T> answers =
+                results.subList(index * sideCount, (index + 1) * sideCount).stream()
+                    .flatMap(Optional::stream)
+                    .toList();
+            if (answers.size() == sideCount) {
+              onAnswered.accept(items.get(index), answers);
+            }
+          }
+          onFinished.run();
+        });
+  }
+}

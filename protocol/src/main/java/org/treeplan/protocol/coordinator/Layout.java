@@ -1,0 +1,207 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.timing.FailureDetector;
+import org.treeplan.protocol.topology.CohortTree;
+import org.treeplan.protocol.topology.Role;
+import org.treeplan.protocol.topology.RoleDraw;
+import org.treeplan.protocol.topology.Topology;
+
+/** One draw of the cohorts, and the agents that currently have its roles. */
+final class Layout {
+  private static final int VACANT = -1;
+  private static final int UNFIT = Integer.MAX_VALUE;
+
+  /** After this many replacements, a cohort waits for a holder that is only slow in its role. */
+  private static final int MAX_OPTIONAL_REPLACEMENTS = 2;
+
+  /** One holder of one cohort. */
+  static final class Seat {
+    private int agent = VACANT;
+    private int keyId;
+
+    /** By member offset, the key that the holder is known to have. */
+    private int[] deliveredKeyIds = {};
+
+    int[] getDeliveredKeyIds() {
+      return deliveredKeyIds;
+    }
+  }
+
+  private final CoordinatedRun run;
+  private final int number;
+  private final Topology topology;
+  private final int[][] members;
+  private final int[] offsets;
+  private final List<List<Seat>> seats;
+  private final int[] seatCountsByAgent;
+  private final int[] replacementCounts;
+  private int openingCount;
+
+  Layout(CoordinatedRun run, RoleDraw placement, Message.LayoutState state) {
+    this.run = run;
+    number = state.number();
+    openingCount = state.openingCount();
+    topology = new Topology(placement, run.spec.request().tree(), number);
+    members =
+        IntStream.range(0, getTree().getCohortCount())
+            .mapToObj(topology::getMembers)
+            .toArray(int[][]::new);
+    offsets = new int[placement.roster().getSize()];
+    for (int[] agents : members) {
+      IntStream.range(0, agents.length).forEach(offset -> offsets[agents[offset]] = offset);
+    }
+    seatCountsByAgent = new int[offsets.length];
+    replacementCounts = new int[members.length];
+    int holderCount = run.rosterPolicy.getHolderCount();
+    seats =
+        Stream.generate(() -> Stream.generate(Seat::new).limit(holderCount).toList())
+            .limit(members.length)
+            .toList();
+    for (int index = 0; index < state.holders().length; index++) {
+      assignSeat(seats.get(index / holderCount).get(index % holderCount), state.holders()[index]);
+    }
+  }
+
+  Message.LayoutState getState() {
+    return new Message.LayoutState(
+        number,
+        openingCount,
+        seats.stream().flatMap(List::stream).mapToInt(seat -> seat.agent).toArray());
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  CohortTree getTree() {
+    return topology.getTree();
+  }
+
+  int[] getMembers(int cohort) {
+    return members[cohort];
+  }
+
+  int getOffset(int agent) {
+    return offsets[agent];
+  }
+
+  Seat getSeat(int cohort, int side) {
+    return seats.get(cohort).get(side);
+  }
+
+  void recordOpening() {
+    openingCount++;
+  }
+
+  boolean needsRedraw() {
+    return run.openingPolicy.needsRedraw(openingCount, members[0].length);
+  }
+
+  /**
+   * Replaces a cohort's failed holders one by one. Returns its team, or none if that is incomplete.
+   */
+  List<Party> prepareHolders(int cohort) {
+    List<Party> team = new ArrayList<>();
+    for (Seat seat : seats.get(cohort)) {
+      if (seat.agent == VACANT || needsReplacement(cohort, seat.agent)) {
+        fillSeat(cohort, seat);
+      }
+      if (seat.agent == VACANT) {
+        continue;
+      }
+      int keyId = run.attendance.getKeyId(seat.agent);
+      if (keyId != seat.keyId) {
+        seat.keyId = keyId;
+        seat.deliveredKeyIds = new int[members[cohort].length];
+      }
+      if (keyId == 0) {
+        run.getDetector(CoordinatedRun.Step.CHECK)
+            .recordMiss(seat.agent, run.scheduler.getNanoTime());
+      } else {
+        team.add(run.attendance.getParty(seat.agent));
+      }
+    }
+    return team.size() == seats.get(cohort).size() ? team : List.of();
+  }
+
+  /** Returns the best candidate as of the latest poll. A collector is chosen anew each time. */
+  Optional<Party> chooseCollector(int cohort) {
+    int agent = findFittest(topology.streamCandidates(Role.COLLECTOR, cohort), UNFIT);
+    return agent == VACANT ? Optional.empty() : Optional.of(run.attendance.getParty(agent));
+  }
+
+  /**
+   * Returns 0 for an agent that is prompt and has no role, and more for a worse choice. A holder
+   * that also opened sums could misreport the mover count to its own advantage.
+   */
+  int computeRank(int agent) {
+    if (!run.attendance.canTakeRole(agent)) {
+      return UNFIT;
+    }
+    return (run.hasVerdict(agent, FailureDetector::isSuspected) ? 4 : 0)
+        + (run.attendance.isPrompt(agent) ? 0 : 2)
+        + (seatCountsByAgent[agent] > 0 || agent == run.root ? 1 : 0);
+  }
+
+  private boolean needsReplacement(int cohort, int holder) {
+    return run.attendance.isFaulty(holder)
+        || run.hasVerdict(holder, FailureDetector::isGone)
+        || (run.hasVerdict(holder, FailureDetector::hasFailed)
+            && (!run.attendance.isPrompt(holder)
+                || replacementCounts[cohort] < MAX_OPTIONAL_REPLACEMENTS));
+  }
+
+  private void fillSeat(int cohort, Seat seat) {
+    Set<Integer> occupiedHosts =
+        seats.get(cohort).stream()
+            .filter(other -> !other.equals(seat) && other.agent != VACANT)
+            .map(other -> run.getHost(other.agent))
+            .collect(Collectors.toSet());
+    int agent =
+        findFittest(
+            topology
+                .streamCandidates(Role.HOLDER, cohort)
+                .filter(candidate -> !occupiedHosts.contains(run.getHost(candidate))),
+            seat.agent == VACANT ? UNFIT : computeRank(seat.agent));
+    if (agent != VACANT) {
+      replacementCounts[cohort] += seat.agent == VACANT ? 0 : 1;
+      assignSeat(seat, agent);
+    }
+  }
+
+  private void assignSeat(Seat seat, int agent) {
+    if (seat.agent != VACANT) {
+      seatCountsByAgent[seat.agent]--;
+    }
+    if (agent != VACANT) {
+      seatCountsByAgent[agent]++;
+    }
+    seat.agent = agent;
+  }
+
+  /**
+   * Returns the first candidate with the lowest rank below {@code rankLimit}, or {@link #VACANT}.
+   */
+  private int findFittest(IntStream candidates, int rankLimit) {
+    int best = VACANT;
+    int bestRank = rankLimit;
+    for (var iterator = candidates.iterator(); bestRank > 0 && iterator.hasNext(); ) {
+      int candidate = iterator.nextInt();
+      int rank = computeRank(candidate);
+      if (rank < bestRank) {
+        best = candidate;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+}

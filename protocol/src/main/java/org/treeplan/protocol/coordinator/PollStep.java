@@ -1,0 +1,162 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.CohortSum;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.token.TokenTable;
+
+/** Polls some cohorts through all gateways, and adds up each cohort's partial sums. */
+final class PollStep {
+  private static final long TICK_NANOS = 50_000_000;
+  private static final long FIRST_RESEND_NANOS = 500_000_000;
+
+  /** The masked sum of a whole cohort, and the holders that its members were told. */
+  record Result(CohortSum sum, List<Party> holders) {}
+
+  private final IterationContext context;
+  private final CoordinatedRun run;
+  private final int wave;
+  private final Consumer<List<Result>> onFinished;
+  private final long startNanos;
+  private final Map<Integer, List<Party>> holdersByCohort = new HashMap<>();
+  private final Map<Integer, Message.RelayPoll> pendingByGateway = new TreeMap<>();
+  private final Map<Integer, List<CohortSum>> partsByCohort = new TreeMap<>();
+  private long resendAfterNanos = FIRST_RESEND_NANOS;
+  private boolean isFinished;
+
+  PollStep(IterationContext context, int wave, Consumer<List<Result>> onFinished) {
+    this.context = context;
+    this.wave = wave;
+    this.onFinished = onFinished;
+    run = context.run();
+    startNanos = context.scheduler().getNanoTime();
+  }
+
+  /** Sends the polls. Each member is in that of one gateway, so no reply can count twice. */
+  void start(int[] cohorts, Map<Integer, long[]> feedbackByCohort) {
+    int[] gateways = run.routes.listGateways();
+    List<List<CohortPoll>> polls =
+        Stream.<List<CohortPoll>>generate(ArrayList::new).limit(gateways.length).toList();
+    for (int cohort : cohorts) {
+      addPolls(cohort, feedbackByCohort.getOrDefault(cohort, new long[0]), gateways, polls);
+    }
+    for (int index = 0; index < gateways.length; index++) {
+      int[] agents =
+          polls.get(index).stream().flatMapToInt(poll -> Arrays.stream(poll.agents())).toArray();
+      pendingByGateway.put(
+          gateways[index],
+          new Message.RelayPoll(
+              context.poll(),
+              wave,
+              polls.get(index),
+              Arrays.stream(agents).map(run::getHost).toArray(),
+              Arrays.stream(agents).map(run.attendance::getKeyId).toArray(),
+              context.rules()));
+    }
+    pendingByGateway.forEach(run.environment.network()::send);
+    context.scheduler().schedule(TICK_NANOS, this::checkGateways);
+  }
+
+  void receiveReply(int gateway, Message.RelayReply reply) {
+    if (run.environment
+        .drops()
+        .check(
+            reply.iteration() == context.poll().iteration()
+                && reply.wave() == wave
+                && pendingByGateway.remove(gateway) != null,
+            DropReason.OUT_OF_TURN)) {
+      run.attendance.recordReply(reply);
+      reply
+          .sums()
+          .forEach(
+              sum ->
+                  partsByCohort
+                      .computeIfAbsent(sum.cohort(), unused -> new ArrayList<>())
+                      .add(sum));
+      finishIfComplete();
+    }
+  }
+
+  private void addPolls(int cohort, long[] feedback, int[] gateways, List<List<CohortPoll>> polls) {
+    Poll poll = context.poll();
+    List<Party> holders =
+        poll.kind() == IterationKind.ROLL_CALL && !poll.hasRounds()
+            ? List.of()
+            : context.layout().prepareHolders(cohort);
+    holdersByCohort.put(cohort, holders);
+    List<IntStream.Builder> agentsByGateway =
+        Stream.generate(IntStream::builder).limit(gateways.length).toList();
+    for (int agent : context.layout().getMembers(cohort)) {
+      int gateway = run.getGateway(agent);
+      if (gateway != Routes.NONE
+          && run.attendance.beginPoll(agent, gateway, poll.kind(), startNanos)) {
+        agentsByGateway.get(Arrays.binarySearch(gateways, gateway)).add(agent);
+      }
+    }
+    for (int index = 0; index < gateways.length; index++) {
+      int[] agents = agentsByGateway.get(index).build().toArray();
+      if (agents.length > 0) {
+        polls
+            .get(index)
+            .add(
+                new CohortPoll(cohort, holders, feedback, agents, context.tokens().select(agents)));
+      }
+    }
+  }
+
+  /** A relay bounds its own wait, so it is awaited for as long as it is up. */
+  private void checkGateways() {
+    pendingByGateway.keySet().removeIf(gateway -> !run.routes.hasHosts(gateway));
+    finishIfComplete();
+    if (!isFinished) {
+      if (context.scheduler().getNanoTime() - startNanos >= resendAfterNanos) {
+        resendAfterNanos += Math.min(resendAfterNanos, Timeouts.MAX_LATENCY_NANOS / 4);
+        pendingByGateway.forEach(run.environment.network()::send);
+      }
+      context.scheduler().schedule(TICK_NANOS, this::checkGateways);
+    }
+  }
+
+  private void finishIfComplete() {
+    if (pendingByGateway.isEmpty() && !isFinished) {
+      isFinished = true;
+      onFinished.accept(partsByCohort.values().stream().map(this::mergeParts).toList());
+    }
+  }
+
+  private Result mergeParts(List<CohortSum> parts) {
+    int count = parts.stream().mapToInt(part -> part.agents().length).sum();
+    CohortSum merged =
+        new CohortSum(
+            parts.get(0).cohort(),
+            new int[count],
+            TokenTable.create(count),
+            new long[count],
+            Aggregate.sum(parts.stream().map(CohortSum::words).toList()));
+    int row = 0;
+    for (CohortSum part : parts) {
+      for (int index = 0; index < part.agents().length; index++, row++) {
+        merged.agents()[row] = part.agents()[index];
+        merged.tokens().set(row, part.tokens().get(index));
+        merged.residuals()[row] = part.residuals()[index];
+      }
+    }
+    return new Result(merged, Objects.requireNonNull(holdersByCohort.get(merged.cohort())));
+  }
+}

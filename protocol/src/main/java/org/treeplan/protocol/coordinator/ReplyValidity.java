@@ -1,0 +1,40 @@
+package org.treeplan.protocol.coordinator;
+
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.run.RunRequest;
+
+/** Decides which of the late replies that the relays keep may still be summed. */
+final class ReplyValidity {
+  private @Nullable Poll previous;
+  private long firstValidIteration;
+  private long releasedJoinIteration;
+
+  void recordJoinRelease(long iteration) {
+    releasedJoinIteration = iteration;
+  }
+
+  /** Returns the rules of the next iteration. */
+  Message.RelayRules createRules(RunRequest request, Poll poll, long waitNanos) {
+    // An iteration that awaits everyone does so to get all regrets at the same prices.
+    boolean needsFreshReplies =
+        waitNanos > 0 && poll.signal().isPresent() && poll.kind() != IterationKind.DRY_RUN;
+    if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
+      firstValidIteration = poll.iteration();
+    }
+    previous = poll;
+    return new Message.RelayRules(
+        request.getSlotCount(),
+        firstValidIteration,
+        releasedJoinIteration,
+        request.tree().closeFraction(),
+        waitNanos);
+  }
+
+  private static boolean haveEquivalentReplies(Poll first, Poll second) {
+    return (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
+        && (first.hasRounds() || first.coverShare() == second.coverShare());
+  }
+}

@@ -1,0 +1,156 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.token.LinearChecksum;
+import org.treeplan.protocol.topology.CohortTree;
+
+/** Carries one iteration's pools and sealed reports up the tree of collectors. */
+final class ReportTree {
+  /** The input that has reached one collector. */
+  private record Node(
+      List<RoleTask.MaskedPool> pools,
+      List<Sealed> reports,
+      List<RoleTask.PoolChecksum> checksums) {}
+
+  private final IterationContext context;
+  private final CohortTree tree;
+  private final Optional<Signal> signal;
+  private final Map<Integer, Optional<Party>> collectors = new HashMap<>();
+  private final Map<Integer, Node> nodes = new TreeMap<>();
+
+  ReportTree(IterationContext context, Optional<Signal> signal, Party root) {
+    this.context = context;
+    this.signal = signal;
+    tree = context.layout().getTree();
+    collectors.put(0, Optional.of(root));
+  }
+
+  Optional<Party> findCollector(int cohort) {
+    return collectors.computeIfAbsent(cohort, context.layout()::chooseCollector);
+  }
+
+  /** Adds a released pool, less the standard profiles that its joins replace. */
+  void addPool(Pool pool, long[] replacedProfiles) {
+    long[] words =
+        Aggregate.sum(pool.batches().stream().map(batch -> batch.sum().words()).toList());
+    Node node = getNode(pool.node());
+    if (pool.opensDelta()) {
+      long checksum = -LinearChecksum.compute(replacedProfiles);
+      for (Batch batch : pool.batches()) {
+        checksum +=
+            batch.sum().tokens().sumBlindedChecksums()
+                - context.tokens().select(batch.sum().agents()).sumBlindedChecksums();
+      }
+      IntStream.range(0, replacedProfiles.length)
+          .forEach(slot -> words[slot] -= replacedProfiles[slot]);
+      node.checksums().add(new RoleTask.PoolChecksum(pool.getNumber(), checksum));
+    } else {
+      ReplyLayout.clearDeltaSection(words);
+    }
+    int memberCount = pool.batches().stream().mapToInt(batch -> batch.sum().agents().length).sum();
+    node.pools().add(new RoleTask.MaskedPool(pool.getNumber(), words, memberCount, pool.masks()));
+  }
+
+  /** Asks the collectors at {@code height} for the approved change of their subtrees. */
+  void requestFeedback(int height, Consumer<Map<Integer, long[]>> onFinished) {
+    Map<Integer, long[]> feedback = new HashMap<>();
+    callCollectors(
+        streamNodes(height).toList(),
+        cohort -> Optional.empty(),
+        RoleResult.Feedback.class,
+        (cohort, result) -> {
+          if (result.delta().length == Aggregate.getWidth(context.rules().slotCount())) {
+            feedback.put(cohort, result.delta());
+          }
+        },
+        () -> onFinished.accept(feedback));
+  }
+
+  /** Passes the reports of the collectors at {@code height} to their parents. */
+  void requestReports(int height, Runnable onFinished) {
+    IntFunction<Optional<Party>> findParent = cohort -> findCollector(tree.getParent(cohort));
+    callCollectors(
+        streamNodes(height)
+            .filter(cohort -> cohort != 0 && findParent.apply(cohort).isPresent())
+            .toList(),
+        findParent,
+        RoleResult.SealedOutput.class,
+        (cohort, output) -> {
+          Node parent = getNode(tree.getParent(cohort));
+          parent
+              .reports()
+              .add(
+                  new Sealed(
+                      findCollector(cohort).orElseThrow().agent(), cohort, output.ciphertext()));
+          parent.checksums().addAll(getNode(cohort).checksums());
+        },
+        onFinished);
+  }
+
+  Optional<RoleTask.Collect> findRootTask() {
+    return nodes.containsKey(0) ? Optional.of(createTask(0, Optional.empty())) : Optional.empty();
+  }
+
+  private <T extends RoleResult> void callCollectors(
+      List<Integer> cohorts,
+      IntFunction<Optional<Party>> findRecipient,
+      Class<T> resultType,
+      BiConsumer<Integer, T> onResult,
+      Runnable onFinished) {
+    context.callAll(
+        CoordinatedRun.Step.COLLECT,
+        cohorts.stream()
+            .map(
+                cohort ->
+                    new RoleCalls.Assignment(
+                        findCollector(cohort).orElseThrow(),
+                        createTask(cohort, findRecipient.apply(cohort))))
+            .toList(),
+        resultType,
+        results -> {
+          for (int index = 0; index < cohorts.size(); index++) {
+            int cohort = cohorts.get(index);
+            results.get(index).ifPresent(result -> onResult.accept(cohort, result));
+          }
+          onFinished.run();
+        });
+  }
+
+  private Stream<Integer> streamNodes(int height) {
+    return nodes.keySet().stream().filter(cohort -> tree.getHeight(cohort) == height);
+  }
+
+  private RoleTask.Collect createTask(int cohort, Optional<Party> parent) {
+    Node node = getNode(cohort);
+    return new RoleTask.Collect(
+        context.createScope(cohort),
+        context.poll().kind(),
+        signal,
+        List.copyOf(node.pools()),
+        List.copyOf(node.reports()),
+        List.copyOf(node.checksums()),
+        parent);
+  }
+
+  private Node getNode(int cohort) {
+    return nodes.computeIfAbsent(
+        cohort, unused -> new Node(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+  }
+}

@@ -1,0 +1,226 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.FailureDetector;
+import org.treeplan.protocol.timing.ReplyWindow;
+import org.treeplan.protocol.timing.Timeouts;
+
+/** The coordinator's requests to holders, collectors and the root in one epoch. */
+final class RoleCalls {
+  private static final long WAIT_TICK_NANOS = 50_000_000;
+  private static final long RESEND_NANOS = 400_000_000;
+
+  /**
+   * A task for one agent. {@code onResult} runs even if the result comes after its step is over.
+   */
+  record Assignment(Party party, RoleTask task, Runnable onResult) {
+    Assignment(Party party, RoleTask task) {
+      this(party, task, () -> {});
+    }
+  }
+
+  private record Pending(int agent, int[] senders, long sentNanos, Consumer<RoleResult> onResult) {}
+
+  private final CoordinatedRun run;
+  private final Scheduler scheduler;
+  private final SignedGrant grant;
+  private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
+
+  RoleCalls(CoordinatedRun run, Scheduler scheduler, SignedGrant grant) {
+    this.run = run;
+    this.scheduler = scheduler;
+    this.grant = grant;
+  }
+
+  /** Returns a request whose response goes to {@code onResult}. The caller sends it. */
+  Call.RoleRequest createRequest(Party party, RoleTask task, Consumer<RoleResult> onResult) {
+    long nowNanos = scheduler.getNanoTime();
+    for (var oldest = pendingById.values().iterator();
+        oldest.hasNext()
+            && nowNanos - oldest.next().sentNanos() > 2 * Timeouts.MAX_LATENCY_NANOS; ) {
+      oldest.remove();
+    }
+    long id = run.allocateRequestId();
+    int[] senders = task.streamSealed().mapToInt(Sealed::sender).toArray();
+    pendingById.put(id, new Pending(party.agent(), senders, nowNanos, onResult));
+    return new Call.RoleRequest(
+        run.spec.key(),
+        id,
+        party.agent(),
+        Optional.of(grant),
+        Party.computeKeyId(party.publicKey()),
+        task);
+  }
+
+  void receiveResponse(int host, Call.RoleResponse response) {
+    Pending pending = pendingById.get(response.id());
+    DropCounter drops = run.environment.drops();
+    if (pending == null) {
+      drops.recordDrop(DropReason.OUT_OF_TURN);
+    } else if (drops.check(run.getHost(pending.agent()) == host, DropReason.WRONG_SENDER)) {
+      pendingById.remove(response.id());
+      for (int agent : response.faultyAgents()) {
+        if (agent == pending.agent()) {
+          run.attendance.excludeFaulty(agent, "its private key does not match its public key");
+        } else if (Arrays.stream(pending.senders()).anyMatch(sender -> sender == agent)) {
+          run.attendance.excludeFaulty(agent, "its sealed message failed the recipient's checks");
+        }
+      }
+      pending.onResult().accept(response.result());
+    }
+  }
+
+  /**
+   * Sends all {@code assignments}, and passes on the results that arrive in time, in the same
+   * order.
+   *
+   * @param waitNanos how long to wait for an agent that may only have stalled
+   */
+  <T extends RoleResult> void callAll(
+      CoordinatedRun.Step step,
+      List<Assignment> assignments,
+      Class<T> resultType,
+      long waitNanos,
+      Consumer<List<Optional<T>>> onResults) {
+    if (assignments.isEmpty()) {
+      onResults.accept(List.of());
+    } else {
+      new StepCall<>(run.getDetector(step), resultType, waitNanos, onResults).start(assignments);
+    }
+  }
+
+  private final class StepCall<T extends RoleResult> {
+    private final FailureDetector detector;
+    private final Class<T> resultType;
+    private final long waitNanos;
+    private final long startNanos = scheduler.getNanoTime();
+    private final Map<Integer, Call.RoleRequest> missingByIndex = new TreeMap<>();
+    private final List<Optional<T>> results = new ArrayList<>();
+    private @Nullable Consumer<List<Optional<T>>> onResults;
+    private @Nullable ReplyWindow window;
+    private long sentNanos = startNanos;
+
+    StepCall(
+        FailureDetector detector,
+        Class<T> resultType,
+        long waitNanos,
+        Consumer<List<Optional<T>>> onResults) {
+      this.detector = detector;
+      this.resultType = resultType;
+      this.waitNanos = waitNanos;
+      this.onResults = onResults;
+    }
+
+    void start(List<Assignment> assignments) {
+      int unsuspectedCount = 0;
+      for (Assignment assignment : assignments) {
+        int index = results.size();
+        int agent = assignment.party().agent();
+        Runnable onResult = assignment.onResult();
+        results.add(Optional.empty());
+        Call.RoleRequest request =
+            createRequest(
+                assignment.party(),
+                assignment.task(),
+                result -> receiveResult(index, agent, result, onResult));
+        if (run.sendRequest(request)) {
+          missingByIndex.put(index, request);
+          unsuspectedCount += detector.isSuspected(agent) ? 0 : 1;
+        } else {
+          detector.recordMiss(agent, startNanos);
+        }
+      }
+      window =
+          new ReplyWindow(
+              scheduler,
+              detector.getTimeout(),
+              missingByIndex.size(),
+              run.spec.request().tree().closeFraction() * unsuspectedCount,
+              () -> {
+                missingByIndex
+                    .values()
+                    .forEach(request -> detector.recordMiss(request.agent(), startNanos));
+                awaitSlowRoles();
+              });
+    }
+
+    private void receiveResult(int index, int agent, RoleResult result, Runnable onResult) {
+      ReplyWindow replies = Objects.requireNonNull(window);
+      boolean isExpected = resultType.isInstance(result);
+      if (!isExpected) {
+        detector.recordMiss(agent, startNanos);
+      } else if (replies.isOpen()) {
+        detector.recordPromptAnswer(agent);
+      } else {
+        detector.recordLateAnswer(agent, startNanos);
+      }
+      if (isExpected) {
+        onResult.run();
+      }
+      if (missingByIndex.remove(index) != null) {
+        results.set(index, isExpected ? Optional.of(resultType.cast(result)) : Optional.empty());
+        replies.recordAnswer();
+        if (missingByIndex.isEmpty()) {
+          finish();
+        }
+      }
+    }
+
+    private void awaitSlowRoles() {
+      long nowNanos = scheduler.getNanoTime();
+      if (missingByIndex.values().stream()
+          .noneMatch(request -> nowNanos - startNanos < getWaitNanos(request.agent()))) {
+        finish();
+        return;
+      }
+      if (Math.min(nowNanos - sentNanos, Objects.requireNonNull(window).getSilenceNanos())
+          >= RESEND_NANOS) {
+        sentNanos = nowNanos;
+        for (Call.RoleRequest request : missingByIndex.values()) {
+          // An agent that has just answered its poll is probably busy with key agreement.
+          if (run.sendRequest(request) && !run.attendance.isPrompt(request.agent())) {
+            detector.recordMiss(request.agent(), nowNanos);
+          }
+        }
+      }
+      scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowRoles);
+    }
+
+    private long getWaitNanos(int agent) {
+      if (run.getGateway(agent) == Routes.NONE) {
+        return 0;
+      }
+      return detector.hasFailed(agent) ? detector.getWaitNanos(agent) : waitNanos;
+    }
+
+    /** Releases the step's data, because its unanswered requests stay pending. */
+    private void finish() {
+      Consumer<List<Optional<T>>> callback = onResults;
+      List<Optional<T>> finished = List.copyOf(results);
+      onResults = null;
+      results.clear();
+      missingByIndex.clear();
+      if (callback != null) {
+        callback.accept(finished);
+      }
+    }
+  }
+}

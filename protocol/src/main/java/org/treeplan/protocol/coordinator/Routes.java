@@ -1,0 +1,88 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
+
+/** Which gateway serves each host, as the gateways have reported it to this replica. */
+final class Routes {
+  /** No gateway has this peer number. */
+  static final int NONE = 0;
+
+  private record Report(BitSet hosts, long receivedNanos) {}
+
+  private final Scheduler scheduler;
+  private final Map<Integer, Report> reportsByGateway = new TreeMap<>();
+  private int[] gatewaysByHost = {};
+
+  Routes(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** A host that two gateways report belongs to the one that it has chosen last. */
+  void recordPresence(int gateway, Message.Presence presence) {
+    Report previous =
+        reportsByGateway.put(gateway, new Report(presence.hosts(), scheduler.getNanoTime()));
+    BitSet changed = previous == null ? new BitSet() : previous.hosts();
+    changed.xor(presence.hosts());
+    changed.or(presence.attachedHosts());
+    if (changed.length() > gatewaysByHost.length) {
+      gatewaysByHost = Arrays.copyOf(gatewaysByHost, 2 * changed.length());
+    }
+    changed.stream()
+        .forEach(
+            host ->
+                gatewaysByHost[host] = presence.hosts().get(host) ? gateway : findReporter(host));
+  }
+
+  void removeGateway(int gateway) {
+    Report report = reportsByGateway.remove(gateway);
+    if (report != null) {
+      report.hosts().stream().forEach(host -> gatewaysByHost[host] = findReporter(host));
+    }
+  }
+
+  void removeSilentGateways() {
+    long nowNanos = scheduler.getNanoTime();
+    reportsByGateway.entrySet().stream()
+        .filter(
+            entry -> nowNanos - entry.getValue().receivedNanos() > Timeouts.PRESENCE_EXPIRY_NANOS)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::removeGateway);
+  }
+
+  /** Returns the gateway of {@code host}, or {@link #NONE}. */
+  int getGateway(int host) {
+    return host < gatewaysByHost.length ? gatewaysByHost[host] : NONE;
+  }
+
+  /** Returns the gateways that serve any host, in ascending order. */
+  int[] listGateways() {
+    return reportsByGateway.keySet().stream()
+        .mapToInt(Integer::intValue)
+        .filter(this::hasHosts)
+        .toArray();
+  }
+
+  boolean hasHosts(int gateway) {
+    Report report = reportsByGateway.get(gateway);
+    return report != null && !report.hosts().isEmpty();
+  }
+
+  private int findReporter(int host) {
+    return Stream.concat(Stream.of(getGateway(host)), reportsByGateway.keySet().stream())
+        .filter(
+            gateway -> {
+              Report report = reportsByGateway.get(gateway);
+              return report != null && report.hosts().get(host);
+            })
+        .findFirst()
+        .orElse(NONE);
+  }
+}

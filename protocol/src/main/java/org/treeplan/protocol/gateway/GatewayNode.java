@@ -1,0 +1,157 @@
+package org.treeplan.protocol.gateway;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
+
+/**
+ * The operator's side of the homes' connections. It relays polls, carries calls between hosts and
+ * replicas, and lets no host reach another. It holds no key and no state that must survive. Runs on
+ * one {@link Scheduler}.
+ */
+public final class GatewayNode {
+  private static final long PRESENCE_DELAY_NANOS = 10_000_000;
+
+  private final Scheduler scheduler;
+  private final Network<Message> network;
+  private final DropCounter drops;
+  private final BitSet hosts = new BitSet();
+  private final Map<Long, Relay> relays = new HashMap<>();
+  private BitSet attachedHosts = new BitSet();
+  private Message.@Nullable RunList runList;
+  private long runListNanos;
+  private boolean isPresenceScheduled;
+
+  public GatewayNode(Scheduler scheduler, Network<Message> network, DropCounter drops) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.drops = drops;
+  }
+
+  /** Starts reporting to the replicas. Thread-safe. */
+  public void start() {
+    scheduler.execute(this::repeatPresence);
+  }
+
+  public void receiveFromHost(int host, Message message) {
+    if (!hosts.get(host) || (message instanceof Message.Watch watch && watch.isFirst())) {
+      hosts.set(host);
+      attachedHosts.set(host);
+      schedulePresence();
+    }
+    if (message instanceof Message.MemberAnswer answer) {
+      Relay relay = relays.get(answer.run());
+      if (relay == null) {
+        drops.recordDrop(DropReason.UNKNOWN_RUN);
+      } else {
+        relay.receiveAnswer(host, answer);
+      }
+    } else if (message instanceof Message.PollRequest request) {
+      Optional.ofNullable(relays.get(request.run()))
+          .ifPresent(relay -> relay.receivePollRequest(host, request.agents()));
+    } else if (message instanceof Message.Watch) {
+      findRunList().ifPresent(list -> network.send(host, list));
+    } else if (message instanceof Message.Forwarded forwarded
+        && network.getReplicas().contains(forwarded.peer())
+        && (forwarded.call() instanceof Call.LedgerRequest
+            || forwarded.call() instanceof Call.RoleResponse)) {
+      network.send(forwarded.peer(), new Message.Forwarded(host, forwarded.call()));
+    } else {
+      drops.recordDrop(DropReason.WRONG_SENDER);
+    }
+  }
+
+  public void receiveFromReplica(int replica, Message message) {
+    if (message instanceof Message.RelayPoll poll) {
+      relays
+          .computeIfAbsent(
+              poll.poll().getRun(), unused -> new Relay(scheduler, network, hosts::get, drops))
+          .startPoll(replica, poll);
+    } else if (message instanceof Message.Forwarded forwarded && Peers.isHost(forwarded.peer())) {
+      if (hosts.get(forwarded.peer())) {
+        network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
+      }
+    } else if (message instanceof Message.RunList list) {
+      receiveRunList(list);
+    } else {
+      drops.recordDrop(DropReason.WRONG_SENDER);
+    }
+  }
+
+  /** Must be called when the last connection to {@code peer} has closed. */
+  public void onDisconnected(int peer) {
+    if (Peers.isHost(peer) && hosts.get(peer)) {
+      hosts.clear(peer);
+      attachedHosts.clear(peer);
+      schedulePresence();
+    }
+  }
+
+  /** Returns whether the ledger's leader has answered recently. */
+  public boolean hasLeader() {
+    return runList != null
+        && scheduler.getNanoTime() - runListNanos < Timeouts.LEADER_SILENCE_NANOS;
+  }
+
+  private void receiveRunList(Message.RunList list) {
+    boolean hasChanged = findRunList().filter(old -> old.runs().equals(list.runs())).isEmpty();
+    runList = list;
+    runListNanos = scheduler.getNanoTime();
+    if (hasChanged) {
+      relays.keySet().removeIf(run -> !isUnfinished(list, run));
+      hosts.stream().forEach(host -> network.send(host, list));
+      schedulePresence();
+    }
+  }
+
+  private static boolean isUnfinished(Message.RunList list, long key) {
+    return list.runs().stream().anyMatch(run -> run.run() == key && run.phase().isActive());
+  }
+
+  /** A gateway that is cut off from the leader stays silent, so that its hosts choose another. */
+  private Optional<Message.RunList> findRunList() {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - runListNanos);
+    return Optional.ofNullable(runList)
+        .filter(list -> hasLeader())
+        .map(
+            list ->
+                new Message.RunList(
+                    list.runs(),
+                    list.runCount(),
+                    list.ledgerTimeMillis() + ageMillis,
+                    list.backupHostCount()));
+  }
+
+  private void repeatPresence() {
+    scheduler.schedule(Timeouts.PRESENCE_INTERVAL_NANOS, this::repeatPresence);
+    schedulePresence();
+  }
+
+  private void schedulePresence() {
+    if (!isPresenceScheduled) {
+      isPresenceScheduled = true;
+      scheduler.schedule(PRESENCE_DELAY_NANOS, this::sendPresence);
+    }
+  }
+
+  private void sendPresence() {
+    isPresenceScheduled = false;
+    Message presence =
+        hasLeader()
+            ? new Message.Presence(hosts, attachedHosts)
+            : new Message.Presence(new BitSet(), new BitSet());
+    network.getReplicas().forEach(replica -> network.send(replica, presence));
+    attachedHosts = new BitSet();
+  }
+}

@@ -1,0 +1,58 @@
+package org.treeplan.protocol.gateway;
+
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.timing.Timeouts;
+
+/** What a relay remembers about one member between iterations. */
+final class MemberState {
+  final int host;
+
+  long polledIteration;
+  long polledBasis;
+  long polledNanos;
+
+  /** The time of the first poll since the member's last answer, if {@link #isSilent}. */
+  long silentSinceNanos;
+
+  boolean isSilent;
+  long answeredIteration;
+
+  /** An answer that is not in a released sum yet. */
+  Message.@Nullable MemberAnswer heldAnswer;
+
+  /** How often the held answer, a join, has been summed, and in which iteration last. */
+  int summedCount;
+
+  long summedIteration;
+
+  /** The member's row in the open poll, if that includes it. */
+  RelayIteration.@Nullable Row row;
+
+  MemberState(int host) {
+    this.host = host;
+  }
+
+  /** A slow member is not asked again until its reply would be stale or has probably been lost. */
+  boolean needsPoll(long basis, long firstValidIteration, long nowNanos) {
+    return answeredIteration == polledIteration
+        || basis != polledBasis
+        || polledIteration < firstValidIteration
+        || nowNanos - polledNanos >= Timeouts.REPOLL_NANOS;
+  }
+
+  void recordPoll(long iteration, long basis, long nowNanos) {
+    polledIteration = iteration;
+    polledBasis = basis;
+    polledNanos = nowNanos;
+    silentSinceNanos = isSilent ? silentSinceNanos : nowNanos;
+    isSilent = true;
+  }
+
+  void holdAnswer(Message.MemberAnswer answer) {
+    heldAnswer = answer;
+    answeredIteration = answer.iteration();
+    summedCount = 0;
+    isSilent = false;
+  }
+}

@@ -1,0 +1,100 @@
+package org.treeplan.protocol.gateway;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.AdaptiveTimeout;
+
+/**
+ * A gateway's part in one run. It polls its members and keeps their late answers for the next
+ * iteration. It can open nothing.
+ */
+final class Relay {
+  final Scheduler scheduler;
+  final Network<Message> network;
+  final IntPredicate isConnected;
+  final DropCounter drops;
+  final AdaptiveTimeout timeout = new AdaptiveTimeout();
+
+  private final BitSet requestingAgents = new BitSet();
+  private @Nullable MemberState[] members = {};
+  private @Nullable RelayIteration current;
+
+  Relay(
+      Scheduler scheduler, Network<Message> network, IntPredicate isConnected, DropCounter drops) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.isConnected = isConnected;
+    this.drops = drops;
+  }
+
+  void startPoll(int coordinator, Message.RelayPoll poll) {
+    int order = current == null ? 1 : current.compareWith(poll);
+    if (order > 0) {
+      Optional.ofNullable(current).ifPresent(RelayIteration::close);
+      current = new RelayIteration(this, coordinator, poll);
+    } else if (order == 0) {
+      Objects.requireNonNull(current).sendReplyIfClosed();
+    } else {
+      drops.recordDrop(DropReason.OUT_OF_TURN);
+    }
+  }
+
+  void receiveAnswer(int host, Message.MemberAnswer answer) {
+    MemberState member = findMember(host, answer.member().agent());
+    if (member == null) {
+      drops.recordDrop(DropReason.WRONG_SENDER);
+    } else if (drops.check(
+        answer.iteration() > member.answeredIteration
+            && answer.iteration() <= member.polledIteration,
+        DropReason.OUT_OF_TURN)) {
+      member.holdAnswer(answer);
+      if (member.row != null) {
+        Objects.requireNonNull(current).receiveAnswer(member.row);
+      }
+    }
+  }
+
+  /** A held reply is discarded, because it may come from plans that have been replaced. */
+  void receivePollRequest(int host, int[] agents) {
+    for (int agent : agents) {
+      MemberState member = findMember(host, agent);
+      if (member != null) {
+        member.heldAnswer = null;
+        requestingAgents.set(agent);
+      }
+    }
+  }
+
+  int[] takeRequestingAgents() {
+    int[] agents = requestingAgents.stream().toArray();
+    requestingAgents.clear();
+    return agents;
+  }
+
+  /** Returns the state of {@code agent}, whose host the coordinator has named. */
+  MemberState getMember(int host, int agent) {
+    if (agent >= members.length) {
+      members = Arrays.copyOf(members, agent + agent / 4 + 1);
+    }
+    MemberState member = members[agent];
+    if (member == null) {
+      member = new MemberState(host);
+      members[agent] = member;
+    }
+    return member;
+  }
+
+  private @Nullable MemberState findMember(int host, int agent) {
+    MemberState member = agent >= 0 && agent < members.length ? members[agent] : null;
+    return member != null && member.host == host ? member : null;
+  }
+}

@@ -1,0 +1,113 @@
+package org.treeplan.protocol.host;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.agent.RunContext;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.Member;
+import org.treeplan.protocol.member.MemberPoll;
+import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * One agent in one run. All its events pass through here, where injected faults delay or drop them.
+ */
+final class HostedAgent {
+  private final RunContext run;
+  private final int index;
+  private final AgentIdentity identity;
+  private final boolean hasEnrolledSecret;
+  private final PlanSource plans;
+  private AgentContext context;
+  private @Nullable Member member;
+  private @Nullable AgentRoles roles;
+
+  /** The newest poll that waits for the member's setup. It replaces any earlier one. */
+  private @Nullable Runnable pendingAnswer;
+
+  private long pendingIteration;
+
+  HostedAgent(
+      RunContext run,
+      int index,
+      AgentIdentity identity,
+      boolean hasEnrolledSecret,
+      PlanSource plans) {
+    this.run = run;
+    this.index = index;
+    this.identity = identity;
+    this.hasEnrolledSecret = hasEnrolledSecret;
+    this.plans = plans;
+    context = new AgentContext(run, index);
+  }
+
+  void stop() {
+    context.stop();
+  }
+
+  void invalidatePlans() {
+    Optional.ofNullable(member).ifPresent(Member::invalidatePlans);
+  }
+
+  void receivePoll(MemberPoll poll, Token token, Consumer<Message.MemberAnswer> send) {
+    dispatchEvent(
+        () -> {
+          if (!hasEnrolledSecret) {
+            send.accept(getMember().reportWrongSecret(poll));
+          } else if (member != null && member.isSetUp(poll)) {
+            member.answerPoll(poll, token).ifPresent(send);
+          } else if (poll.poll().iteration() > pendingIteration) {
+            if (pendingAnswer == null) {
+              context.runInBackground(this::runPendingAnswer);
+            }
+            pendingIteration = poll.poll().iteration();
+            pendingAnswer = () -> getMember().answerPoll(poll, token).ifPresent(send);
+          }
+        });
+  }
+
+  void receiveRequest(Call.RoleRequest request, Consumer<Call.RoleResponse> respond) {
+    dispatchEvent(
+        () -> {
+          if (roles == null) {
+            roles = new AgentRoles(context);
+          }
+          roles.receiveRequest(request, respond);
+        });
+  }
+
+  private void runPendingAnswer() {
+    Runnable answer = Objects.requireNonNull(pendingAnswer);
+    pendingAnswer = null;
+    answer.run();
+  }
+
+  private Member getMember() {
+    if (member == null) {
+      member = new Member(context, identity, plans);
+    }
+    return member;
+  }
+
+  private void dispatchEvent(Runnable event) {
+    long delayNanos = run.faults().getDelayNanos(identity.getNumber());
+    if (delayNanos == 0) {
+      event.run();
+    } else if (delayNanos == AgentFaults.OFFLINE) {
+      context.stop();
+      context = new AgentContext(run, index);
+      member = null;
+      roles = null;
+      pendingAnswer = null;
+      pendingIteration = 0;
+    } else {
+      context.schedule(delayNanos, event);
+    }
+  }
+}

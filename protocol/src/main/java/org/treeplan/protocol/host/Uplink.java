@@ -1,0 +1,139 @@
+package org.treeplan.protocol.host;
+
+import java.util.Comparator;
+import java.util.List;
+import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.Scheduler;
+
+/**
+ * A host's one connection. It probes its gateway when that is quiet, and moves on to the next when
+ * the gateway closes the connection or stays silent.
+ */
+final class Uplink {
+  private static final long TICK_NANOS = 500_000_000;
+  private static final long URGENT_PROBE_NANOS = 1_500_000_000;
+  private static final long IDLE_PROBE_NANOS = 30_000_000_000L;
+  private static final long FIRST_TIMEOUT_NANOS = 1_500_000_000;
+
+  /** When thousands of homes reconnect at once, a new handshake elsewhere only adds to the load. */
+  private static final long MAX_TIMEOUT_NANOS = 24_000_000_000L;
+
+  private static final long REBALANCE_NANOS = 600_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final Network<Message> network;
+  private final int host;
+  private List<Integer> gateways = List.of();
+  private int gateway;
+  private boolean isAttached;
+  private boolean isUrgent;
+  private long chosenNanos;
+  private long timeoutNanos = FIRST_TIMEOUT_NANOS;
+
+  /** Counted in ticks, so that a pause of this process is not taken for the gateway's silence. */
+  private long silenceNanos;
+
+  Uplink(Scheduler scheduler, Network<Message> network, int host) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.host = host;
+    gateway = getPreferredGateway();
+  }
+
+  void start() {
+    gateways = network.getGateways();
+    chooseGateway(gateway);
+    scheduler.schedule(TICK_NANOS, this::checkGateway);
+  }
+
+  int getGateway() {
+    return gateway;
+  }
+
+  void send(Message message) {
+    network.send(gateway, message);
+  }
+
+  /** Returns whether {@code message} is from the current gateway. Any other is disconnected. */
+  boolean accept(int peer, Message message) {
+    if (peer != gateway) {
+      network.disconnect(peer);
+      return false;
+    }
+    // Only these show that the gateway is in touch with the ledger's leader.
+    if (message instanceof Message.RunList || message instanceof Message.HostPoll) {
+      isUrgent =
+          !(message instanceof Message.RunList list)
+              || list.runs().stream().anyMatch(Message.RunSummary::isUrgent);
+      isAttached = true;
+      silenceNanos = 0;
+      timeoutNanos = FIRST_TIMEOUT_NANOS;
+    }
+    return true;
+  }
+
+  /** Probes the gateway soon, because a request through it has had no answer. */
+  void suspectGateway() {
+    if (!isUrgent) {
+      isUrgent = true;
+      silenceNanos = isAttached ? URGENT_PROBE_NANOS - TICK_NANOS : silenceNanos;
+    }
+  }
+
+  void onDisconnected(int peer) {
+    if (peer == gateway && isAttached) {
+      chooseGateway(getNextGateway());
+    } else if (peer == gateway) {
+      // The next tick moves on, which paces the attempts while all gateways are down.
+      silenceNanos = MAX_TIMEOUT_NANOS;
+      timeoutNanos = FIRST_TIMEOUT_NANOS / 2;
+    }
+  }
+
+  private void checkGateway() {
+    scheduler.schedule(TICK_NANOS, this::checkGateway);
+    silenceNanos += TICK_NANOS;
+    long probingNanos =
+        silenceNanos - (!isAttached ? 0 : isUrgent ? URGENT_PROBE_NANOS : IDLE_PROBE_NANOS);
+    if (probingNanos >= timeoutNanos) {
+      timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
+      chooseGateway(getNextGateway());
+    } else if (probingNanos >= 0) {
+      send(new Message.Watch(!isAttached));
+    } else if (!isUrgent
+        && (!gateways.equals(network.getGateways())
+            || scheduler.getNanoTime() - chosenNanos > REBALANCE_NANOS)) {
+      gateways = network.getGateways();
+      if (gateway != getPreferredGateway()) {
+        chooseGateway(getPreferredGateway());
+      }
+    }
+  }
+
+  private void chooseGateway(int next) {
+    int previous = gateway;
+    gateway = next;
+    if (previous != next) {
+      network.disconnect(previous);
+    }
+    isAttached = false;
+    silenceNanos = 0;
+    chosenNanos = scheduler.getNanoTime();
+    send(new Message.Watch(true));
+  }
+
+  private int getPreferredGateway() {
+    return network.getGateways().get(host % network.getGateways().size());
+  }
+
+  /** Each host has its own order, so the homes of a lost gateway spread over all others. */
+  private int getNextGateway() {
+    List<Integer> order =
+        network.getGateways().stream()
+            .sorted(Comparator.comparingLong(peer -> SplitMix.mix(SplitMix.mix(0, host), peer)))
+            .toList();
+    return order.get((order.indexOf(gateway) + 1) % order.size());
+  }
+}

@@ -1,0 +1,17 @@
+package org.treeplan.protocol.ledger;
+
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * The committed state from which a coordinator continues an unfinished run.
+ *
+ * @param tokens must not be modified
+ * @param mayHaveOpenedJoins whether anyone may have seen a sum of this date's default plans
+ */
+public record RunHead(
+    RoleTask.Baseline baseline,
+    long roundId,
+    TokenTable tokens,
+    long homeSeedShare,
+    boolean mayHaveOpenedJoins) {}

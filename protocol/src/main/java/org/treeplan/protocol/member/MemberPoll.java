@@ -1,0 +1,38 @@
+package org.treeplan.protocol.member;
+
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.optimize.MemberSignal;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.run.RunRequest;
+
+/**
+ * The public part of a poll, as a host prepares it once for all its members of a cohort.
+ *
+ * @param teamId see {@link CohortPoll#computeTeamId}
+ */
+public record MemberPoll(
+    Poll poll, int cohort, List<Party> holders, long teamId, Optional<MemberSignal> signal) {
+  /** Derives the cohort's signal from the root's. */
+  public static MemberPoll create(RunRequest request, Poll poll, CohortPoll cohort) {
+    long[] feedback =
+        request.tree().subtreeFeedback() && cohort.feedback().length > 0
+            ? cohort.feedback()
+            : new long[Aggregate.getWidth(request.getSlotCount())];
+    long seed = request.tree().seed() ^ poll.iteration();
+    return new MemberPoll(
+        poll,
+        cohort.cohort(),
+        cohort.holders(),
+        cohort.computeTeamId(poll.layout()),
+        poll.signal()
+            .map(
+                signal ->
+                    new Approver(request.search())
+                        .createMemberSignal(signal, feedback, cohort.cohort(), seed)));
+  }
+}

@@ -1,0 +1,21 @@
+package org.treeplan.protocol.message;
+
+/**
+ * The member counts after an iteration. The root learns no member's identity.
+ *
+ * @param presentCount members that answer polls, however slowly
+ * @param joinedCount members whose working token names one of their plans
+ * @param activeCount joined members that are connected and can move; a bound must cover them all
+ * @param waitingCount present members with plans that the run does not count yet
+ * @param returnedCount active members that were absent before this iteration
+ * @param lateReplyCount summed replies that answer an earlier poll
+ * @param canRetryJoin whether a join that was not opened may succeed if it is repeated at once
+ */
+public record Census(
+    int presentCount,
+    int joinedCount,
+    int activeCount,
+    int waitingCount,
+    int returnedCount,
+    int lateReplyCount,
+    boolean canRetryJoin) {}

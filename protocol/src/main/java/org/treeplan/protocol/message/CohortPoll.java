@@ -1,0 +1,32 @@
+package org.treeplan.protocol.message;
+
+import java.util.Arrays;
+import java.util.List;
+import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * Polled members of one cohort, each with its working token.
+ *
+ * @param holders empty while the cohort has no complete team
+ * @param feedback the approved change of the cohort's subtree; empty unless the run awaits it
+ * @param agents roster indexes
+ */
+public record CohortPoll(
+    int cohort, List<Party> holders, long[] feedback, int[] agents, TokenTable tokens) {
+  /** Returns a value that changes whenever the members' mask keys do. */
+  public long computeTeamId(int layout) {
+    long id = layout;
+    for (Party holder : holders) {
+      id = SplitMix.mix(id, Party.computeKeyId(holder.publicKey()));
+    }
+    return id;
+  }
+
+  /** Returns the poll of the members at {@code rows}. */
+  public CohortPoll select(int[] rows) {
+    int[] selected = new int[rows.length];
+    Arrays.setAll(selected, index -> agents[rows[index]]);
+    return new CohortPoll(cohort, holders, feedback, selected, tokens.select(rows));
+  }
+}

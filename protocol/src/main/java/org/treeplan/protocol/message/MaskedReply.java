@@ -1,0 +1,17 @@
+package org.treeplan.protocol.message;
+
+import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * A member's masked delta and its fresh token.
+ *
+ * @param basis names the token and the holders from which the reply was computed. A reply that
+ *     misses its iteration stays valid for as long as its basis is current
+ * @param words in the {@link ReplyLayout}; their nonce is the token's iteration
+ */
+public record MaskedReply(long basis, long[] words, Token token) {
+  public static long computeBasis(long teamId, Token baseToken) {
+    return SplitMix.mix(teamId, baseToken.iteration()) + baseToken.tag();
+  }
+}

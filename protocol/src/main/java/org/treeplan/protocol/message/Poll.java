@@ -1,0 +1,24 @@
+package org.treeplan.protocol.message;
+
+import java.util.Optional;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.authority.SignedGrant;
+
+/**
+ * What all members are told in one iteration.
+ *
+ * @param hasRounds whether round 0 is committed. Members then answer any poll with their join
+ * @param coverShare in a join, the share of the members that should make a change as cover
+ */
+public record Poll(
+    SignedGrant grant,
+    long iteration,
+    IterationKind kind,
+    int layout,
+    boolean hasRounds,
+    Optional<Signal> signal,
+    double coverShare) {
+  public long getRun() {
+    return grant.grant().run();
+  }
+}

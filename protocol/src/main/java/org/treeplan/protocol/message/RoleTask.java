@@ -1,0 +1,110 @@
+package org.treeplan.protocol.message;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.treeplan.core.optimize.Signal;
+
+/** What the coordinator asks of a holder, a collector or the root. */
+public sealed interface RoleTask {
+  /** Returns the sealed messages in this task. */
+  default Stream<Sealed> streamSealed() {
+    return Stream.empty();
+  }
+
+  /** Asks an agent to become the root. */
+  record Invite() implements RoleTask {}
+
+  /**
+   * To a holder: the list of an iteration's replies.
+   *
+   * @param offsets the members' offsets in the cohort
+   * @param nonceAges per member, the iteration minus the reply's nonce; 0 unless it is late
+   * @param newKeys the listed members whose current key the holder may not have
+   */
+  record CheckList(Scope scope, int[] offsets, long[] nonceAges, int joinCount, List<Party> newKeys)
+      implements RoleTask {}
+
+  /** Where a holder's masks go. */
+  enum Release {
+    /** To the holder that leads the pool. */
+    FORWARD,
+    /** To a collector, without the delta section. */
+    STATISTICS,
+    /** To a collector. */
+    DELTA
+  }
+
+  /**
+   * To a holder: asks for the masks of its list, plus those in {@code parts}.
+   *
+   * @param maskedCount the relays' sum of the count words
+   * @param countMasks each holder's sum of its masks of that word
+   * @param participantCount the members of the whole run that have plans and are connected
+   */
+  record ReleaseMasks(
+      Scope scope,
+      Release release,
+      long maskedCount,
+      long[] countMasks,
+      int participantCount,
+      List<Sealed> parts,
+      int recipientCohort,
+      Party recipient)
+      implements RoleTask {
+    @Override
+    public Stream<Sealed> streamSealed() {
+      return parts.stream();
+    }
+  }
+
+  /**
+   * To a collector: asks it to open its pools, and to merge them with its children's reports.
+   *
+   * @param checksums of every pool in the subtree whose delta is opened
+   * @param parent the recipient of the report; absent to get {@link RoleResult.Feedback}
+   */
+  record Collect(
+      Scope scope,
+      IterationKind kind,
+      Optional<Signal> signal,
+      List<MaskedPool> pools,
+      List<Sealed> reports,
+      List<PoolChecksum> checksums,
+      Optional<Party> parent)
+      implements RoleTask {
+    @Override
+    public Stream<Sealed> streamSealed() {
+      return Stream.concat(pools.stream().flatMap(pool -> pool.masks().stream()), reports.stream());
+    }
+  }
+
+  /** The summed replies of one or more cohorts, named by the first, with each holder's masks. */
+  record MaskedPool(int pool, long[] words, int memberCount, List<Sealed> masks) {}
+
+  /** What the tokens of a pool say that the checksum of its delta section is. */
+  record PoolChecksum(int pool, long checksum) {}
+
+  /**
+   * To the root: the outcome of its previous decision. Deadlines are durations, because a home's
+   * wall clock is not trusted.
+   *
+   * @param baseline present at first, after round 0 and after a rollback
+   * @param sums the root's input as the collector of cohort 0, if the iteration released any masks
+   */
+  record Decide(
+      Optional<Baseline> baseline,
+      Census census,
+      Optional<Collect> sums,
+      long millisUntilStart,
+      long millisUntilFinal)
+      implements RoleTask {
+    @Override
+    public Stream<Sealed> streamSealed() {
+      return sums.stream().flatMap(Collect::streamSealed);
+    }
+  }
+
+  /** The latest committed round, or before round 0 the total of the standard profiles. */
+  record Baseline(boolean isRound, RoundProposal round) {}
+}

@@ -1,0 +1,82 @@
+package org.treeplan.protocol.privacy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/**
+ * Decides which sums may be opened. The coordinator plans by these rules, and each holder enforces
+ * them by itself.
+ */
+public record OpeningPolicy(int minMovers) {
+  /**
+   * Step matching recovers several times fewer homes from sums of this many times {@code minMovers}
+   * movers (journal/0071-pool-size.md).
+   */
+  private static final int PREFERRED_MOVER_FACTOR = 3;
+
+  private static final double COHORTS_PER_FACTOR = 6;
+
+  /**
+   * Fewer other changes let regression recover a latecomer (journal/0100-who-holds-the-masks.md).
+   */
+  private static final int JOIN_COVER_COUNT = 512;
+
+  /** More openings let linear combinations isolate a member (journal/0002-privacy.md). */
+  private static final double OPENINGS_PER_MEMBER = 0.4;
+
+  public boolean isPrivate() {
+    return minMovers > 1;
+  }
+
+  public boolean canOpenStatistics(SumSize size) {
+    return size.memberCount() >= minMovers;
+  }
+
+  public boolean canOpenDelta(SumSize size, int participantCount) {
+    return size.moverCount()
+        >= (size.joinCount() > 0 ? getMinJoinMovers(participantCount) : minMovers);
+  }
+
+  /**
+   * Returns the fewest movers in a sum with a join, when {@code participantCount} homes take part.
+   */
+  public int getMinJoinMovers(int participantCount) {
+    return isPrivate()
+        ? Math.max(minMovers, 1 + Math.min(JOIN_COVER_COUNT, participantCount / 3))
+        : 1;
+  }
+
+  /** Returns whether cohorts of {@code memberCount} members must be drawn again. */
+  public boolean needsRedraw(int openingCount, int memberCount) {
+    return isPrivate() && openingCount >= OPENINGS_PER_MEMBER * memberCount;
+  }
+
+  /**
+   * Splits the sums of an iteration's cohorts into pools of consecutive ones. A tree of few cohorts
+   * gets smaller pools, because its root needs proposals to choose from. Only a sole pool can have
+   * fewer than {@code minMovers} movers.
+   */
+  public <T> List<List<T>> formPools(List<T> sums, ToIntFunction<T> moverCounts, int cohortCount) {
+    double factor = Math.min(PREFERRED_MOVER_FACTOR, Math.max(1, cohortCount / COHORTS_PER_FACTOR));
+    int threshold = isPrivate() ? (int) (factor * minMovers) : 0;
+    List<List<T>> pools = new ArrayList<>();
+    List<T> remainder = new ArrayList<>();
+    int moverCount = 0;
+    for (T sum : sums) {
+      remainder.add(sum);
+      moverCount += moverCounts.applyAsInt(sum);
+      if (moverCount >= threshold) {
+        pools.add(remainder);
+        remainder = new ArrayList<>();
+        moverCount = 0;
+      }
+    }
+    if (!pools.isEmpty()) {
+      pools.get(pools.size() - 1).addAll(remainder);
+    } else if (!remainder.isEmpty()) {
+      pools.add(remainder);
+    }
+    return pools;
+  }
+}

@@ -1,0 +1,18 @@
+package org.treeplan.protocol.privacy;
+
+/**
+ * What a masked sum consists of.
+ *
+ * @param moverCount the members whose delta hides the others'
+ * @param joinCount the members that join or revise their plans
+ */
+public record SumSize(int memberCount, int moverCount, int joinCount) {
+  public static final SumSize EMPTY = new SumSize(0, 0, 0);
+
+  public SumSize add(SumSize other) {
+    return new SumSize(
+        memberCount + other.memberCount,
+        moverCount + other.moverCount,
+        joinCount + other.joinCount);
+  }
+}

@@ -1,0 +1,100 @@
+package org.treeplan.protocol.root;
+
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunSpec;
+
+/**
+ * Decides when late joins are opened and when returning homes restart the search. Many homes do so
+ * at once. A few wait for convergence and for their share of the day's iterations, which bounds
+ * traffic and exposure.
+ */
+final class ResumptionPolicy {
+  private static final int DAILY_ITERATION_COUNT = 600;
+
+  /** This share of the roster changes the result enough to interrupt a search. */
+  private static final double SIGNIFICANT_SHARE = 0.005;
+
+  /** Lets the search absorb one sum of joins before the next. */
+  private static final long JOIN_INTERVAL_MILLIS = 2_000;
+
+  private static final int MAX_FAILED_ATTEMPTS = 3;
+
+  private final double significantCount;
+  private final long windowMillis;
+  private final boolean finalizesWhenConverged;
+  private int returnedCount;
+
+  /** Times are in milliseconds until the final entry, so they fall. */
+  private long nextJoinMillis = Long.MAX_VALUE;
+
+  private long retryMillis = Long.MAX_VALUE;
+  private int attemptedCount;
+  private int rejectedCount;
+  private int failedAttemptCount;
+
+  ResumptionPolicy(RunSpec spec) {
+    significantCount = SIGNIFICANT_SHARE * spec.roster().getAgentCount();
+    windowMillis = Math.max(1, spec.getFinalizeAtMillis() - spec.getStartAtMillis());
+    finalizesWhenConverged = spec.request().finalizeWhenConverged();
+  }
+
+  boolean shouldResume(RoleTask.Decide task, Search search) {
+    returnedCount += task.census().returnedCount();
+    boolean resumes =
+        returnedCount >= significantCount || (returnedCount > 0 && isAffordable(task, search));
+    if (resumes || !search.isConverged()) {
+      returnedCount = 0;
+    }
+    return resumes;
+  }
+
+  boolean shouldAdmit(RoleTask.Decide task, Search search) {
+    if (!search.hasUncommittedJoins()) {
+      attemptedCount = 0;
+    }
+    int pendingCount = countPendingJoins(task);
+    return task.millisUntilFinal() <= nextJoinMillis
+        && (pendingCount >= significantCount || (pendingCount > 0 && isAffordable(task, search)));
+  }
+
+  boolean hasPendingJoins(RoleTask.Decide task) {
+    return countPendingJoins(task) > 0;
+  }
+
+  boolean hasRejectedJoins() {
+    return rejectedCount > 0;
+  }
+
+  void recordJoinAttempt(RoleTask.Decide task, boolean wasOpened) {
+    if (wasOpened) {
+      attemptedCount += task.census().waitingCount();
+      rejectedCount = 0;
+      failedAttemptCount = 0;
+    } else if (task.census().canRetryJoin()) {
+      return;
+    } else if (++failedAttemptCount >= MAX_FAILED_ATTEMPTS) {
+      failedAttemptCount = 0;
+      recordRejection(task);
+    }
+    nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
+  }
+
+  /** Postpones the waiting joins by half of the remaining time, unless others arrive. */
+  void recordRejection(RoleTask.Decide task) {
+    rejectedCount = Math.max(attemptedCount, task.census().waitingCount());
+    retryMillis = task.millisUntilFinal() / 2;
+  }
+
+  private int countPendingJoins(RoleTask.Decide task) {
+    return task.census().waitingCount()
+        - (task.millisUntilFinal() > retryMillis ? rejectedCount : 0);
+  }
+
+  /** Half of the iterations are available at the start, and the rest accrue over the window. */
+  private boolean isAffordable(RoleTask.Decide task, Search search) {
+    double availableShare = 1 - 0.5 * Math.min(1, (double) task.millisUntilFinal() / windowMillis);
+    return search.isConverged()
+        && (finalizesWhenConverged
+            || search.getIterationCount() < availableShare * DAILY_ITERATION_COUNT);
+  }
+}

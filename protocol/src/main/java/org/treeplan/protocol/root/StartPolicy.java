@@ -1,0 +1,44 @@
+package org.treeplan.protocol.root;
+
+import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.timing.Timeouts;
+
+/** Decides when a run without round 0 warms up, and when it opens the joins. */
+final class StartPolicy {
+  /** The first sets up keys, and the others replace slow and faulty roles before any data flows. */
+  private static final int DRY_RUN_COUNT = 3;
+
+  private final RunSpec spec;
+  private final int agentCount;
+  private int dryRunCount;
+
+  StartPolicy(RunSpec spec) {
+    this.spec = spec;
+    agentCount = spec.roster().getAgentCount();
+  }
+
+  Root.State selectState(RoleTask.Decide task) {
+    Census census = task.census();
+    boolean canStart = spec.canStart(task.millisUntilStart(), census.waitingCount());
+    if (dryRunCount < DRY_RUN_COUNT
+        && task.millisUntilStart() > 0
+        && (canStart || task.millisUntilStart() <= Timeouts.WARM_UP_MILLIS)
+        && isMajority(census.presentCount())) {
+      dryRunCount++;
+      return Root.State.WARMING_UP;
+    }
+    // The standard profiles take their shape from the joins, so these should be most of the roster.
+    boolean isPastHalfOfWindow = -task.millisUntilStart() >= task.millisUntilFinal();
+    return canStart
+            && census.waitingCount() >= spec.request().tree().minMovers()
+            && (isMajority(census.waitingCount()) || isPastHalfOfWindow)
+        ? Root.State.JOINING
+        : Root.State.WAITING;
+  }
+
+  private boolean isMajority(int count) {
+    return 2 * count > agentCount;
+  }
+}

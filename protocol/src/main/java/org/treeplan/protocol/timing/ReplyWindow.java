@@ -1,0 +1,86 @@
+package org.treeplan.protocol.timing;
+
+import org.treeplan.protocol.runtime.Scheduler;
+
+/**
+ * Separates the prompt answers to simultaneous requests from the late ones. The window closes when
+ * all have arrived, or when they stop arriving: after a short grace period once a quorum is in, and
+ * otherwise after a timeout. Both follow the observed latency.
+ */
+public final class ReplyWindow {
+  private static final long MIN_GRACE_NANOS = 10_000_000;
+
+  /** The grace period, as a share of the time that the quorum took. */
+  private static final double GRACE_SHARE = 0.5;
+
+  private final Scheduler scheduler;
+  private final AdaptiveTimeout timeout;
+  private final int expectedCount;
+  private final int quorum;
+  private final Runnable onClosed;
+  private final long startNanos;
+  private long lastAnswerNanos;
+  private long maxSilenceNanos;
+  private int answerCount;
+  private boolean isOpen = true;
+
+  /** Opens a window. {@code onClosed} never runs within this call. */
+  public ReplyWindow(
+      Scheduler scheduler,
+      AdaptiveTimeout timeout,
+      int expectedCount,
+      double quorum,
+      Runnable onClosed) {
+    this.scheduler = scheduler;
+    this.timeout = timeout;
+    this.expectedCount = expectedCount;
+    this.quorum = Math.max(1, (int) Math.ceil(quorum));
+    this.onClosed = onClosed;
+    startNanos = scheduler.getNanoTime();
+    lastAnswerNanos = startNanos;
+    maxSilenceNanos = expectedCount == 0 ? 0 : timeout.getNanos();
+    scheduler.schedule(maxSilenceNanos, this::checkSilence);
+  }
+
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  /** Returns the time since the last answer, even one that was late. */
+  public long getSilenceNanos() {
+    return scheduler.getNanoTime() - lastAnswerNanos;
+  }
+
+  public void recordAnswer() {
+    lastAnswerNanos = scheduler.getNanoTime();
+    if (++answerCount == quorum) {
+      long elapsedNanos = lastAnswerNanos - startNanos;
+      timeout.recordDuration(elapsedNanos);
+      maxSilenceNanos = Math.max(MIN_GRACE_NANOS, (long) (GRACE_SHARE * elapsedNanos));
+      scheduler.schedule(maxSilenceNanos, this::checkSilence);
+    }
+    if (answerCount == expectedCount && isOpen) {
+      close();
+    }
+  }
+
+  private void checkSilence() {
+    if (!isOpen) {
+      return;
+    }
+    long remainingNanos = maxSilenceNanos - getSilenceNanos();
+    if (remainingNanos > 0) {
+      scheduler.schedule(remainingNanos, this::checkSilence);
+      return;
+    }
+    if (answerCount == 0 && expectedCount > 0) {
+      timeout.recordExpiry();
+    }
+    close();
+  }
+
+  private void close() {
+    isOpen = false;
+    onClosed.run();
+  }
+}

@@ -1,0 +1,27 @@
+package org.treeplan.protocol.timing;
+
+/** The durations that more than one party depends on. */
+public final class Timeouts {
+  /** The slowest answer that is awaited. A member that is silent for longer counts as absent. */
+  public static final long MAX_LATENCY_NANOS = 8_000_000_000L;
+
+  /** A relay repeats an unanswered poll after this long. */
+  public static final long REPOLL_NANOS = 1_000_000_000;
+
+  /** The longest pause between two iterations of an idle root. */
+  public static final long IDLE_INTERVAL_NANOS = 1_000_000_000;
+
+  /** A gateway reports its hosts to the replicas at this interval, and after each change. */
+  public static final long PRESENCE_INTERVAL_NANOS = 400_000_000;
+
+  /** A replica routes nothing through a gateway that is silent for this long. */
+  public static final long PRESENCE_EXPIRY_NANOS = 4 * PRESENCE_INTERVAL_NANOS;
+
+  /** A gateway without a leader for this long lets its hosts move on. It outlasts an election. */
+  public static final long LEADER_SILENCE_NANOS = 3_000_000_000L;
+
+  /** Roles and keys are set up this long before a run's start. */
+  public static final long WARM_UP_MILLIS = 30_000;
+
+  private Timeouts() {}
+}

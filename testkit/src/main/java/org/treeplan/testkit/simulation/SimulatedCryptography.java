@@ -1,0 +1,86 @@
+package org.treeplan.testkit.simulation;
+
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.treeplan.protocol.crypto.Cryptography;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.crypto.LedgerKey;
+
+/**
+ * A model of the public-key operations, which would take most of a simulation's CPU time. It fails
+ * on a wrong key or a changed byte as they do, but hides nothing from the checkers. Key derivation,
+ * masks and tokens are the product's.
+ */
+public final class SimulatedCryptography implements Cryptography, LedgerKey {
+  private static final int HEADER_BYTES = Keys.KEY_BYTES + Long.BYTES;
+
+  private final byte[] ledgerSecret = new byte[Keys.KEY_BYTES];
+
+  SimulatedCryptography(RandomGenerator random) {
+    random.nextBytes(ledgerSecret);
+  }
+
+  /** Returns the public key that {@code ciphertext} is sealed to. */
+  public static byte[] getRecipientKey(byte[] ciphertext) {
+    return Arrays.copyOf(ciphertext, Keys.KEY_BYTES);
+  }
+
+  public static byte[] getPlaintext(byte[] ciphertext) {
+    return Arrays.copyOfRange(ciphertext, HEADER_BYTES, ciphertext.length);
+  }
+
+  @Override
+  public byte[] computePublicKey(byte[] privateKey) {
+    return privateKey.clone();
+  }
+
+  @Override
+  public byte[] agreeSecret(byte[] privateKey, byte[] peerPublicKey) {
+    return new BigInteger(privateKey).xor(new BigInteger(peerPublicKey)).toByteArray();
+  }
+
+  @Override
+  public byte[] seal(byte[] publicKey, byte[] context, byte[] plaintext) {
+    return ByteBuffer.allocate(HEADER_BYTES + plaintext.length)
+        .put(publicKey)
+        .putLong(computeChecksum(context, plaintext))
+        .put(plaintext)
+        .array();
+  }
+
+  @Override
+  public Optional<byte[]> open(
+      byte[] privateKey, byte[] publicKey, byte[] context, byte[] ciphertext) {
+    return Optional.of(ciphertext)
+        .filter(bytes -> bytes.length >= HEADER_BYTES)
+        .map(SimulatedCryptography::getPlaintext)
+        .filter(plaintext -> Arrays.equals(seal(privateKey, context, plaintext), ciphertext));
+  }
+
+  @Override
+  public boolean isSignedByLedger(byte[] message, byte[] signature) {
+    return Arrays.equals(sign(message), signature);
+  }
+
+  @Override
+  public byte[] sign(byte[] message) {
+    // As long as an ECDSA signature, for the traffic figures.
+    return ByteBuffer.allocate(72).putLong(computeChecksum(ledgerSecret, message)).array();
+  }
+
+  @Override
+  public byte[] deriveSeedShare(long run) {
+    return Keys.deriveKey(ledgerSecret, "seed-share", run);
+  }
+
+  private static long computeChecksum(byte[] first, byte[] second) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(first);
+    checksum.update(second);
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,33 @@
+package org.treeplan.testkit.simulation.scenario;
+
+import java.util.List;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+
+/**
+ * A message of an iteration, as a point at which a scenario can inject a fault.
+ *
+ * @param type one of {@link #TYPES}
+ * @param agent the agent that sends or receives the message, or the first that it concerns
+ */
+public record ProtocolStep(Class<?> type, Poll poll, int cohort, int agent) {
+  static final List<Class<?>> TYPES =
+      List.of(
+          Message.RelayPoll.class,
+          Message.HostPoll.class,
+          Message.MemberAnswer.class,
+          Message.RelayReply.class,
+          RoleTask.CheckList.class,
+          RoleResult.ListChecked.class,
+          RoleTask.ReleaseMasks.class,
+          RoleTask.Collect.class,
+          RoleResult.SealedOutput.class,
+          RoleTask.Decide.class,
+          RoleResult.Decision.class);
+
+  public int getRoot() {
+    return poll.grant().grant().root();
+  }
+}
