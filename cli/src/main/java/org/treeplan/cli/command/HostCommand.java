@@ -1,6 +1,7 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -53,6 +54,11 @@ public final class HostCommand implements Callable<Integer> {
       throws IOException {
     Path directory = planFiles.getDirectory();
     double wattsPerUnit = planFiles.getWattsPerUnit();
+    PlanFiles.checkNotation(
+        directory,
+        agents.stream()
+            .map(agent -> PlanFiles.getFile(directory, agent.id()))
+            .filter(Files::exists));
     String isoDate = date.toString();
     store.importPlans(
         isoDate,

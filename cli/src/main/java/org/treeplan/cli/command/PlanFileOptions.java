@@ -2,7 +2,7 @@ package org.treeplan.cli.command;
 
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.node.plans.PowerUnit;
+import org.treeplan.node.series.PowerUnit;
 import picocli.CommandLine.Option;
 
 /** The options that name a directory of plan files and their unit. */

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.client.RunClient;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RunView;
 import picocli.CommandLine.Command;
@@ -62,13 +64,15 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ApiClient api = client.createClient();
-    ZonedDateTime now = ZonedDateTime.now(ScheduleCommand.sendRequest(api, "GET", null).timeZone());
+    DailySchedule.View calendar = ScheduleCommand.sendRequest(api, "GET", null);
+    ZonedDateTime now = ZonedDateTime.now(calendar.timeZone());
     OpenRunBody body = new OpenRunBody();
     body.date = date == null ? now.toLocalDate().plusDays(1) : date;
     body.cutoff = parseTime("--cutoff", cutoff, now);
     body.startAt = startAt == null ? null : parseTime("--start-at", startAt, now);
     body.finalize = finalization;
-    settings.applyTo(body, null);
+    DeliveryDay day = calendar.createDay(body.date);
+    settings.applyTo(body, null, curve -> curve.alignToDay(day));
 
     RunClient runs = new RunClient(api);
     String id = runs.openRun(body);

@@ -1,9 +1,11 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.node.ledgerapi.RunOptions;
+import org.treeplan.node.series.Curve;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,9 +47,14 @@ public final class RunSettingsOptions {
       description = "Seed for cohorts and tree roles (default: random).")
   private @Nullable Long seed;
 
-  /** Sets {@code options}; {@code planUnitWatts} is null if the command reads no plan files. */
-  public void applyTo(RunOptions options, @Nullable Double planUnitWatts) throws IOException {
-    costOptions.applyTo(options, planUnitWatts);
+  /**
+   * Sets {@code options}; {@code planUnitWatts} is null if the command reads no plan files. {@code
+   * alignCurve} returns the values of a price, target or limit file for the slots of the run.
+   */
+  public void applyTo(
+      RunOptions options, @Nullable Double planUnitWatts, Function<Curve, double[]> alignCurve)
+      throws IOException {
+    costOptions.applyTo(options, planUnitWatts, alignCurve);
     options.fanout = fanout;
     options.cohortSize = cohortSize;
     options.minMovers = minMovers;

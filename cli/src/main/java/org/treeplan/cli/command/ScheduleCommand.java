@@ -1,10 +1,12 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.RunOptions;
 import picocli.CommandLine.Command;
@@ -41,7 +43,9 @@ public final class ScheduleCommand {
       @Mixin ClientOptions client)
       throws IOException, InterruptedException {
     RunOptions options = new RunOptions();
-    settings.applyTo(options, null);
+    DailySchedule.View calendar = sendRequest(client.createClient(), "GET", null);
+    DeliveryDay tomorrow = calendar.createDay(LocalDate.now(calendar.timeZone()).plusDays(1));
+    settings.applyTo(options, null, curve -> curve.alignToWallClock(tomorrow));
     printResponse(client, "PUT", new DailySchedule(openAt, startAt, cutoff, options));
   }
 

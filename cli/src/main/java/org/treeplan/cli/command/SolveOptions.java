@@ -64,7 +64,10 @@ final class SolveOptions {
           "--data-dir " + dataDirectory + " exists, expected a new directory");
     }
     OpenRunBody settings = new OpenRunBody();
-    runOptions.applyTo(settings, wattsPerUnit);
+    runOptions.applyTo(
+        settings,
+        wattsPerUnit,
+        curve -> curve.alignToSlots(PlanDirectory.readSlotCount(planDirectory, wattsPerUnit)));
     settings.classic = classic;
     settings.reshuffle = reshuffle;
     SearchSettings search = settings.createSearchSettings();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
-import org.treeplan.node.plans.CsvTable;
-import org.treeplan.node.plans.CsvTable.Row;
-import org.treeplan.node.plans.DecimalSeparator;
-import org.treeplan.node.plans.PlanValues;
+import org.treeplan.node.series.CsvDocument;
+import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.DecimalSeparator;
+import org.treeplan.node.series.InputText;
 import org.treeplan.protocol.registry.Checks;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -31,6 +32,8 @@ public final class AgentCsv {
   /** What a spreadsheet makes of a long number, such as an 18-digit meter code. */
   private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
 
+  private record Table(CsvRow header, List<CsvRow> rows) {}
+
   private AgentCsv() {}
 
   /** Returns all rows, or throws an error that names the first invalid line. */
@@ -39,20 +42,41 @@ public final class AgentCsv {
     Map<String, Invitee> agents = new LinkedHashMap<>();
     String location = file.toString();
     try {
-      for (CsvTable table : CsvTable.parseTables(readText(file), ID_HEADER, EXPECTED_COLUMNS)) {
+      CsvDocument document =
+          CsvDocument.parseMatching(readText(file), AgentCsv::isHeader)
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "found no header row; expected UTF-8 CSV with " + EXPECTED_COLUMNS));
+      for (Table table : splitTables(document)) {
         location = file.toString();
         int energyColumn = findEnergyColumn(table.header());
+        table.rows().forEach(row -> row.checkCellCount(table.header().cells().size()));
         DecimalSeparator separator =
             decimal != null
                 ? decimal
                 : DecimalSeparator.inferFrom(
                     table.rows().stream().map(row -> row.getCell(energyColumn)).toList(),
-                    table.delimiter());
-        for (Row row : table.rows()) {
-          location = file + ", line " + row.lineNumber();
-          Invitee agent = parseRow(row, table.header(), energyColumn, separator);
-          if (agents.put(agent.agentId(), agent) != null) {
-            throw new IllegalArgumentException("agent_id '" + agent.agentId() + "' occurs twice");
+                    document.delimiter());
+        int idColumn = table.header().findColumn(ID_HEADER);
+        int dayCount = table.header().findColumn(ANNUAL_HEADER) < 0 ? 1 : DAYS_PER_YEAR;
+        var sumRows = new SumRowDetector();
+        for (CsvRow row : table.rows()) {
+          location = file + ", " + row.describeLine();
+          String energy = row.getCell(energyColumn);
+          if (energy.chars().noneMatch(Character::isDigit)) {
+            throw new IllegalArgumentException(
+                table.header().getCell(energyColumn) + " is '" + energy + "', expected a number");
+          }
+          var kilowattHours = new BigDecimal(separator.normalizeNumber(energy));
+          if (sumRows.isSumRow(row, idColumn, kilowattHours.doubleValue())) {
+            continue;
+          }
+          String agentId = parseAgentId(row.getCell(idColumn));
+          long wattHours = toDailyWattHours(kilowattHours, dayCount);
+          Checks.requireAgent(agentId, wattHours);
+          if (agents.put(agentId, new Invitee(agentId, wattHours)) != null) {
+            throw new IllegalArgumentException("agent_id '" + agentId + "' occurs twice");
           }
         }
       }
@@ -66,7 +90,7 @@ public final class AgentCsv {
   }
 
   static String readText(Path file) throws IOException {
-    return PlanValues.decodeText(Files.readAllBytes(file));
+    return InputText.decodeText(Files.readAllBytes(file));
   }
 
   /** Rounds to whole Wh. An excessive value saturates, and the registry then refuses it. */
@@ -74,7 +98,7 @@ public final class AgentCsv {
     return Math.round(kilowattHours.doubleValue() * 1000 / dayCount);
   }
 
-  private static int findEnergyColumn(Row header) {
+  private static int findEnergyColumn(CsvRow header) {
     int[] columns =
         IntStream.range(0, header.cells().size())
             .filter(
@@ -89,26 +113,21 @@ public final class AgentCsv {
     return columns[0];
   }
 
-  private static Invitee parseRow(
-      Row row, Row header, int energyColumn, DecimalSeparator separator) {
-    if (row.cells().size() > header.cells().size()) {
-      throw new IllegalArgumentException(
-          "found "
-              + row.cells().size()
-              + " cells, expected "
-              + header.cells().size()
-              + " as in the header");
+  private static boolean isHeader(CsvRow row) {
+    return row.hasContent() && row.cells().size() > 1 && row.findColumn(ID_HEADER) >= 0;
+  }
+
+  /** Returns one table per header, so that files can be concatenated. Skips title rows. */
+  private static List<Table> splitTables(CsvDocument document) {
+    var tables = new ArrayList<Table>();
+    for (CsvRow row : document.rows()) {
+      if (isHeader(row)) {
+        tables.add(new Table(row, new ArrayList<>()));
+      } else if (row.hasContent() && !tables.isEmpty()) {
+        tables.get(tables.size() - 1).rows().add(row);
+      }
     }
-    String agentId = parseAgentId(row.getCell(header.findColumn(ID_HEADER)));
-    String energy = row.getCell(energyColumn);
-    if (energy.chars().noneMatch(Character::isDigit)) {
-      throw new IllegalArgumentException(
-          header.getCell(energyColumn) + " is '" + energy + "', expected a number");
-    }
-    int dayCount = header.findColumn(ANNUAL_HEADER) < 0 ? 1 : DAYS_PER_YEAR;
-    long wattHours = toDailyWattHours(new BigDecimal(separator.normalizeNumber(energy)), dayCount);
-    Checks.requireAgent(agentId, wattHours);
-    return new Invitee(agentId, wattHours);
+    return tables;
   }
 
   private static String parseAgentId(String cell) {
@@ -119,10 +138,13 @@ public final class AgentCsv {
       throw new IllegalArgumentException(
           "agent_id '" + cell + "' was rounded by a spreadsheet; import that column as text");
     }
-    if (cell.matches("(?i)(grand |sub)?totals?|sum")) {
+    if (cell.startsWith("#")) {
       throw new IllegalArgumentException(
-          "agent_id '" + cell + "' marks a summary row; delete that row");
+          "agent_id '"
+              + cell
+              + "' may be a comment or a spreadsheet error; remove the row or the #");
     }
-    return CsvText.unescapeText(cell);
+    // A leading apostrophe marks a number as text.
+    return cell.matches("'\\d+") ? cell.substring(1) : CsvText.unescapeText(cell);
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
-import org.treeplan.node.plans.DecimalSeparator;
+import org.treeplan.node.series.DecimalSeparator;
 import picocli.CommandLine.Option;
 
 /** The picocli mixin of the commands that read an {@link AgentCsv}. */

@@ -1,17 +1,15 @@
 package org.treeplan.cli.epos;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.treeplan.node.plans.PlanValues;
+import org.treeplan.node.series.InputText;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** Reads one number per slot: a comma-separated line, as in a {@code .target} file, or a column. */
 public final class CurveFile {
-  private static final int MAX_FILE_BYTES = 16 << 20;
 
   private CurveFile() {}
 
@@ -46,7 +44,7 @@ public final class CurveFile {
 
   static double[] parseRow(String location, String text) {
     try {
-      return Arrays.stream(text.split(",", -1)).mapToDouble(PlanValues::parseNumber).toArray();
+      return Arrays.stream(text.split(",", -1)).mapToDouble(InputText::parseNumber).toArray();
     } catch (RefusedException e) {
       throw new IllegalArgumentException(
           location + ": " + e.getMessage() + "; expected comma-separated numbers without a header",
@@ -55,10 +53,6 @@ public final class CurveFile {
   }
 
   static String readText(Path file) throws IOException {
-    if (!Files.isRegularFile(file) || Files.size(file) > MAX_FILE_BYTES) {
-      throw new IllegalArgumentException(
-          file + " is not a file of at most " + MAX_FILE_BYTES + " bytes");
-    }
-    return PlanValues.decodeText(Files.readAllBytes(file));
+    return InputText.readFile(file);
   }
 }

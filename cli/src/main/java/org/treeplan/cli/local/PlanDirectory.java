@@ -3,6 +3,7 @@ package org.treeplan.cli.local;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
@@ -18,7 +19,7 @@ public record PlanDirectory(
   /** Parses all files in parallel, and throws an exception that names an invalid one. */
   public static PlanDirectory validateFiles(Path path, double wattsPerUnit) {
     List<FileSummary> summaries =
-        List.copyOf(PlanFiles.listFiles(path).entrySet()).parallelStream()
+        List.copyOf(listCheckedFiles(path).entrySet()).parallelStream()
             .map(entry -> summarizeFile(entry.getKey(), entry.getValue(), wattsPerUnit))
             .toList();
     // The median slot count is the majority's, so the error names the deviating file.
@@ -43,6 +44,12 @@ public record PlanDirectory(
         summaries.stream().map(FileSummary::agent).toList());
   }
 
+  /** Returns the slot count of the first file, which {@link #validateFiles} requires of all. */
+  public static int readSlotCount(Path path, double wattsPerUnit) {
+    Path file = listCheckedFiles(path).values().iterator().next();
+    return PlanFiles.readPlans(file, wattsPerUnit).getSlotCount();
+  }
+
   /** Returns the same agents with a daily energy of 0, so that a run starts from an empty total. */
   public PlanDirectory withZeroProfiles() {
     return new PlanDirectory(
@@ -53,6 +60,12 @@ public record PlanDirectory(
         agents.stream()
             .map(agent -> new HostSpec.Agent(agent.id(), 0, agent.powerLimitWatts()))
             .toList());
+  }
+
+  private static Map<String, Path> listCheckedFiles(Path path) {
+    Map<String, Path> files = PlanFiles.listFiles(path);
+    PlanFiles.checkNotation(path, files.values().stream());
+    return files;
   }
 
   private static FileSummary summarizeFile(String agentId, Path file, double wattsPerUnit) {

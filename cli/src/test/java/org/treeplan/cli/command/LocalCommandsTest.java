@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.cli.Main;
 import org.treeplan.node.plans.PlanFiles;
 
@@ -92,6 +93,18 @@ class LocalCommandsTest {
         .isEqualTo(2);
     assertThat(errors.toString()).contains(message);
     assertThat(output).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0:0,35,3,95,0,40,0,30", "0:1,5,2,5", "0:350,5,400,0,380,2", "0:1,05"})
+  void solveRefusesPlanFilesWithDecimalCommas(String line) throws IOException {
+    for (Path file : PlanFiles.listFiles(plans).values()) {
+      Files.writeString(file, line);
+    }
+
+    assertThat(executeCommand("solve", "--plans=" + plans, "--unit=kW", "--output=" + output))
+        .isEqualTo(2);
+    assertThat(errors.toString()).contains("the commas are ambiguous");
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
-import org.treeplan.node.plans.DecimalSeparator;
+import org.treeplan.node.series.DecimalSeparator;
 
 class AgentCsvTest {
   @TempDir private Path directory;
@@ -41,12 +41,36 @@ class AgentCsvTest {
         "b;1;2|line 3: found 3 cells",
         "b;1e99|line 3: daily energy",
         "8,71E+17;1|rounded by a spreadsheet",
-        "Total;1|summary row"
+        "Total;7|summary row",
+        "#b;1|may be a comment"
       })
   void refusesInvalidRows(String row, String expectedMessage) {
     assertThatThrownBy(() -> readAgents("agent_id;annual_kwh\na;1\n" + row, null))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=\"%s\"", "\"=\"\"%s\"\"\"", "'%s"})
+  void unwrapsAnIdThatIsMarkedAsText(String format) throws IOException {
+    assertThat(
+            readAgents(
+                "agent_id;annual_kwh\r\n" + format.formatted("541400000000001117") + ";3650", null))
+        .containsExactly(new Invitee("541400000000001117", 10_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Totaal", "Eindtotaal", "Gesamtergebnis", "Summe:", "TOTAL"})
+  void skipsASumRow(String label) throws IOException {
+    assertThat(readAgents("agent_id;annual_kwh\na;3200\nb;2400\n" + label + ";5600", null))
+        .map(Invitee::agentId)
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void refusesASumWithAnUnknownLabel() {
+    assertThatThrownBy(() -> readAgents("agent_id;annual_kwh\nh1;3200\nh2;2400\nRazem;5600", null))
+        .hasMessageContaining("line 4: agent_id 'Razem' may mark a summary row");
   }
 
   @Test

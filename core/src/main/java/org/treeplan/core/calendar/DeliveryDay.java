@@ -31,6 +31,17 @@ public record DeliveryDay(LocalDate date, ZoneId timeZone, int slotSeconds) {
     return (int) (computeDaySeconds(date, timeZone) / slotSeconds);
   }
 
+  /** Returns whether a DST transition makes this day shorter or longer than 24 hours. */
+  public boolean hasTransition() {
+    return computeDaySeconds(date, timeZone) != Duration.ofDays(1).toSeconds();
+  }
+
+  /** Returns the slot of a 24-hour day that has the same local time as {@code slot}. */
+  public int getWallClockSlot(int slot) {
+    Instant start = getStart().plusSeconds((long) slot * slotSeconds);
+    return start.atZone(timeZone).toLocalTime().toSecondOfDay() / slotSeconds;
+  }
+
   public static long computeDaySeconds(LocalDate date, ZoneId timeZone) {
     return Duration.between(date.atStartOfDay(timeZone), date.plusDays(1).atStartOfDay(timeZone))
         .toSeconds();

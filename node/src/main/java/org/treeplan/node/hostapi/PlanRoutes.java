@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import org.treeplan.node.plans.CsvPlans;
 import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -44,6 +46,9 @@ final class PlanRoutes {
 
   /** Bounds the bodies whose parsed plans wait for the ledger or the disk. */
   private static final int MAX_PENDING_BYTES = 4 * MAX_BODY_BYTES;
+
+  private static final List<String> CSV_PARAMETERS =
+      List.of("unit", "time_zone", "decimal", "next_run");
 
   private static final Logger LOG = LoggerFactory.getLogger(PlanRoutes.class);
 
@@ -195,6 +200,16 @@ final class PlanRoutes {
     checkValueCount(body);
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
       return new JsonPlans(day, maxWatts).parseSubmission(body);
+    }
+    for (String name : context.queryParamMap().keySet()) {
+      if (!CSV_PARAMETERS.contains(name)) {
+        throw new RefusedException(
+            Reason.INVALID,
+            "unknown parameter "
+                + InputErrors.quoteText(name)
+                + ", expected one of "
+                + CSV_PARAMETERS);
+      }
     }
     var options =
         new CsvPlans.Options(

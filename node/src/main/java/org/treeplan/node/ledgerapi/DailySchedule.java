@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.DeliveryDay;
 
 /**
  * The local times at which the run for each delivery day takes place on the day before it. A time
@@ -22,16 +23,21 @@ public record DailySchedule(
       LocalDate date, OffsetDateTime openAt, OffsetDateTime startAt, OffsetDateTime cutoff) {}
 
   /**
-   * The response of {@code /v1/schedule}. Without a schedule it holds only the time zone.
+   * The response of {@code /v1/schedule}. Without a schedule it holds only the calendar.
    *
    * @param problem why the next run cannot open; checked when the schedule is stored and while the
    *     run is overdue
    */
   public record View(
       ZoneId timeZone,
+      int slotSeconds,
       @Nullable DailySchedule schedule,
       @Nullable Occurrence nextRun,
-      @Nullable String problem) {}
+      @Nullable String problem) {
+    public DeliveryDay createDay(LocalDate date) {
+      return new DeliveryDay(date, timeZone, slotSeconds);
+    }
+  }
 
   public DailySchedule {
     if (openAt == null

@@ -57,6 +57,7 @@ final class RunScheduler {
             .map(json -> Json.parse(json.getBytes(StandardCharsets.UTF_8), DailySchedule.class));
     return new DailySchedule.View(
         cluster.timeZone(),
+        cluster.slotSeconds(),
         schedule.orElse(null),
         schedule
             .map(daily -> daily.findNextOccurrence(clock.instant(), cluster.timeZone()))

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.series.InputErrors;
 
 /**
  * One parsed plan, aligned to the delivery day.

@@ -1,37 +1,28 @@
 package org.treeplan.node.plans;
 
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.DoubleStream;
 import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.node.plans.CsvTable.Row;
+import org.treeplan.node.series.Column;
+import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.DecimalSeparator;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.Notation;
+import org.treeplan.node.series.SeriesTable;
+import org.treeplan.node.series.SeriesUnit;
+import org.treeplan.node.series.TimedTableParser;
+import org.treeplan.node.series.Timeline;
 
 /**
  * Parses a CSV submission: EMHASS result files, or a spreadsheet with a time column, one column per
  * plan and an optional {@code cost} row. The first plan is the default.
  */
 public final class CsvPlans {
-  private static final String EXPECTED_COLUMNS =
-      "a column named time, start or timestamp, and one column per plan";
-  private static final Pattern TIME_HEADER =
-      Pattern.compile("(?i)time|start|time[ _]?stamp|(date|start)[ _]?time");
-  private static final Pattern DATE_HEADER = Pattern.compile("(?i)date");
-  private static final Pattern GRID_HEADER = Pattern.compile("(?i)" + EmhassPlan.GRID_COLUMN);
-  private static final Pattern IGNORED_HEADER =
-      Pattern.compile("(?i)date|end|slot|index|notes?|comments?|remarks?");
-  private static final Pattern UNIT_SUFFIX =
-      Pattern.compile("(?i)(?:[(\\[]([km]?wh?)[)\\]]|(?:^|[ _])([km]wh?|wh)|(?:^|_)(w))$");
-
   /**
    * What a spreadsheet may leave unstated.
    *
@@ -55,23 +46,19 @@ public final class CsvPlans {
 
   /** Throws a {@link RefusedException} that names the plan, the slot or line, and the cause. */
   public Submission parseSubmission(byte[] body) {
+    var notation =
+        new Notation(
+            options.timeZone().map(CsvPlans::parseTimeZone),
+            options.decimal().map(DecimalSeparator::parse));
+    List<SeriesTable> tables = TimedTableParser.parseTables(InputText.decodeText(body), notation);
+    if (tables.isEmpty()) {
+      throw InputErrors.createError(
+          "found no row with a time, such as 00:15 or 2027-01-12T00:15+01:00; expected UTF-8 CSV"
+              + " with a time column and one column per plan");
+    }
     var candidates = new ArrayList<Candidate>();
-    for (CsvTable table :
-        CsvTable.parseTables(PlanValues.decodeText(body), TIME_HEADER, EXPECTED_COLUMNS)) {
-      int columnCount = table.header().cells().size();
-      for (Row row : table.rows()) {
-        if (row.cells().size() > columnCount) {
-          throw InputErrors.createError(
-              "line "
-                  + row.lineNumber()
-                  + ": found "
-                  + row.cells().size()
-                  + " cells, expected "
-                  + columnCount
-                  + " as in the header");
-        }
-      }
-      if (table.header().findColumn(GRID_HEADER) >= 0) {
+    for (SeriesTable table : tables) {
+      if (EmhassPlan.isResultTable(table)) {
         candidates.add(
             InputErrors.parseAt(
                 Candidate.describePlan(candidates.size(), ""), () -> parseEmhassTable(table)));
@@ -82,23 +69,12 @@ public final class CsvPlans {
     return Candidate.createSubmission(candidates, Optional.empty());
   }
 
-  private Candidate parseEmhassTable(CsvTable table) {
-    Row header = table.header();
-    List<Integer> powerColumns =
-        IntStream.range(0, header.cells().size())
-            .filter(column -> header.getCell(column).matches("(?i)P_.*"))
-            .boxed()
-            .toList();
-    DecimalSeparator decimal = resolveDecimalSeparator(table, powerColumns);
-    var rows = new ArrayList<Map<String, String>>();
-    for (Row row : table.rows()) {
-      var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
-      for (int column = 0; column < row.cells().size(); column++) {
-        cells.put(header.getCell(column), row.getCell(column));
-      }
-      rows.add(cells);
+  private Candidate parseEmhassTable(SeriesTable table) {
+    if (table.costRow().isPresent()) {
+      throw InputErrors.createError(
+          "an EMHASS file takes no cost row; submit JSON with a cost field");
     }
-    var plan = new EmhassPlan(rows, decimal::normalizeNumber);
+    EmhassPlan plan = EmhassPlan.fromTable(table, day);
     return new Candidate(
         plan.alignColumn(EmhassPlan.GRID_COLUMN, day, maxWatts),
         0,
@@ -106,106 +82,76 @@ public final class CsvPlans {
         new Submission.Annotation(Optional.empty(), Optional.of(plan.createPayload(day))));
   }
 
-  private void addSpreadsheetPlans(CsvTable table, List<Candidate> candidates) {
-    Row header = table.header();
-    int timeColumn = header.findColumn(TIME_HEADER);
-    // An unnamed first column is the index of a data frame.
-    List<Integer> planColumns =
-        IntStream.range(header.getCell(0).isEmpty() ? 1 : 0, header.cells().size())
-            .filter(
-                column ->
-                    column != timeColumn
-                        && !IGNORED_HEADER.matcher(header.getCell(column)).matches())
-            .boxed()
-            .toList();
-    PlanValues.checkPlanCount(candidates.size() + planColumns.size());
-    Predicate<Row> isCostRow = row -> row.getCell(timeColumn).equalsIgnoreCase("cost");
-    List<Row> costRows = table.rows().stream().filter(isCostRow).toList();
-    if (costRows.size() > 1) {
-      throw InputErrors.createError(
-          "line " + costRows.get(1).lineNumber() + ": duplicate cost row");
-    }
-    List<Row> rows =
-        table.rows().stream()
-            .filter(isCostRow.negate())
-            .filter(row -> !row.getCell(timeColumn).equalsIgnoreCase("total"))
-            .toList();
-    List<Instant> starts = parseStarts(rows, header.findColumn(DATE_HEADER), timeColumn);
-    DecimalSeparator decimal = resolveDecimalSeparator(table, planColumns);
-    for (int column : planColumns) {
-      String name = header.getCell(column);
+  private void addSpreadsheetPlans(SeriesTable table, List<Candidate> candidates) {
+    List<Column> columns = PlanColumns.selectColumns(table);
+    PlanValues.checkPlanCount(candidates.size() + columns.size());
+    Timeline timeline = table.createTimeline(day);
+    DecimalSeparator decimal = table.resolveDecimalSeparator(columns);
+    for (Column column : columns) {
       candidates.add(
           InputErrors.parseAt(
-              Candidate.describePlan(candidates.size(), name),
-              () ->
-                  parseColumn(
-                      name,
-                      starts,
-                      slot -> decimal.normalizeNumber(rows.get(slot).getCell(column)),
-                      costRows.isEmpty()
-                          ? "0"
-                          : decimal.normalizeNumber(costRows.get(0).getCell(column)))));
+              Candidate.describePlan(candidates.size(), column.header()),
+              () -> parseColumn(table, column, timeline, decimal)));
     }
   }
 
   private Candidate parseColumn(
-      String name, List<Instant> starts, IntFunction<String> values, String cost) {
-    if (name.contains("\uFFFD")) {
+      SeriesTable table, Column column, Timeline timeline, DecimalSeparator decimal) {
+    if (column.header().contains("\uFFFD")) {
       throw InputErrors.createError("the header is not valid UTF-8; save the file as CSV UTF-8");
     }
-    double[] watts =
-        PlanValues.parseWatts(starts.size(), values, parseUnit(name).getWatts(), maxWatts);
-    Optional<String> id =
-        Optional.of(UNIT_SUFFIX.matcher(name).replaceFirst("").strip())
-            .filter(text -> !text.isEmpty());
+    SeriesUnit unit =
+        table
+            .resolveUnit(column, options.unit().map(SeriesUnit::parse), Optional.empty())
+            .orElseThrow(
+                () ->
+                    InputErrors.createError(
+                        "unit is missing; add (kW) for mean power or (kWh) for energy per step to the"
+                            + " header, or set the parameter unit"));
+    var values = DoubleStream.builder();
+    int[] watts =
+        PlanValues.alignWatts(
+            timeline,
+            day,
+            (rowIndex, stepSeconds) -> {
+              CsvRow row = table.rows().get(rowIndex);
+              return InputErrors.parseAt(
+                  row.describeLine() + ", slot " + rowIndex,
+                  () -> {
+                    double value = decimal.parseNumber(row.getCell(column.index()));
+                    values.add(value);
+                    return PlanValues.checkWatts(unit.convertToWatts(value, stepSeconds), maxWatts);
+                  });
+            });
+    if (unit.isEnergy()) {
+      checkNotCumulative(values.build().toArray());
+    }
+    String cost =
+        table
+            .costRow()
+            .map(row -> decimal.normalizeNumber(row.getCell(column.index())))
+            .orElse("0");
+    Optional<String> id = Optional.of(column.getName()).filter(name -> !name.isEmpty());
     return new Candidate(
-        PowerSeries.fromRows(starts, watts).alignTo(day),
+        watts,
         PlanValues.parseLocalCost(cost),
         false,
         new Submission.Annotation(id, Optional.empty()));
   }
 
-  private DecimalSeparator resolveDecimalSeparator(CsvTable table, List<Integer> columns) {
-    if (options.decimal().isPresent()) {
-      return DecimalSeparator.parse(options.decimal().get());
+  /** Refuses a meter's register, which never falls and rises in most steps. */
+  private static void checkNotCumulative(double[] energies) {
+    int riseCount = 0;
+    for (int step = 1; step < energies.length; step++) {
+      if (energies[step] < energies[step - 1]) {
+        return;
+      }
+      riseCount += energies[step] > energies[step - 1] ? 1 : 0;
     }
-    List<String> cells =
-        table.rows().stream()
-            .flatMap(
-                row ->
-                    columns.stream()
-                        .takeWhile(column -> column < row.cells().size())
-                        .map(row::getCell))
-            .toList();
-    return DecimalSeparator.inferFrom(cells, table.delimiter());
-  }
-
-  private PowerUnit parseUnit(String columnName) {
-    Optional<PowerUnit> parameter = options.unit().map(PowerUnit::parse);
-    Matcher suffix = UNIT_SUFFIX.matcher(columnName);
-    if (!suffix.find()) {
-      return parameter.orElseThrow(
-          () ->
-              InputErrors.createError(
-                  "unit is missing; end the header with (W) or (kW), or add the parameter unit"));
+    if (2 * riseCount > energies.length) {
+      throw InputErrors.createError(
+          "the values only rise, like cumulative meter readings; expected the energy per step, or mean power");
     }
-    PowerUnit unit = PowerUnit.parse(suffix.group().replaceAll("\\P{Alpha}", ""));
-    if (parameter.orElse(unit) != unit) {
-      throw InputErrors.createError("the unit in the header differs from the parameter unit");
-    }
-    return unit;
-  }
-
-  private List<Instant> parseStarts(List<Row> rows, int dateColumn, int timeColumn) {
-    var timestamps = new Timestamps(day, options.timeZone().map(CsvPlans::parseTimeZone));
-    var starts = new ArrayList<Instant>();
-    for (Row row : rows) {
-      String time = row.getCell(timeColumn);
-      String text =
-          dateColumn >= 0 && time.matches("\\d+:.*") ? row.getCell(dateColumn) + " " + time : time;
-      starts.add(InputErrors.parseAt("line " + row.lineNumber(), () -> timestamps.parseNext(text)));
-    }
-    return starts;
   }
 
   private static ZoneId parseTimeZone(String name) {

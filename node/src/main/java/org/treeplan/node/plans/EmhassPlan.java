@@ -2,81 +2,97 @@ package org.treeplan.node.plans;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.series.Column;
+import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.SeriesTable;
+import org.treeplan.node.series.Timeline;
+import org.treeplan.node.series.Timestamp;
 
 /**
  * One EMHASS optimization result, from its JSON API or its CSV file.
  *
  * @param rows the cells of each time step by column name
- * @param numberNormalizer rewrites a numeric cell with a decimal point
  */
-record EmhassPlan(List<Map<String, String>> rows, Function<String, String> numberNormalizer) {
+record EmhassPlan(
+    List<Map<String, String>> rows, Timeline timeline, ToDoubleFunction<String> numberParser) {
   /** Watts at the grid connection; positive is import. */
   static final String GRID_COLUMN = "P_grid";
+
+  /** Excludes "Optimal (Relaxed)", which is solved without the devices' on/off constraints. */
+  private static final Pattern FEASIBLE_STATUS =
+      Pattern.compile("(?i)optimal([ _]\\(?inaccurate\\)?)?");
 
   EmhassPlan {
     for (int slot = 0; slot < rows.size(); slot++) {
       String status = rows.get(slot).getOrDefault("optim_status", "Optimal");
-      if (!status.toLowerCase(Locale.ROOT).startsWith("optimal")) {
+      if (!FEASIBLE_STATUS.matcher(status.strip()).matches()) {
         throw InputErrors.createError(
-            "slot "
-                + slot
-                + ": optim_status is "
-                + InputErrors.quoteText(status)
-                + ", expected Optimal");
+            "slot %s: optim_status is %s, expected Optimal; this plan may violate the devices' constraints"
+                .formatted(slot, InputErrors.quoteText(status)));
       }
     }
   }
 
   /** Reads the response of {@code /api/v1/plan} or {@code /api/v1/dry-run}. */
   static EmhassPlan fromResponse(JsonNode response) {
-    String status = response.path("status").asText("ok");
-    if (!status.equals("ok")) {
-      throw InputErrors.createError(
-          "the EMHASS status is " + InputErrors.quoteText(status) + ", expected ok");
+    checkResponse(response);
+    var rows = new ArrayList<Map<String, String>>();
+    var starts = new ArrayList<Instant>();
+    for (JsonNode row : response.path("plan")) {
+      var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+      row.forEachEntry((name, cell) -> cells.put(name, cell.asText()));
+      starts.add(
+          InputErrors.parseAt(
+              "slot " + rows.size(), () -> Timestamp.parseInstant(getCell(cells, "timestamp"))));
+      rows.add(cells);
     }
-    // A new major version may change units or signs.
-    String version =
-        response.path("emhass_schema_version").asText(response.path("schema_version").asText("1"));
-    if (!version.matches("1(\\..*)?")) {
-      throw InputErrors.createError(
-          "the EMHASS schema version is " + InputErrors.quoteText(version) + ", expected 1.x");
+    return new EmhassPlan(rows, Timeline.fromStarts(starts), InputText::parseNumber);
+  }
+
+  /** Also matches renamed headers, so that the columns of devices are never taken for plans. */
+  static boolean isResultTable(SeriesTable table) {
+    return table.columns().stream()
+        .anyMatch(column -> column.header().matches("(?i)P[ _]grid|optim[ _]status"));
+  }
+
+  static EmhassPlan fromTable(SeriesTable table, DeliveryDay day) {
+    var rows = new ArrayList<Map<String, String>>();
+    for (CsvRow row : table.rows()) {
+      var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+      table.columns().stream()
+          .takeWhile(column -> column.index() < row.cells().size())
+          .forEach(
+              column -> cells.put(column.header().replace(' ', '_'), row.getCell(column.index())));
+      rows.add(cells);
     }
+    List<Column> powerColumns =
+        table.columns().stream().filter(column -> column.header().matches("(?i)P[ _].*")).toList();
     return new EmhassPlan(
-        response
-            .path("plan")
-            .valueStream()
-            .map(
-                row ->
-                    row.propertyStream()
-                        .collect(
-                            Collectors.toMap(Map.Entry::getKey, cell -> cell.getValue().asText())))
-            .toList(),
-        Function.identity());
+        rows, table.createTimeline(day), table.resolveDecimalSeparator(powerColumns)::parseNumber);
   }
 
   /** Returns a power column for each slot of {@code day}. */
   int[] alignColumn(String column, DeliveryDay day, long maxWatts) {
-    double[] watts =
-        PlanValues.parseWatts(
-            rows.size(), slot -> numberNormalizer.apply(getCell(slot, column)), 1, maxWatts);
-    List<Instant> starts =
-        IntStream.range(0, rows.size())
-            .mapToObj(
-                slot ->
-                    InputErrors.parseAt(
-                        "slot " + slot, () -> Timestamps.parseInstant(getCell(slot, "timestamp"))))
-            .toList();
-    return PowerSeries.fromRows(starts, watts).alignTo(day);
+    return PlanValues.alignWatts(
+        timeline,
+        day,
+        (slot, stepSeconds) ->
+            InputErrors.parseAt(
+                "slot " + slot,
+                () ->
+                    PlanValues.checkWatts(
+                        numberParser.applyAsDouble(getCell(rows.get(slot), column)), maxWatts)));
   }
 
   /** Returns the device setpoints that realize this plan, as a JSON object of flat arrays. */
@@ -91,8 +107,33 @@ record EmhassPlan(List<Map<String, String>> rows, Function<String, String> numbe
     return Json.format(setpoints);
   }
 
-  private String getCell(int slot, String column) {
-    String cell = rows.get(slot).get(column);
+  private static void checkResponse(JsonNode response) {
+    String status = response.path("status").asText("ok");
+    if (!status.equals("ok")) {
+      throw InputErrors.createError(
+          "the EMHASS status is " + InputErrors.quoteText(status) + ", expected ok");
+    }
+    // EMHASS drops an invalid input, such as a short price list, and still reports "ok".
+    JsonNode errors = response.path("errors");
+    if (!errors.isEmpty() || !errors.asText("").isEmpty()) {
+      throw InputErrors.createError(
+          "the EMHASS result has errors, so it may ignore part of its request: "
+              + InputErrors.quoteText(errors.path(0).asText(errors.toString())));
+    }
+    if (response.path("infeasible").asBoolean()) {
+      throw InputErrors.createError("the EMHASS result is marked infeasible");
+    }
+    // A new major version may change units or signs.
+    String version =
+        response.path("emhass_schema_version").asText(response.path("schema_version").asText("1"));
+    if (!version.matches("1(\\..*)?")) {
+      throw InputErrors.createError(
+          "the EMHASS schema version is " + InputErrors.quoteText(version) + ", expected 1.x");
+    }
+  }
+
+  private static String getCell(Map<String, String> row, String column) {
+    String cell = row.get(column);
     if (cell == null) {
       throw InputErrors.createError(column + " is missing");
     }

@@ -10,12 +10,18 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.Period;
+import java.time.temporal.TemporalAmount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.SeriesUnit;
+import org.treeplan.node.series.Timeline;
+import org.treeplan.node.series.Timestamp;
 
 /** Parses a JSON submission, whose plans are FlexMeasures schedules or EMHASS responses. */
 public final class JsonPlans {
@@ -77,7 +83,7 @@ public final class JsonPlans {
 
   private static JsonNode readDocument(byte[] body) {
     try {
-      return READER.readTree(PlanValues.decodeText(body));
+      return READER.readTree(InputText.decodeText(body));
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
       throw InputErrors.createError(
@@ -98,6 +104,11 @@ public final class JsonPlans {
     Optional<String> payload = findField(plan, "payload").map(Json::format);
     int[] watts;
     if (plan.has("plan")) {
+      for (String name : List.of("values", "unit", "sign-convention")) {
+        if (plan.has(name)) {
+          throw InputErrors.createError("the field " + name + " does not apply to an EMHASS plan");
+        }
+      }
       EmhassPlan emhass = EmhassPlan.fromResponse(plan);
       watts = emhass.alignColumn(EmhassPlan.GRID_COLUMN, day, maxWatts);
       payload = payload.or(() -> Optional.of(emhass.createPayload(day)));
@@ -128,33 +139,37 @@ public final class JsonPlans {
                         + SCHEDULE_FIELDS);
               }
             });
-    double wattsPerUnit = PowerUnit.parse(getText(plan, "unit")).getWatts() * parseSign(plan);
+    SeriesUnit unit = SeriesUnit.parse(getText(plan, "unit"));
+    int sign = parseSign(plan);
     JsonNode values = plan.path("values");
     if (!values.isArray() || values.isEmpty()) {
       throw InputErrors.createError("values is missing or empty, expected an array of numbers");
     }
-    double[] watts =
-        PlanValues.parseWatts(
-            values.size(), slot -> values.get(slot).asText(), wattsPerUnit, maxWatts);
     String startText = getText(plan, "start");
-    Instant start = InputErrors.parseAt("start", () -> Timestamps.parseInstant(startText));
+    Instant start = InputErrors.parseAt("start", () -> Timestamp.parseInstant(startText));
     Duration duration = parseDuration(getText(plan, "duration"), start);
-    var series = new PowerSeries(start, duration.dividedBy(watts.length), watts);
+    Timeline timeline = Timeline.divideEvenly(start, duration, values.size());
     // Such values follow the wall clock, so cropping them would shift most of the day by an hour.
-    if (duration.equals(Duration.ofDays(1))
-        && (long) day.getSlotCount() * day.slotSeconds() != duration.toSeconds()) {
-      throw series.createMismatchError("ignore the daylight saving time transition", day);
+    if (duration.equals(Duration.ofDays(1)) && day.hasTransition()) {
+      throw timeline.createMismatchError("ignore the daylight saving time transition", day);
     }
-    return series.alignTo(day);
+    return PlanValues.alignWatts(
+        timeline,
+        day,
+        (slot, stepSeconds) ->
+            InputErrors.parseAt(
+                "slot " + slot,
+                () -> {
+                  double value = sign * InputText.parseNumber(values.get(slot).asText());
+                  return PlanValues.checkWatts(unit.convertToWatts(value, stepSeconds), maxWatts);
+                }));
   }
 
   /** As in ISO 8601, {@code P1D} is a calendar day and {@code PT24H} is 24 hours. */
   private Duration parseDuration(String text, Instant start) {
     try {
-      return text.contains("T")
-          ? Duration.parse(text)
-          : Duration.between(
-              start, start.atZone(day.timeZone()).plus(Period.parse(text)).toInstant());
+      TemporalAmount amount = text.contains("T") ? Duration.parse(text) : Period.parse(text);
+      return Duration.between(start, start.atZone(day.timeZone()).plus(amount).toInstant());
     } catch (DateTimeException | ArithmeticException e) {
       throw InputErrors.createError(
           "duration is "

@@ -9,7 +9,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.SplitDecimals;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -25,7 +29,9 @@ public final class PlanFiles {
 
   private static final String PREFIX = "agent_";
   private static final String SUFFIX = ".plans";
-  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  /** Suffices because a file in another notation than these has another slot count. */
+  private static final int NOTATION_SAMPLE_SIZE = 32;
 
   private PlanFiles() {}
 
@@ -55,6 +61,29 @@ public final class PlanFiles {
     return files;
   }
 
+  /**
+   * Refuses a {@code directory} with decimal commas, which would be read as twice as many slots.
+   * Its {@code files} are checked first, but may be too few to decide.
+   */
+  public static void checkNotation(Path directory, Stream<Path> files) {
+    if (hasSplitDecimals(files) && hasSplitDecimals(listFiles(directory).values().stream())) {
+      throw InputErrors.createError(directory + ": " + SplitDecimals.MESSAGE);
+    }
+  }
+
+  private static boolean hasSplitDecimals(Stream<Path> files) {
+    var valueLists = new ArrayList<String>();
+    for (Path file : files.limit(NOTATION_SAMPLE_SIZE).toList()) {
+      for (String line : readText(file).lines().filter(text -> text.contains(":")).toList()) {
+        if (line.contains(".")) {
+          return false;
+        }
+        valueLists.add(line.substring(line.indexOf(':') + 1));
+      }
+    }
+    return SplitDecimals.areLikely(valueLists);
+  }
+
   /** Reads one file, multiplying each value by {@code wattsPerUnit} and rounding it once. */
   public static PlanSet readPlans(Path file, double wattsPerUnit) {
     var watts = new ArrayList<int[]>();
@@ -68,6 +97,9 @@ public final class PlanFiles {
       }
       try {
         if (line.startsWith(BETA_PREFIX)) {
+          if (beta.isPresent()) {
+            throw InputErrors.createError("duplicate beta line");
+          }
           beta = Optional.of(PlanValues.parseBeta(line.substring(BETA_PREFIX.length())));
           continue;
         }
@@ -100,10 +132,7 @@ public final class PlanFiles {
 
   private static String readText(Path file) {
     try {
-      if (Files.size(file) > MAX_FILE_BYTES) {
-        throw InputErrors.createError(file + " exceeds the limit of " + MAX_FILE_BYTES + " bytes");
-      }
-      return PlanValues.decodeText(Files.readAllBytes(file));
+      return InputText.readFile(file);
     } catch (IOException e) {
       throw InputErrors.createError(file + " cannot be read: " + e);
     }
@@ -128,7 +157,7 @@ public final class PlanFiles {
       try {
         watts[slot] =
             PlanValues.roundWatts(
-                PlanValues.parseNumber(text, start, end) * wattsPerUnit, MAX_WATTS);
+                InputText.parseNumber(text, start, end) * wattsPerUnit, MAX_WATTS);
       } catch (RefusedException e) {
         throw InputErrors.addLocation("slot " + slot, e);
       }

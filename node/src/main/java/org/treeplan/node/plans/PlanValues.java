@@ -1,47 +1,17 @@
 package org.treeplan.node.plans;
 
-import com.fasterxml.jackson.core.io.NumberInput;
-import java.nio.charset.StandardCharsets;
-import java.util.function.IntFunction;
+import java.util.Arrays;
+import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.Resampling;
+import org.treeplan.node.series.Timeline;
 
 /** Parses, range-checks and rounds the numbers of a plan. Every input format uses these rules. */
-public final class PlanValues {
+final class PlanValues {
   private PlanValues() {}
-
-  /** Decodes UTF-8 and drops byte order marks. */
-  public static String decodeText(byte[] bytes) {
-    return new String(bytes, StandardCharsets.UTF_8).replace("\uFEFF", "");
-  }
-
-  public static double parseNumber(String text) {
-    return parseNumber(text.toCharArray(), 0, text.length());
-  }
-
-  /** Parses a finite number in plain or E-notation, ignoring surrounding whitespace. */
-  static double parseNumber(char[] text, int start, int end) {
-    int last = end - 1;
-    while (last >= start && text[last] <= ' ') {
-      last--;
-    }
-    double value;
-    try {
-      // The parser accepts Java's type suffixes, as in "1d" and "1f".
-      value =
-          last < start || text[last] > '9'
-              ? Double.NaN
-              : NumberInput.parseDouble(text, start, end - start, true);
-    } catch (NumberFormatException e) {
-      value = Double.NaN;
-    }
-    if (!Double.isFinite(value)) {
-      throw InputErrors.createError(
-          InputErrors.quoteText(new String(text, start, end - start)) + " is not a finite number");
-    }
-    return value;
-  }
 
   /** Rounds half to even to whole watts, and refuses a magnitude above {@code maxWatts}. */
   static int roundWatts(double watts, long maxWatts) {
@@ -57,28 +27,26 @@ public final class PlanValues {
     return (int) rounded;
   }
 
-  /** Parses and range-checks {@code count} values. They are rounded later, after alignment. */
-  static double[] parseWatts(
-      int count, IntFunction<String> values, double wattsPerUnit, long maxWatts) {
-    double[] watts = new double[count];
-    for (int slot = 0; slot < count; slot++) {
-      try {
-        watts[slot] = parseNumber(values.apply(slot)) * wattsPerUnit;
-        roundWatts(watts[slot], maxWatts);
-      } catch (RefusedException e) {
-        throw InputErrors.addLocation("slot " + slot, e);
-      }
-    }
+  /** Returns {@code watts} unrounded, after the range check of {@link #roundWatts}. */
+  static double checkWatts(double watts, long maxWatts) {
+    roundWatts(watts, maxWatts);
     return watts;
+  }
+
+  /** Resamples the rows to the slots of {@code day}, and only then rounds them. */
+  static int[] alignWatts(Timeline timeline, DeliveryDay day, Timeline.ValueReader wattsReader) {
+    return Arrays.stream(timeline.resampleValues(day, Resampling.MEAN, wattsReader))
+        .mapToInt(watts -> roundWatts(watts, PlanSet.MAX_WATTS))
+        .toArray();
   }
 
   /** Parses a local cost into millionths. */
   static long parseLocalCost(String text) {
-    return InputErrors.parseAt("local cost", () -> scaleLocalCost(parseNumber(text)));
+    return InputErrors.parseAt("local cost", () -> scaleLocalCost(InputText.parseNumber(text)));
   }
 
   static double parseBeta(String text) {
-    double beta = InputErrors.parseAt("beta", () -> parseNumber(text));
+    double beta = InputErrors.parseAt("beta", () -> InputText.parseNumber(text));
     if (beta < 0 || beta > 1) {
       throw InputErrors.createError("beta is " + beta + ", expected 0 to 1");
     }

@@ -26,7 +26,7 @@ paths:
           schema: {$ref: "#/components/schemas/Unit"}
         - name: time_zone
           in: query
-          description: CSV only. The IANA time zone of timestamps without an offset.
+          description: CSV only. The IANA time zone of timestamps whose cell and header name none. Needed only if they may be UTC.
           schema: {type: string}
         - name: decimal
           in: query
@@ -140,7 +140,7 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
   schemas:
-    Unit: {type: string, enum: [W, kW, MW]}
+    Unit: {type: string, enum: [W, kW, MW, Wh, kWh, MWh], description: Mean power or energy per step.}
     Plan:
       type: object
       properties:
@@ -161,6 +161,7 @@ components:
           required: [plan]
           properties:
             status: {type: string, enum: [ok]}
+            errors: {type: array, items: {}, maxItems: 0}
             plan:
               type: array
               items:
@@ -169,7 +170,7 @@ components:
                 properties:
                   timestamp: {type: string, format: date-time}
                   P_grid: {type: number}
-                  optim_status: {type: string}
+                  optim_status: {type: string, enum: [Optimal, Optimal_Inaccurate]}
     Receipt:
       type: object
       properties:

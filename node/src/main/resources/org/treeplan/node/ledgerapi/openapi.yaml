@@ -385,6 +385,7 @@ components:
             type: object
             properties:
               time_zone: {type: string}
+              slot_seconds: {type: integer}
               schedule: {oneOf: [{$ref: "#/components/schemas/Schedule"}, {type: "null"}]}
               problem:
                 type: [string, "null"]

@@ -6,15 +6,14 @@ import static org.treeplan.node.plans.TestDays.AUTUMN;
 import static org.treeplan.node.plans.TestDays.SPRING;
 import static org.treeplan.node.plans.TestDays.WINTER;
 import static org.treeplan.node.plans.TestDays.createHourlyRamp;
-import static org.treeplan.node.plans.TestDays.joinItems;
+import static org.treeplan.node.plans.TestDays.formatRows;
 
 import java.nio.charset.StandardCharsets;
-import java.time.format.DateTimeFormatter;
+import java.time.LocalTime;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.runtime.RefusedException;
 
 class CsvPlansTest {
@@ -36,6 +36,10 @@ class CsvPlansTest {
   static Stream<String> listEquivalentSheets() {
     return Stream.of(
         SHEET,
+        SHEET.replace("time", "Uhrzeit"),
+        SHEET.replace("time", ""),
+        "Exported,2027-01-11 14:00\n" + SHEET + "Source: my meter",
+        SHEET.replace("usual (kW),late (W)", "usual,late\n,kW,W"),
         SHEET + "Total,120,1104",
         SHEET.replace("\n", ",Remarks\n"),
         "\uFEFF" + SHEET.replace("\n", "\r\n"),
@@ -87,7 +91,7 @@ class CsvPlansTest {
       delimiter = '|',
       textBlock =
           """
-      00:30,1.25 | 00:30,#N/A       | plan 0 ("usual (kW)"): slot 2: "#N/A" is not a number
+      00:30,1.25 | 00:30,#N/A       | plan 0 ("usual (kW)"): line 5, slot 2: "#N/A" is not a number
       00:30,1.25 | 00:30,           | slot 2: "" is not a finite number
       00:30,1.25 | 00:30,460.9      | slot 2: 460900 W exceeds
       00:30,1.25 | 00:30,1,25       | line 5: found 4 cells, expected 3
@@ -95,16 +99,83 @@ class CsvPlansTest {
       00:30,1.25 | 00:30,"1         | malformed CSV
       00:30      | 00:15            | duplicate timestamp
       00:30      | cost             | line 5: duplicate cost row
-      00:30      | 2027-01-12 00:30 | line 5: "2027-01-12 00:30" has no UTC offset
-      00:30      | 13/01/2027 00:30 | is not on 2027-01-12
+      00:30      | 0O:30            | line 5: "0O:30" is not a timestamp
+      00:00      | 0O:00            | line 3: "0O:00" is neither a timestamp nor a header
+      00:30      | 13/01/2027 00:30 | gap in the timestamps
       (kW)       | plan             | unit is missing
-      (kW)       | (kWh)            | unit is "kWh"
-      time       | when             | found no header row
+      (kW)       | (kVA)            | unit is "kVA"
+      :          | h                | found no row with a time
+      late (W)   | low price        | the column "low price" is ambiguous
+      late (W)   | total (W)        | parts of one plan
       """)
   void namesTheCauseOfARefusal(String target, String replacement, String cause) {
     assertThatThrownBy(() -> parseSheet(WINTER, SHEET.replace(target, replacement), NO_OPTIONS))
         .isInstanceOf(RefusedException.class)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void readsEnergyAndRefusesAContradictingUnit() {
+    String sheet =
+        "Start;Bezug (kWh) - Haus\n"
+            + formatRows(WINTER, "dd.MM.yyyy HH:mm:ss", slot -> slot == 72 ? ";0,9" : ";0,1");
+    var kilowatts =
+        new CsvPlans.Options(Optional.of("kW"), Optional.of("Europe/Amsterdam"), Optional.empty());
+    assertThatThrownBy(() -> parseSheet(WINTER, sheet, kilowatts))
+        .hasMessageContaining("the unit kWh in the header contradicts the requested unit kW");
+    assertThatThrownBy(
+            () -> parseSheet(WINTER, "Unit;kWh\n" + sheet.replace("(kWh)", ""), kilowatts))
+        .hasMessageContaining("the unit kWh in line 1 contradicts");
+    int[] watts = parseSheet(WINTER, sheet, NO_OPTIONS).plans().getWatts(0);
+    assertThat(Arrays.copyOfRange(watts, 71, 74)).containsExactly(400, 3600, 400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"usual [kWh],''", "volume;unit,;kWh", "Energiemenge in kWh;Ersatzwert,;nein"})
+  void readsAMeterExportWithDateStartAndEndColumns(String header, String extraCells) {
+    String sheet =
+        "\uFEFFdate;start;end;"
+            + header
+            + "\n"
+            + formatRows(
+                WINTER,
+                "dd.MM.yyyy;HH:mm:ss;",
+                slot ->
+                    LocalTime.MIDNIGHT.plusMinutes(15L * slot + 15)
+                        + (slot == 76 ? ";0,75" : ";0,08")
+                        + extraCells);
+    PlanSet plans = parseSheet(WINTER, sheet, NO_OPTIONS).plans();
+    assertThat(plans.getPlanCount()).isEqualTo(1);
+    assertThat(Arrays.copyOfRange(plans.getWatts(0), 75, 78)).containsExactly(320, 3000, 320);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "price (EUR/kWh)",
+        "price",
+        "Strompreis [ct/kWh]",
+        "price_eur_kwh",
+        "€/MWh",
+        "SoC (%)",
+        "CO2 (g/kWh)"
+      })
+  void takesNoOtherQuantityForAPlan(String header) {
+    String sheet =
+        "time;evening;night;"
+            + header
+            + "\n"
+            + formatRows(WINTER, "HH:mm", slot -> ";400;500;0,25");
+    assertThat(parseSheet(WINTER, sheet, ALL_OPTIONS).annotations())
+        .map(annotation -> annotation.id().orElseThrow())
+        .containsExactly("evening", "night");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Bezug (kW);Einspeisung (kW),parts of one plan", "a (kW);meter (Wh),cumulative"})
+  void refusesMeterColumnsThatAreNoPlans(String header, String cause) {
+    String sheet = "time;" + header + "\n" + formatRows(WINTER, "HH:mm", slot -> ";1;" + slot);
+    assertThatThrownBy(() -> parseSheet(WINTER, sheet, NO_OPTIONS)).hasMessageContaining(cause);
   }
 
   @Test
@@ -137,6 +208,9 @@ class CsvPlansTest {
     assertThatThrownBy(
             () -> parseSheet(AUTUMN, file + file.replace("Optimal", "Infeasible"), NO_OPTIONS))
         .hasMessageStartingWith("plan 1: slot 0: optim_status");
+    assertThatThrownBy(
+            () -> parseSheet(AUTUMN, file.replace("Optimal", "Optimal (Relaxed)"), NO_OPTIONS))
+        .hasMessageContaining("optim_status is \"Optimal (Relaxed)\"");
   }
 
   @Test
@@ -165,18 +239,6 @@ class CsvPlansTest {
         assertThat(e.getReason()).isEqualTo(RefusedException.Reason.INVALID);
       }
     }
-  }
-
-  private static String formatRows(
-      DeliveryDay day, String timePattern, IntFunction<String> formatCells) {
-    var formatter = DateTimeFormatter.ofPattern(timePattern, Locale.US).withZone(day.timeZone());
-    return joinItems(
-        day.getSlotCount(),
-        "",
-        slot ->
-            formatter.format(day.getStart().plusSeconds(900L * slot))
-                + formatCells.apply(slot)
-                + "\n");
   }
 
   private static Submission parseSheet(DeliveryDay day, String sheet, CsvPlans.Options options) {

@@ -27,7 +27,7 @@ class JsonPlansTest {
           + ",0".repeat(22)
           + "]}";
   private static final String EMHASS_RESPONSE =
-      "{'status':'ok','emhass_schema_version':'1.0','plan':["
+      "{'status':'ok','errors':[],'emhass_schema_version':'1.0','plan':["
           + joinItems(
               96,
               ",",
@@ -101,7 +101,7 @@ class JsonPlansTest {
       3.6          | 4294967.295         | slot 1: 4294967295 W exceeds
       3.6          | -2147483.647        | slot 1: -2147483647 W exceeds
       'kW'         | null                | unit is missing
-      'kW'         | 'kWh'               | unit is "kWh"
+      'kW'         | 'kVA'               | unit is "kVA"
       'kW'         | 'mW'                | unit is "mW"
       'kW'         | 'kW','defualt':true | unknown field "defualt"
       'kW'         | 'kW','default':1    | default is "1"
@@ -174,7 +174,7 @@ class JsonPlansTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Optimal", "Optimal (Relaxed)", "Optimal_Inaccurate"})
+  @ValueSource(strings = {"Optimal", "Optimal_Inaccurate"})
   void readsGridPowerAndSetpointsFromEmhass(String status) {
     Submission submission = parseDocument(WINTER, EMHASS_RESPONSE.replace("Optimal", status));
     assertThat(submission.plans().getWatts(0)).isEqualTo(createHourlyRamp(96, 10));
@@ -185,6 +185,7 @@ class JsonPlansTest {
   @ParameterizedTest
   @CsvSource({
     "Optimal, Infeasible, optim_status is",
+    "Optimal, Optimal (Relaxed), optim_status is",
     "ok, no-run, status is",
     "1.0, 2.0, schema version is",
     "P_grid, P_other, P_grid is missing",
@@ -196,6 +197,36 @@ class JsonPlansTest {
             () -> parsePlans(EMHASS_RESPONSE, EMHASS_RESPONSE.replace(target, replacement)))
         .hasMessageStartingWith("plan 1: ")
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesAnEmhassResultWithErrors() {
+    assertThatThrownBy(() -> parsePlans(EMHASS_RESPONSE.replace("[]", "['list is too short']")))
+        .hasMessageContainingAll("has errors", "list is too short");
+  }
+
+  @Test
+  void resamplesTenMinuteStepsAndPreservesEnergy() {
+    String rows =
+        joinItems(
+            150,
+            ",",
+            row ->
+                "{'timestamp':'%s','P_grid':%s}"
+                    .formatted(
+                        WINTER.getStart().plusSeconds(600L * (row - 1)), row == 2 ? 3300 : 300));
+    assertThat(parsePlans("{'plan':[" + rows + "]}").plans().getWatts(0))
+        .hasSize(96)
+        .startsWith(1300, 1300, 300);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kWh,24,0.9,900", "kWh,96,0.9,3600", "Wh,144,100,600", "MWh,48,0.001,2000"})
+  void convertsEnergyPerStep(String unit, int valueCount, String value, int expectedWatts) {
+    String plan =
+        "{'start':'2027-01-12T00:00+01:00','duration':'P1D','unit':'%s','values':[%s]}"
+            .formatted(unit, joinItems(valueCount, ",", index -> value));
+    assertThat(parsePlans(plan).plans().getWatts(0)).hasSize(96).containsOnly(expectedWatts);
   }
 
   @Test

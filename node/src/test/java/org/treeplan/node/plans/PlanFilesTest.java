@@ -1,12 +1,14 @@
 package org.treeplan.node.plans;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,21 @@ class PlanFilesTest {
     assertThat(plans.getWatts(0)).containsExactly(1500, -2);
     assertThat(plans.getWatts(1)).containsExactly(0, 20_000_000);
     assertThat(plans.getLocalCost(1)).isEqualTo(250_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0:2,0\n1:0,2",
+        "0:0,3,0,0\n1:0,0,0,3",
+        "0:1,0,1,0\n1:0,1,0,1",
+        "0:1,2,3,4,5,6",
+        "0.0:1,5,1,5"
+      })
+  void acceptsIntegerValues(String content) throws IOException {
+    Path file = Files.writeString(PlanFiles.getFile(directory, "7"), content);
+    assertThatCode(() -> PlanFiles.checkNotation(directory, Stream.of(file)))
+        .doesNotThrowAnyException();
   }
 
   @Test

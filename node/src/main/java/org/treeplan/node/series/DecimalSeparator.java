@@ -1,4 +1,4 @@
-package org.treeplan.node.plans;
+package org.treeplan.node.series;
 
 import java.util.List;
 import java.util.regex.Pattern;
@@ -24,7 +24,7 @@ public enum DecimalSeparator {
                 + "]\\d*)?([eE][-+]?\\d+)?");
   }
 
-  static DecimalSeparator parse(String name) {
+  public static DecimalSeparator parse(String name) {
     return switch (name) {
       case "point" -> POINT;
       case "comma" -> COMMA;
@@ -49,7 +49,7 @@ public enum DecimalSeparator {
           && (cell.contains(",") || (cell.contains(".") && delimiter != ','))) {
         throw InputErrors.createError(
             InputErrors.quoteText(cell)
-                + " is ambiguous; add the parameter decimal=point or decimal=comma");
+                + " is ambiguous: its separator may mark decimals or thousands; set the parameter decimal or the option --decimal to point or comma");
       }
     }
     return POINT;
@@ -65,6 +65,16 @@ public enum DecimalSeparator {
               + "'");
     }
     return grouping.matcher(cell).replaceAll("").replace(separator, '.').replace('\u2212', '-');
+  }
+
+  public double parseNumber(String cell) {
+    return InputText.parseNumber(normalizeNumber(cell));
+  }
+
+  static boolean isNumberInAnyNotation(String cell) {
+    return cell.chars().anyMatch(Character::isDigit)
+        && Character.toLowerCase(cell.charAt(0)) != 'e'
+        && (POINT.isNumber(cell) || COMMA.isNumber(cell));
   }
 
   private boolean isNumber(String cell) {

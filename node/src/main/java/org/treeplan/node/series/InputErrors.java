@@ -1,25 +1,25 @@
-package org.treeplan.node.plans;
+package org.treeplan.node.series;
 
 import java.util.function.Supplier;
 import org.treeplan.protocol.runtime.RefusedException;
 
-/** Builds the refusals of invalid plan input. */
-final class InputErrors {
+/** Builds the refusals of invalid input. */
+public final class InputErrors {
   private static final int MAX_QUOTED_LENGTH = 40;
 
   private InputErrors() {}
 
-  static RefusedException createError(String message) {
+  public static RefusedException createError(String message) {
     return new RefusedException(RefusedException.Reason.INVALID, message);
   }
 
   /** Prefixes the message of {@code error} with {@code location}, such as a file, plan or slot. */
-  static RefusedException addLocation(String location, RefusedException error) {
+  public static RefusedException addLocation(String location, RefusedException error) {
     return createError(location + ": " + error.getMessage());
   }
 
   /** Runs {@code parser} and adds {@code location} to its refusal. */
-  static <T> T parseAt(String location, Supplier<T> parser) {
+  public static <T> T parseAt(String location, Supplier<T> parser) {
     try {
       return parser.get();
     } catch (RefusedException e) {
@@ -27,7 +27,7 @@ final class InputErrors {
     }
   }
 
-  static String quoteText(String text) {
+  public static String quoteText(String text) {
     return '"'
         + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text)
         + '"';

@@ -1,0 +1,186 @@
+package org.treeplan.node.series;
+
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** A column of values, and what its header says about them. */
+public record Column(int index, String header) {
+  /** What a header names. */
+  public enum Quantity {
+    /** It has a unit of power or energy. */
+    POWER,
+    PRICE,
+    /** Another measurement, an index or an annotation. */
+    OTHER,
+    UNSPECIFIED
+  }
+
+  /** Includes units that {@link SeriesUnit} refuses, so that they are not taken for a name. */
+  private static final String UNIT = "([kmg]?wh?(?:/\\w+)?|[km]va|watts?)";
+
+  private static final String WORD_START = "(?<![\\p{L}\\d])";
+  private static final String WORD_END = "(?![\\p{L}\\d])";
+  private static final String CURRENCY = "(?:eur|euro|ct|cents?|chf|gbp|usd|[dns][eko]k|pln|czk)";
+  private static final String PRICE_NAME = "\\p{L}*(?:prices?|preise?|prijs|prix|tarie?ff?)";
+  private static final String OTHER_NAME = "temp|temperatu+re?|soc|co2|voltage|irradiance";
+
+  /** By precedence: in brackets, at the end, or anywhere but in a rating such as "11 kW". */
+  private static final List<Pattern> UNIT_POSITIONS =
+      List.of(
+          Pattern.compile("(?i)[(\\[] ?(?:in )?" + UNIT + " ?[)\\]]"),
+          Pattern.compile("(?i)(?:^|_| in |(?<!/) (?!w$)| / )" + UNIT + "$"),
+          Pattern.compile(
+              "(?i)(?<!\\d )" + WORD_START + "(?!w" + WORD_END + ")" + UNIT + WORD_END));
+
+  private static final Pattern PRICE_UNIT =
+      Pattern.compile("(?i)\\p{Sc}|" + WORD_START + CURRENCY + WORD_END);
+  private static final Pattern PER_ENERGY =
+      Pattern.compile("(?i)(?:(?:\\bk?g|co2\\w{0,2}|\\b[cp]) ?/ ?|(?:per|pro)[ _])[km]wh");
+  private static final Pattern OTHER_UNIT =
+      Pattern.compile("(?i)[(\\[](?:%|°[cf]?|hz|m3|w/m2|[km]?varh?)[)\\]]");
+  private static final Pattern PRICE_HEADER =
+      Pattern.compile(
+          "(?i)" + PRICE_NAME + "(?:" + CURRENCY + "|(?: ?/ ?|[ _]p(?:er|ro)[ _])[km]wh)?");
+  private static final Pattern INDEX_HEADER =
+      Pattern.compile("(?i)slot|index|#|nr\\.?|hour|uur|stunde|period|position|isp|ptu");
+  private static final Pattern OTHER_HEADER =
+      Pattern.compile(
+          "(?i)notes?|comments?|remarks?|opmerking(en)?|bemerkung(en)?|status|quality|ean|"
+              + OTHER_NAME);
+  private static final Pattern OTHER_WORD =
+      Pattern.compile(
+          "(?i)%s(?:%s|%s|costs?|kosten)%s"
+              .formatted(WORD_START, PRICE_NAME, OTHER_NAME, WORD_END));
+  private static final Pattern UNIT_CELL =
+      Pattern.compile("(?i)[(\\[]?(?:(?:\\p{Sc}|" + CURRENCY + ") ?/ ?)?" + UNIT + "[)\\]]?");
+
+  /** Bounds the time that the patterns take. */
+  private static final int MAX_HEADER_LENGTH = 1000;
+
+  /** Bounds the work per row: a submission's 256 plans, and as many other columns. */
+  private static final int MAX_COLUMN_COUNT = 512;
+
+  public Column {
+    if (header.length() > MAX_HEADER_LENGTH) {
+      throw InputErrors.createError(
+          "the header of column %s has %s characters, expected at most %s"
+              .formatted(index + 1, header.length(), MAX_HEADER_LENGTH));
+    }
+  }
+
+  /** Returns the columns of {@code header}, or without one, unnamed columns for {@code rows}. */
+  static List<Column> listColumns(Optional<CsvRow> header, List<CsvRow> rows) {
+    int columnCount =
+        header.map(List::of).orElse(rows).stream()
+            .mapToInt(row -> row.cells().size())
+            .max()
+            .orElse(0);
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw InputErrors.createError(
+          "found " + columnCount + " columns, expected at most " + MAX_COLUMN_COUNT);
+    }
+    return IntStream.range(0, columnCount)
+        .mapToObj(index -> new Column(index, header.map(row -> row.getCell(index)).orElse("")))
+        .toList();
+  }
+
+  /** Returns the {@code columns} that match {@code isPreferred}, or all if none does. */
+  static List<Column> preferColumns(List<Column> columns, Predicate<Column> isPreferred) {
+    List<Column> preferred = columns.stream().filter(isPreferred).toList();
+    return preferred.isEmpty() ? columns : preferred;
+  }
+
+  public Quantity getQuantity() {
+    String text = normalizeText(header);
+    if (UNIT_POSITIONS.get(0).matcher(text).find()) {
+      return Quantity.POWER;
+    }
+    if (PRICE_UNIT.matcher(text).find() || PRICE_HEADER.matcher(text).matches()) {
+      return Quantity.PRICE;
+    }
+    if (PER_ENERGY.matcher(text).find()
+        || OTHER_UNIT.matcher(text).find()
+        || OTHER_HEADER.matcher(text).matches()
+        || isIndex()) {
+      return Quantity.OTHER;
+    }
+    return matchUnit(text).isPresent() ? Quantity.POWER : Quantity.UNSPECIFIED;
+  }
+
+  /** Returns whether the header contains a word such as "price", as a plan's name also may. */
+  public boolean mentionsOtherQuantity() {
+    return OTHER_WORD.matcher(header).find();
+  }
+
+  boolean isIndex() {
+    return INDEX_HEADER.matcher(header).matches();
+  }
+
+  /** Returns whether this is the index column of a data frame. */
+  boolean isUnnamedIndex(List<CsvRow> rows) {
+    return index == 0 && header.isEmpty() && findIndexViolation(rows).isEmpty();
+  }
+
+  /** Returns the first of {@code rows} at which this column does not count up from 0 or 1. */
+  Optional<CsvRow> findIndexViolation(List<CsvRow> rows) {
+    int firstIndex = rows.get(0).getCell(index).equals("1") ? 1 : 0;
+    return IntStream.range(0, rows.size())
+        .filter(row -> !rows.get(row).getCell(index).equals(Integer.toString(firstIndex + row)))
+        .mapToObj(rows::get)
+        .findFirst();
+  }
+
+  public boolean hasNumber(List<CsvRow> rows) {
+    return rows.stream()
+        .anyMatch(row -> DecimalSeparator.isNumberInAnyNotation(row.getCell(index)));
+  }
+
+  /** Returns the header without its unit. */
+  public String getName() {
+    return matchUnit(header)
+        .map(unit -> header.substring(0, unit.start()).strip() + header.substring(unit.end()))
+        .orElse(header)
+        .strip();
+  }
+
+  /** Returns the unit of power or energy that a header or a title names. */
+  static Optional<SeriesUnit> findUnit(String text) {
+    return matchUnit(normalizeText(text))
+        .map(unit -> SeriesUnit.parse(unit.group(1).replaceFirst("(?i)watts?", "W")));
+  }
+
+  /** Returns whether {@code cell} holds nothing but a unit of power, energy or price. */
+  static boolean isUnit(String cell) {
+    return UNIT_CELL.matcher(cell).matches();
+  }
+
+  /** Appends {@code unit}, from a row or a column of units, to the header. */
+  Column withUnit(String unit) {
+    String symbol = unit.replaceAll("[()\\[\\]]", "");
+    if (getQuantity() == Quantity.POWER) {
+      if (isUnit(symbol) && !findUnit(symbol).equals(findUnit(header))) {
+        throw InputErrors.createError(
+            "the unit %s contradicts the header %s"
+                .formatted(symbol, InputErrors.quoteText(header)));
+      }
+      return this;
+    }
+    return symbol.isEmpty() ? this : new Column(index, header + " (" + symbol + ")");
+  }
+
+  private static Optional<Matcher> matchUnit(String text) {
+    return UNIT_POSITIONS.stream()
+        .map(position -> position.matcher(text))
+        .filter(Matcher::find)
+        .findFirst();
+  }
+
+  private static String normalizeText(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC);
+  }
+}

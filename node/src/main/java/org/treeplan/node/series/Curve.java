@@ -1,0 +1,229 @@
+package org.treeplan.node.series;
+
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
+
+/**
+ * Prices, a target or a limit from a file, for any day that the file applies to. A file with dates
+ * applies to those dates only. A file without dates follows the wall clock on every day.
+ */
+public final class Curve {
+  private static final long SECONDS_PER_DAY = 86_400;
+
+  /** The steps that a count of values may imply. Any other count indicates missing values. */
+  private static final Set<Long> STEP_SECONDS = Set.of(300L, 600L, 900L, 1800L, 3600L);
+
+  private final SeriesTable table;
+  private final CurveColumn column;
+  private final Resampling resampling;
+
+  private Curve(SeriesTable table, CurveColumn column, Resampling resampling) {
+    this.table = table;
+    this.column = column;
+    this.resampling = resampling;
+  }
+
+  /** Parses prices, which keep the file's unit. {@code columnName} selects among several. */
+  public static Curve parsePrices(String text, Notation notation, Optional<String> columnName) {
+    SeriesTable table = parseTable(text, notation);
+    return new Curve(table, CurveColumn.selectPrices(table, columnName), Resampling.MEAN);
+  }
+
+  /**
+   * Parses power or energy as watts. A unit in the header must equal {@code requestedUnit}, and
+   * overrides {@code defaultUnit}.
+   */
+  public static Curve parseWatts(
+      String text,
+      Notation notation,
+      Optional<String> columnName,
+      Optional<SeriesUnit> requestedUnit,
+      Optional<SeriesUnit> defaultUnit,
+      Resampling resampling) {
+    SeriesTable table = parseTable(text, notation);
+    return new Curve(
+        table, CurveColumn.selectPower(table, columnName, requestedUnit, defaultUnit), resampling);
+  }
+
+  /**
+   * Returns the dates in the zone of {@code expectedDay} from the first row to the last, or an
+   * empty list for a file without dates. Only {@code expectedDay} can resolve a lone 01/02/2027.
+   */
+  public List<LocalDate> listDates(DeliveryDay expectedDay) {
+    ZoneId zone = expectedDay.timeZone();
+    return hasDates() ? table.createTimeline(expectedDay.date(), zone).listDates(zone) : List.of();
+  }
+
+  /** Returns one value per slot of {@code day}. */
+  public double[] alignToDay(DeliveryDay day) {
+    long daySeconds = DeliveryDay.computeDaySeconds(day.date(), day.timeZone());
+    if (!day.hasTransition() || describesTransitionDay(day, daySeconds)) {
+      return resampleValues(day);
+    }
+    double[] values = alignToWallClock(day);
+    return IntStream.range(0, day.getSlotCount())
+        .mapToDouble(slot -> values[day.getWallClockSlot(slot)])
+        .toArray();
+  }
+
+  /**
+   * Returns one value per slot of 24 wall-clock hours, with the zone and slot length of {@code
+   * day}. Refuses a file that does not apply to every day.
+   */
+  public double[] alignToWallClock(DeliveryDay day) {
+    if (hasDates()) {
+      List<LocalDate> dates = listDates(day);
+      throw InputErrors.createError(
+          "the rows are dated %s to %s, expected a file without dates, which applies to every day"
+              .formatted(dates.get(0), dates.get(dates.size() - 1)));
+    }
+    if (!isLocalTime(day)) {
+      throw InputErrors.createError(
+          "the times have their own zone or offset, expected local times in " + day.timeZone());
+    }
+    return resampleValues(
+        new DeliveryDay(day.date(), ZoneOffset.UTC, day.slotSeconds()),
+        () -> PeriodResolver.createTimeline(table.periods(), day.date(), ZoneOffset.UTC));
+  }
+
+  /** Returns {@code slotCount} values for plans without a calendar, which span one day. */
+  public double[] alignToSlots(int slotCount) {
+    if (table.periods().isEmpty()) {
+      List<CsvRow> rows = selectRows(SECONDS_PER_DAY, slotCount);
+      if (rows.size() == slotCount) {
+        double slotSeconds = (double) SECONDS_PER_DAY / slotCount;
+        return rows.stream().mapToDouble(row -> readValue(row, slotSeconds)).toArray();
+      }
+    }
+    ZoneId zone =
+        table
+            .notation()
+            .timeZone()
+            .or(table::findStatedZone)
+            .or(() -> table.listTimestamps().findFirst().flatMap(Timestamp::offset))
+            .orElse(ZoneOffset.UTC);
+    LocalDate date = hasDates() ? getOnlyDate(zone) : LocalDate.EPOCH;
+    long daySeconds = DeliveryDay.computeDaySeconds(date, zone);
+    if (daySeconds % slotCount != 0
+        || (!impliesStep(daySeconds, slotCount) && table.rows().size() != slotCount)) {
+      throw InputErrors.createError(
+          "cannot resample a day of %s in %s to %s slots; expected one value per slot, without times"
+              .formatted(Duration.ofSeconds(daySeconds), zone, slotCount));
+    }
+    return resampleValues(new DeliveryDay(date, zone, (int) (daySeconds / slotCount)));
+  }
+
+  private static SeriesTable parseTable(String text, Notation notation) {
+    List<SeriesTable> tables = TimedTableParser.parseTables(text, notation);
+    if (tables.size() > 1) {
+      throw InputErrors.createError("found " + tables.size() + " header rows, expected one");
+    }
+    return tables.isEmpty() ? UntimedTableParser.parseTable(text, notation) : tables.get(0);
+  }
+
+  private LocalDate getOnlyDate(ZoneId zone) {
+    List<LocalDate> dates = table.createTimeline(table.guessFirstDate(), zone).listDates(zone);
+    if (dates.size() > 1) {
+      throw InputErrors.createError(
+          "the rows are dated %s to %s in the zone %s, expected one day; remove the other rows, or set --curve-time-zone"
+              .formatted(dates.get(0), dates.get(dates.size() - 1), zone));
+    }
+    return dates.get(0);
+  }
+
+  private boolean hasDates() {
+    return table.listTimestamps().anyMatch(timestamp -> timestamp.date().isPresent());
+  }
+
+  /** Compares the offsets in both seasons, since CET and Europe/Amsterdam differ only in name. */
+  private boolean isLocalTime(DeliveryDay day) {
+    ZoneId zone = table.findStatedZone().orElse(day.timeZone());
+    return table.listTimestamps().allMatch(timestamp -> timestamp.offset().isEmpty())
+        && IntStream.of(0, 6)
+            .mapToObj(day.date()::plusMonths)
+            .allMatch(date -> date.atStartOfDay(zone).isEqual(date.atStartOfDay(day.timeZone())));
+  }
+
+  /** Returns whether the rows are those of the DST day itself, and not of 24 wall-clock hours. */
+  private boolean describesTransitionDay(DeliveryDay day, long daySeconds) {
+    if (table.periods().isEmpty()) {
+      int wallClockSlotCount = (int) (SECONDS_PER_DAY / day.slotSeconds());
+      boolean fitsWallClock = findRows(SECONDS_PER_DAY, wallClockSlotCount).isPresent();
+      if (fitsWallClock && findRows(daySeconds, day.getSlotCount()).isPresent()) {
+        throw InputErrors.createError(
+            "the blank rows leave it ambiguous whether the values span PT24H or the %s of %s; add a time column"
+                .formatted(Duration.ofSeconds(daySeconds), day.date()));
+      }
+      return !fitsWallClock;
+    }
+    return hasDates() || !isLocalTime(day) || impliesStep(daySeconds, table.rows().size());
+  }
+
+  private double[] resampleValues(DeliveryDay day) {
+    return resampleValues(day, () -> table.createTimeline(day));
+  }
+
+  private double[] resampleValues(DeliveryDay day, Supplier<Timeline> timestamps) {
+    long daySeconds = DeliveryDay.computeDaySeconds(day.date(), day.timeZone());
+    boolean isTimed = !table.periods().isEmpty();
+    List<CsvRow> rows = isTimed ? table.rows() : selectRows(daySeconds, day.getSlotCount());
+    Timeline timeline =
+        isTimed
+            ? timestamps.get()
+            : Timeline.divideEvenly(day.getStart(), Duration.ofSeconds(daySeconds), rows.size());
+    return timeline.resampleValues(
+        day, resampling, (row, stepSeconds) -> readValue(rows.get(row), stepSeconds));
+  }
+
+  private double readValue(CsvRow row, double stepSeconds) {
+    return resampling.allowsMissingValues() && column.isBlank(row)
+        ? resampling.getIdentity()
+        : column.readValue(row, stepSeconds);
+  }
+
+  private List<CsvRow> selectRows(long daySeconds, int slotCount) {
+    long valueCount = table.rows().stream().filter(CsvRow::hasContent).count();
+    return findRows(daySeconds, slotCount)
+        .orElseThrow(
+            () ->
+                InputErrors.createError(
+                    "found %s values and %s blanks, expected %s in all%s"
+                        .formatted(
+                            valueCount,
+                            table.rows().size() - valueCount,
+                            slotCount,
+                            impliesStep(daySeconds, slotCount)
+                                ? ", or one per 5, 10, 15, 30 or 60 minutes of the day"
+                                : "")));
+  }
+
+  /**
+   * Returns the rows of a table without timestamps if they divide the day. Blank rows count as
+   * steps, and are dropped only where that cannot move a value to another time.
+   */
+  private Optional<List<CsvRow>> findRows(long daySeconds, int slotCount) {
+    List<CsvRow> rows = table.rows();
+    List<CsvRow> filledRows = rows.stream().filter(CsvRow::hasContent).toList();
+    boolean canDropBlanks = filledRows.size() == slotCount || filledRows.size() == rows.size() - 1;
+    return Stream.of(rows, canDropBlanks ? filledRows : rows)
+        .filter(
+            candidate ->
+                candidate.size() == slotCount
+                    || (impliesStep(daySeconds, candidate.size())
+                        && impliesStep(daySeconds, slotCount)))
+        .findFirst();
+  }
+
+  private static boolean impliesStep(long daySeconds, int count) {
+    return daySeconds % count == 0 && STEP_SECONDS.contains(daySeconds / count);
+  }
+}

@@ -1,0 +1,113 @@
+package org.treeplan.node.series;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.treeplan.node.series.TimeColumns.Period;
+
+/** Converts the timestamps of a table to instants, from top to bottom. */
+final class PeriodResolver {
+  private final LocalDate date;
+  private final ZoneId zone;
+  private final DateOrder order;
+  private final Set<LocalDateTime> seenLocalTimes = new HashSet<>();
+
+  private PeriodResolver(LocalDate date, ZoneId zone, DateOrder order) {
+    this.date = date;
+    this.zone = zone;
+    this.order = order;
+  }
+
+  /** {@code date} and {@code zone} apply to timestamps that state none. */
+  static Timeline createTimeline(List<Period> periods, LocalDate date, ZoneId zone) {
+    List<String> dates =
+        periods.stream()
+            .flatMap(period -> Stream.concat(period.start().stream(), period.end().stream()))
+            .flatMap(timestamp -> timestamp.date().stream())
+            .distinct()
+            .toList();
+    var resolver = new PeriodResolver(date, zone, DateOrder.inferFrom(dates, date));
+    var steps = new ArrayList<Timeline.Step>();
+    for (int index = 0; index < periods.size(); index++) {
+      int rowIndex = index;
+      Period period = periods.get(index);
+      InputErrors.parseAt(period.row().describeLine(), () -> resolver.resolveStep(rowIndex, period))
+          .ifPresent(steps::add);
+    }
+    Period first = periods.get(0);
+    if (first.start().isEmpty()) {
+      return Timeline.inferSteps(steps).shiftBackOneStep();
+    }
+    return first.end().isEmpty() ? Timeline.inferSteps(steps) : Timeline.fromSteps(steps);
+  }
+
+  /** A row with one timestamp yields a step of length zero. */
+  private Optional<Timeline.Step> resolveStep(int rowIndex, Period period) {
+    Timestamp timestamp = period.start().or(period::end).orElseThrow();
+    boolean endsAtMidnight = period.start().isEmpty() && timestamp.time().isZero();
+    LocalDateTime local = timestamp.toLocalDateTime(order, date.plusDays(endsAtMidnight ? 1 : 0));
+    if (timestamp.offset().isEmpty() && listOffsets(local).isEmpty() && !period.row().hasNumber()) {
+      // Some exports keep empty rows for the hour that a DST transition skips.
+      return Optional.empty();
+    }
+    ZoneOffset offset = timestamp.offset().orElseGet(() -> selectOffset(local));
+    Instant start = local.toInstant(offset);
+    Instant end =
+        period.start().isPresent() && period.end().isPresent()
+            ? resolveEnd(period.end().get(), local, offset)
+            : start;
+    return Optional.of(new Timeline.Step(rowIndex, start, end));
+  }
+
+  /** In the hour that a DST transition repeats, the first row with a local time is the earlier. */
+  private ZoneOffset selectOffset(LocalDateTime local) {
+    List<ZoneOffset> offsets = listOffsets(local);
+    if (offsets.isEmpty()) {
+      throw InputErrors.createError(
+          local + " does not exist in " + zone + ", where daylight saving time skips it");
+    }
+    if (offsets.size() > 1 && seenLocalTimes.contains(local.plusHours(2))) {
+      throw InputErrors.createError(
+          "%s occurs twice in %s; sort the rows by ascending time, or add UTC offsets"
+              .formatted(local, zone));
+    }
+    return offsets.get(seenLocalTimes.add(local) ? 0 : offsets.size() - 1);
+  }
+
+  /**
+   * Returns the first instant after the start that {@code end} can denote. Exports write the
+   * instant of a DST transition with either of its two local times.
+   */
+  private Instant resolveEnd(Timestamp end, LocalDateTime start, ZoneOffset startOffset) {
+    var candidates = new ArrayList<Instant>();
+    for (int dayCount = 0; dayCount <= 1; dayCount++) {
+      LocalDateTime local = end.toLocalDateTime(order, start.toLocalDate().plusDays(dayCount));
+      if (end.offset().isPresent() || !listOffsets(start).contains(startOffset)) {
+        candidates.add(local.toInstant(end.offset().orElse(startOffset)));
+        continue;
+      }
+      candidates.add(local.atZone(zone).toInstant());
+      candidates.add(local.atZone(zone).withLaterOffsetAtOverlap().toInstant());
+      if (listOffsets(start).size() > 1 && listOffsets(local.minusSeconds(1)).size() > 1) {
+        candidates.add(local.toInstant(startOffset));
+      }
+    }
+    return candidates.stream()
+        .filter(start.toInstant(startOffset)::isBefore)
+        .min(Comparator.naturalOrder())
+        .orElseThrow(() -> InputErrors.createError("the end is not after the start " + start));
+  }
+
+  private List<ZoneOffset> listOffsets(LocalDateTime local) {
+    return zone.getRules().getValidOffsets(local);
+  }
+}

@@ -1,0 +1,119 @@
+package org.treeplan.node.series;
+
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.series.TimeColumns.Period;
+
+/**
+ * A CSV table of time series: plans, prices, targets or limits.
+ *
+ * @param titleRows the rows above the header
+ * @param columns all but the time columns
+ * @param rows one per step
+ * @param periods one per row, or empty if the table has no timestamps
+ * @param costRow the row labelled {@code cost}
+ */
+public record SeriesTable(
+    char delimiter,
+    Notation notation,
+    List<CsvRow> titleRows,
+    List<Column> columns,
+    List<CsvRow> rows,
+    List<Period> periods,
+    Optional<CsvRow> costRow) {
+
+  /** Excludes the zone of a time, as in "exported at 10:00 UTC". */
+  private static final Pattern UTC_MENTION = Pattern.compile("(?<!\\d )\\b(UTC|GMT)\\b");
+
+  /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
+  public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
+    return notation
+        .decimal()
+        .orElseGet(
+            () ->
+                DecimalSeparator.inferFrom(
+                    Stream.concat(costRow.stream(), rows.stream())
+                        .flatMap(
+                            row ->
+                                valueColumns.stream()
+                                    .takeWhile(column -> column.index() < row.cells().size())
+                                    .map(column -> row.getCell(column.index())))
+                        .toList(),
+                    delimiter));
+  }
+
+  /**
+   * Returns the unit in the header, else {@code requested}, else {@code defaultUnit}. Refuses a
+   * unit that the file contradicts.
+   */
+  public Optional<SeriesUnit> resolveUnit(
+      Column column, Optional<SeriesUnit> requested, Optional<SeriesUnit> defaultUnit) {
+    Optional<SeriesUnit> stated = Column.findUnit(column.header());
+    if (stated.isPresent()) {
+      stated.get().checkAgreement("the header", requested);
+      return stated;
+    }
+    Optional<SeriesUnit> unit = requested.or(() -> defaultUnit);
+    for (CsvRow title : titleRows) {
+      Column.findUnit(String.join(" ", title.cells()))
+          .ifPresent(mentioned -> mentioned.checkAgreement(title.describeLine(), unit));
+    }
+    return unit;
+  }
+
+  /**
+   * Timestamps without a zone are local time. That is refused as ambiguous if the file mentions
+   * UTC, or if they would also span {@code day} as UTC.
+   */
+  public Timeline createTimeline(DeliveryDay day) {
+    Supplier<Timeline> parser = () -> createTimeline(day.date(), day.timeZone());
+    Timeline timeline =
+        day.hasTransition()
+            ? InputErrors.parseAt(day.date() + " has " + day.getSlotCount() + " slots", parser)
+            : parser.get();
+    int offsetSeconds = day.timeZone().getRules().getOffset(day.getStart()).getTotalSeconds();
+    if (offsetSeconds != 0
+        && findStatedZone().isEmpty()
+        && listTimestamps().anyMatch(timestamp -> timestamp.offset().isEmpty())
+        && (mentionsUtc() || timeline.spansDay(day, offsetSeconds))) {
+      throw InputErrors.createError(
+          "the timestamps have no UTC offset and may be in UTC or in "
+              + day.timeZone()
+              + "; state the zone with the parameter time_zone or the option --curve-time-zone");
+    }
+    return timeline;
+  }
+
+  Timeline createTimeline(LocalDate date, ZoneId defaultZone) {
+    return PeriodResolver.createTimeline(periods, date, findStatedZone().orElse(defaultZone));
+  }
+
+  Optional<ZoneId> findStatedZone() {
+    return periods.stream().findFirst().flatMap(Period::zone).or(notation::timeZone);
+  }
+
+  /** Returns a valid reading of the first date, for callers to which the date is irrelevant. */
+  LocalDate guessFirstDate() {
+    return listTimestamps()
+        .flatMap(timestamp -> timestamp.date().flatMap(DateOrder.DAY_FIRST::parseDate).stream())
+        .findFirst()
+        .orElse(LocalDate.EPOCH);
+  }
+
+  /** Returns the first timestamp of each row. */
+  Stream<Timestamp> listTimestamps() {
+    return periods.stream().flatMap(period -> period.start().or(period::end).stream());
+  }
+
+  private boolean mentionsUtc() {
+    return Stream.concat(titleRows.stream(), rows.stream().limit(1))
+        .flatMap(row -> row.cells().stream())
+        .anyMatch(UTC_MENTION.asPredicate());
+  }
+}

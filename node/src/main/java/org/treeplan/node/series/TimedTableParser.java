@@ -1,0 +1,189 @@
+package org.treeplan.node.series;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Finds the title, the header and the data rows in CSV whose rows have timestamps. */
+public final class TimedTableParser {
+  private static final Pattern COST_LABEL = Pattern.compile("(?i)cost");
+  private static final Pattern CELL_WITH_DIGIT = Pattern.compile("(?s)\\D*+\\d.*");
+
+  private final CsvDocument document;
+  private final Notation notation;
+  private final List<CsvRow> rows;
+
+  private TimedTableParser(CsvDocument document, Notation notation) {
+    this.document = document;
+    this.notation = notation;
+    rows = document.rows().stream().filter(CsvRow::hasContent).toList();
+  }
+
+  /** Returns one table per concatenated file, or none if {@code text} has no timestamps. */
+  public static List<SeriesTable> parseTables(String text, Notation notation) {
+    return CsvDocument.parseMatching(text, row -> row.cells().size() > 1 && hasTime(row))
+        .map(document -> new TimedTableParser(document, notation).splitTables())
+        .orElse(List.of());
+  }
+
+  private List<SeriesTable> splitTables() {
+    int dataIndex = findFirstDataRow();
+    int headerIndex = findHeader(dataIndex);
+    if (headerIndex < 0) {
+      List<CsvRow> body = rows.subList(dataIndex, rows.size());
+      return List.of(createTable(listRowsAbove(body.get(0)), Optional.empty(), body));
+    }
+    List<CsvRow> titleRows = listRowsAbove(rows.get(headerIndex));
+    CsvRow firstHeader = rows.get(headerIndex);
+    String timeHeader = firstHeader.getCell(findTimeColumn(rows.get(dataIndex)));
+    var tables = new ArrayList<SeriesTable>();
+    for (int index = dataIndex + 1; index <= rows.size(); index++) {
+      if (index == rows.size()
+          || rows.get(index).cells().equals(firstHeader.cells())
+          || (!timeHeader.isEmpty()
+              && rows.get(index).cells().stream().anyMatch(timeHeader::equalsIgnoreCase))) {
+        tables.add(
+            createTable(
+                titleRows,
+                Optional.of(rows.get(headerIndex)),
+                rows.subList(headerIndex + 1, index)));
+        headerIndex = index;
+      }
+    }
+    return tables;
+  }
+
+  /** Skips titles such as "Exported;2027-01-11 14:00", which have a timestamp but no number. */
+  private int findFirstDataRow() {
+    int[] timedRows =
+        IntStream.range(0, rows.size()).filter(row -> hasTime(rows.get(row))).toArray();
+    int index =
+        IntStream.of(timedRows)
+            .filter(row -> rows.get(row).hasNumber())
+            .findFirst()
+            .orElse(timedRows[timedRows.length - 1]);
+    int timeColumn = findTimeColumn(rows.get(index));
+    while (index > 0 && TimeColumns.isTime(rows.get(index - 1).getCell(timeColumn))) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns the index of the row above the data, the cost row and the row of units; or -1. */
+  private int findHeader(int dataIndex) {
+    int timeColumn = findTimeColumn(rows.get(dataIndex));
+    int index = dataIndex - 1;
+    while (index > 0
+        && (COST_LABEL.matcher(rows.get(index).getCell(timeColumn)).matches()
+            || (isUnitRow(rows.get(index))
+                && rows.get(index - 1).cells().size() >= rows.get(index).cells().size()))) {
+      index--;
+    }
+    if (index < 0 || rows.get(index).cells().size() < 2) {
+      return -1;
+    }
+    CsvRow header = rows.get(index);
+    String timeHeader = header.getCell(timeColumn);
+    if (!timeHeader.isEmpty() && Character.isDigit(timeHeader.charAt(0)) && header.hasNumber()) {
+      throw InputErrors.createError(
+          "%s: %s is neither a timestamp nor a header"
+              .formatted(header.describeLine(), InputErrors.quoteText(timeHeader)));
+    }
+    return index;
+  }
+
+  private SeriesTable createTable(
+      List<CsvRow> titleRows, Optional<CsvRow> header, List<CsvRow> body) {
+    List<Column> columns = Column.listColumns(header, body);
+    var dataRows = new ArrayList<CsvRow>();
+    Optional<CsvRow> costRow = Optional.empty();
+    for (CsvRow row : body) {
+      row.checkCellCount(columns.size());
+      if (hasTime(row)) {
+        dataRows.add(row);
+      } else if (row.findColumn(COST_LABEL) >= 0) {
+        if (costRow.isPresent()) {
+          throw InputErrors.createError(row.describeLine() + ": duplicate cost row");
+        }
+        costRow = Optional.of(row);
+      } else if (isUnitRow(row)) {
+        columns =
+            columns.stream().map(column -> column.withUnit(row.getCell(column.index()))).toList();
+      } else if (row.findColumn(CsvRow.SUM_LABEL) < 0 && row.findColumn(CELL_WITH_DIGIT) >= 0) {
+        // Neither a sum nor a footnote, so its invalid timestamp must be reported.
+        dataRows.add(row);
+      }
+    }
+    CsvRow firstRow =
+        dataRows.stream()
+            .filter(TimedTableParser::hasTime)
+            .findFirst()
+            .orElseThrow(() -> InputErrors.createError("found a header without rows below it"));
+    var timeColumns = new TimeColumns(columns, firstRow);
+    return new SeriesTable(
+        document.delimiter(),
+        notation,
+        titleRows,
+        applyUnitColumn(
+            columns.stream().filter(column -> !timeColumns.containsColumn(column)).toList(),
+            dataRows),
+        dataRows,
+        dataRows.stream()
+            .map(row -> InputErrors.parseAt(row.describeLine(), () -> timeColumns.parsePeriod(row)))
+            .toList(),
+        costRow);
+  }
+
+  /** Replaces a column that repeats a unit in every row by that unit in the other headers. */
+  private static List<Column> applyUnitColumn(List<Column> columns, List<CsvRow> dataRows) {
+    for (Column unitColumn : columns) {
+      String unit = dataRows.get(0).getCell(unitColumn.index());
+      if (!Column.isUnit(unit) || unitColumn.getQuantity() == Column.Quantity.OTHER) {
+        continue;
+      }
+      for (CsvRow row : dataRows) {
+        String cell = row.getCell(unitColumn.index());
+        if (!cell.isEmpty() && !cell.equals(unit)) {
+          throw InputErrors.createError(
+              "%s: the unit is %s, expected %s as in the first row"
+                  .formatted(row.describeLine(), InputErrors.quoteText(cell), unit));
+        }
+      }
+      return columns.stream()
+          .filter(column -> !column.equals(unitColumn))
+          .map(
+              column ->
+                  column.getQuantity() == Column.Quantity.UNSPECIFIED
+                          && !column.mentionsOtherQuantity()
+                          && column.hasNumber(dataRows)
+                      ? column.withUnit(unit)
+                      : column)
+          .toList();
+    }
+    return columns;
+  }
+
+  private List<CsvRow> listRowsAbove(CsvRow row) {
+    return document.rows().subList(0, document.rows().indexOf(row));
+  }
+
+  /** A header such as "time;kW" is no row of units, because it names the time column. */
+  private static boolean isUnitRow(CsvRow row) {
+    return row.cells().stream().anyMatch(Column::isUnit)
+        && !row.hasNumber()
+        && row.cells().stream().noneMatch(TimeColumns::isTimeHeader);
+  }
+
+  private static boolean hasTime(CsvRow row) {
+    return findTimeColumn(row) >= 0;
+  }
+
+  private static int findTimeColumn(CsvRow row) {
+    return IntStream.range(0, row.cells().size())
+        .filter(column -> TimeColumns.isTime(row.getCell(column)))
+        .findFirst()
+        .orElse(-1);
+  }
+}

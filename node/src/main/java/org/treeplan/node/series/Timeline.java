@@ -1,0 +1,208 @@
+package org.treeplan.node.series;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** When each row of a time series applies. Every input format is aligned to a day's slots here. */
+public final class Timeline {
+  private static final int SECONDS_PER_HOUR = 3600;
+
+  /** Supplies a row's value. It is called only for rows that overlap the day. */
+  public interface ValueReader {
+    double readValue(int rowIndex, double stepSeconds);
+  }
+
+  record Step(int rowIndex, Instant start, Instant end) {
+    Duration getLength() {
+      return Duration.between(start, end);
+    }
+  }
+
+  /** Ascending and disjoint. */
+  private final List<Step> steps;
+
+  /** If false, the steps are consecutive and have one length, which was inferred. */
+  private final boolean hasExplicitEnds;
+
+  private Timeline(List<Step> steps, boolean hasExplicitEnds) {
+    this.steps = steps;
+    this.hasExplicitEnds = hasExplicitEnds;
+  }
+
+  /** Divides {@code duration} from {@code start} into {@code rowCount} equal steps. */
+  public static Timeline divideEvenly(Instant start, Duration duration, int rowCount) {
+    Duration length = duration.dividedBy(rowCount);
+    return new Timeline(
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> createStep(row, start.plus(length.multipliedBy(row)), length))
+            .toList(),
+        false);
+  }
+
+  /** Takes the start of each row, in any order, and refuses gaps and duplicates. */
+  public static Timeline fromStarts(List<Instant> starts) {
+    return inferSteps(
+        IntStream.range(0, starts.size())
+            .mapToObj(row -> createStep(row, starts.get(row), Duration.ZERO))
+            .toList());
+  }
+
+  /** Extends each of {@code points}, which must be equidistant, to the next. */
+  static Timeline inferSteps(List<Step> points) {
+    if (points.size() < 2) {
+      throw InputErrors.createError(
+          "found " + points.size() + " rows, expected one per step of the day");
+    }
+    List<Step> sorted = fromSteps(points).steps;
+    Duration length =
+        IntStream.range(1, sorted.size())
+            .mapToObj(row -> Duration.between(sorted.get(row - 1).start, sorted.get(row).start))
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
+    List<Step> steps =
+        sorted.stream().map(point -> createStep(point.rowIndex, point.start, length)).toList();
+    for (int index = 1; index < steps.size(); index++) {
+      if (!steps.get(index - 1).end.equals(steps.get(index).start)) {
+        throw InputErrors.createError(
+            "gap in the timestamps, expected a row at " + steps.get(index - 1).end);
+      }
+    }
+    return new Timeline(steps, false);
+  }
+
+  /** Takes steps of any length, in any order, and refuses overlaps. */
+  static Timeline fromSteps(List<Step> steps) {
+    if (steps.isEmpty()) {
+      throw InputErrors.createError("found no rows with values");
+    }
+    List<Step> sorted = steps.stream().sorted(Comparator.comparing(Step::start)).toList();
+    for (int index = 1; index < sorted.size(); index++) {
+      Instant start = sorted.get(index).start;
+      if (start.equals(sorted.get(index - 1).start)) {
+        throw InputErrors.createError("duplicate timestamp " + start);
+      }
+      if (start.isBefore(sorted.get(index - 1).end)) {
+        throw InputErrors.createError("two rows overlap at " + start);
+      }
+    }
+    return new Timeline(sorted, true);
+  }
+
+  /** For timestamps that mark the end of their step. */
+  Timeline shiftBackOneStep() {
+    return new Timeline(
+        steps.stream()
+            .map(step -> new Step(step.rowIndex, step.start.minus(step.getLength()), step.start))
+            .toList(),
+        hasExplicitEnds);
+  }
+
+  /** Returns the dates in {@code zone} from the first step to the last. */
+  List<LocalDate> listDates(ZoneId zone) {
+    return LocalDate.ofInstant(getStart(), zone)
+        .datesUntil(LocalDate.ofInstant(getEnd().minusSeconds(1), zone).plusDays(1))
+        .toList();
+  }
+
+  /** Returns whether the steps would span {@code day} if they were {@code shiftSeconds} later. */
+  boolean spansDay(DeliveryDay day, int shiftSeconds) {
+    Instant dayStart = day.getStart().minusSeconds(shiftSeconds);
+    return !getStart().isAfter(dayStart)
+        && !getEnd().isBefore(dayStart.plusSeconds(computeDaySeconds(day)));
+  }
+
+  /** Returns a value for each slot of {@code day}. Rows outside the day are dropped. */
+  public double[] resampleValues(DeliveryDay day, Resampling resampling, ValueReader reader) {
+    if (!hasExplicitEnds) {
+      checkInferredSteps(day);
+    }
+    long dayStart = day.getStart().getEpochSecond();
+    long daySeconds = computeDaySeconds(day);
+    long slotSeconds = day.slotSeconds();
+    double[] values = new double[day.getSlotCount()];
+    Arrays.fill(values, resampling.getIdentity());
+    long coveredUntil = 0;
+    for (Step step : steps) {
+      long start = Math.max(step.start.getEpochSecond() - dayStart, 0);
+      long end = Math.min(step.end.getEpochSecond() - dayStart, daySeconds);
+      if (start >= end) {
+        continue;
+      }
+      if (start > coveredUntil && !resampling.allowsMissingValues()) {
+        break;
+      }
+      double value = reader.readValue(step.rowIndex, (double) step.getLength().toSeconds());
+      for (int slot = (int) (start / slotSeconds); slot * slotSeconds < end; slot++) {
+        long overlap =
+            Math.min(end, (slot + 1) * slotSeconds) - Math.max(start, slot * slotSeconds);
+        values[slot] = resampling.addValue(values[slot], value, (double) overlap / slotSeconds);
+      }
+      coveredUntil = end;
+    }
+    if (resampling.allowsMissingValues() ? coveredUntil == 0 : coveredUntil < daySeconds) {
+      Instant gap = day.getStart().plusSeconds(coveredUntil);
+      throw createMismatchError(
+          "leave a gap at " + OffsetDateTime.ofInstant(gap, day.timeZone()), day);
+    }
+    return values;
+  }
+
+  public RefusedException createMismatchError(String cause, DeliveryDay day) {
+    return InputErrors.createError(
+        "%s values of %s from %s %s; %s in %s has %s slots of %s from %s"
+            .formatted(
+                steps.size(),
+                steps.get(0).getLength(),
+                OffsetDateTime.ofInstant(getStart(), day.timeZone()),
+                cause,
+                day.date(),
+                day.timeZone(),
+                day.getSlotCount(),
+                Duration.ofSeconds(day.slotSeconds()),
+                OffsetDateTime.ofInstant(day.getStart(), day.timeZone())));
+  }
+
+  /** An unusual length or phase indicates missing values or a wrong start. */
+  private void checkInferredSteps(DeliveryDay day) {
+    Duration length = steps.get(0).getLength();
+    long stepSeconds = length.toSeconds();
+    if (stepSeconds <= 0
+        || length.toNanosPart() != 0
+        || (SECONDS_PER_HOUR % stepSeconds != 0 && stepSeconds != day.slotSeconds())) {
+      throw createMismatchError(
+          "do not have a supported step, such as 10, 15, 30 or 60 minutes", day);
+    }
+    if (!spansDay(day, 0)) {
+      throw createMismatchError("leave a gap in the day", day);
+    }
+    long offsetSeconds = Duration.between(getStart(), day.getStart()).toSeconds();
+    if (offsetSeconds % Math.min(stepSeconds, day.slotSeconds()) != 0) {
+      throw createMismatchError("do not start on a slot boundary", day);
+    }
+  }
+
+  private Instant getStart() {
+    return steps.get(0).start;
+  }
+
+  private Instant getEnd() {
+    return steps.get(steps.size() - 1).end;
+  }
+
+  private static long computeDaySeconds(DeliveryDay day) {
+    return DeliveryDay.computeDaySeconds(day.date(), day.timeZone());
+  }
+
+  private static Step createStep(int rowIndex, Instant start, Duration length) {
+    return new Step(rowIndex, start, start.plus(length));
+  }
+}

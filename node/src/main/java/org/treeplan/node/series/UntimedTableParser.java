@@ -1,0 +1,119 @@
+package org.treeplan.node.series;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Parses CSV without timestamps: one line of values, or one row per step below optional titles. */
+final class UntimedTableParser {
+  /** A first value that is invalid, and so must not be skipped as a title. */
+  private static final Pattern INVALID_VALUE =
+      Pattern.compile("(?i)[-+]?(nan|inf(inity)?|null|n/[ae]|#\\S+|[^\\p{L}]+)");
+
+  private UntimedTableParser() {}
+
+  /** The table's rows include blank ones. */
+  static SeriesTable parseTable(String text, Notation notation) {
+    CsvDocument document = parseDocument(text, notation);
+    List<CsvRow> allRows = document.rows();
+    int dataIndex = 0;
+    for (int index = 0; !isDataRow(allRows.get(index)); index++) {
+      dataIndex = allRows.get(index).hasContent() ? index + 1 : dataIndex;
+    }
+    Optional<CsvRow> header =
+        dataIndex == 0 ? Optional.empty() : Optional.of(allRows.get(dataIndex - 1));
+    List<CsvRow> titleRows = allRows.stream().takeWhile(row -> !isDataRow(row)).toList();
+    List<CsvRow> rows = allRows.stream().skip(dataIndex).filter(row -> !row.isComment()).toList();
+    List<CsvRow> filledRows = rows.stream().filter(CsvRow::hasContent).toList();
+    if (filledRows.size() == 1
+        && document.columnCount() > rows.size()
+        && header.filter(row -> row.cells().size() > 1).isEmpty()) {
+      rows = transposeRow(filledRows.get(0), document, notation);
+    }
+    List<Column> columns = Column.listColumns(header, rows);
+    for (CsvRow row : rows) {
+      row.checkCellCount(columns.size());
+    }
+    if (columns.size() > 1) {
+      for (Column column : columns) {
+        checkPositionColumn(column, filledRows);
+      }
+    }
+    // A comma in a title or within quotes says nothing about the notation of a single column.
+    char delimiter = filledRows.get(0).cells().size() > 1 ? document.delimiter() : ';';
+    return new SeriesTable(
+        delimiter, notation, titleRows, columns, rows, List.of(), Optional.empty());
+  }
+
+  private static boolean isDataRow(CsvRow row) {
+    return row.hasContent() && (row.hasNumber() || row.findColumn(INVALID_VALUE) == 0);
+  }
+
+  private static CsvDocument parseDocument(String text, Notation notation) {
+    return CsvDocument.parseMatching(text, row -> row.hasContent() && row.hasNumber())
+        .filter(table -> table.delimiter() != ',' || !hasCommasInNumbers(table, notation))
+        .or(() -> CsvDocument.parseRows(text, ';', row -> row.hasContent() && row.hasNumber()))
+        .orElseThrow(
+            () ->
+                InputErrors.createError(
+                    "found no numbers; expected UTF-8 CSV with one value per step of the day"));
+  }
+
+  /** Returns whether each of several lines is one number, which the delimiter has split. */
+  private static boolean hasCommasInNumbers(CsvDocument table, Notation notation) {
+    List<CsvRow> rows = table.rows().stream().filter(CsvRow::hasContent).toList();
+    List<CsvRow> dataRows = rows.stream().dropWhile(row -> !isDataRow(row)).toList();
+    List<CsvRow> splitRows = dataRows.stream().filter(row -> row.cells().size() > 1).toList();
+    if (dataRows.size() < 2
+        || splitRows.isEmpty()
+        || !splitRows.stream()
+            .map(row -> String.join(",", row.cells()))
+            .allMatch(DecimalSeparator::isNumberInAnyNotation)) {
+      return false;
+    }
+    if (notation.decimal().equals(Optional.of(DecimalSeparator.COMMA))) {
+      return true;
+    }
+    int headerIndex = rows.size() - dataRows.size() - 1;
+    if (headerIndex >= 0 && rows.get(headerIndex).cells().size() > 1) {
+      return false;
+    }
+    if (new Column(0, "").isUnnamedIndex(dataRows)) {
+      throw InputErrors.createError(
+          "the rows are ambiguous: either an index and a value, or one number with a decimal"
+              + " comma; add the header slot,value or the option --decimal comma");
+    }
+    return true;
+  }
+
+  private static List<CsvRow> transposeRow(CsvRow row, CsvDocument document, Notation notation) {
+    if (document.delimiter() == ','
+        && !notation.decimal().equals(Optional.of(DecimalSeparator.POINT))
+        && SplitDecimals.areLikely(List.of(String.join(",", row.cells())))) {
+      throw InputErrors.createError(row.describeLine() + ": " + SplitDecimals.MESSAGE);
+    }
+    return IntStream.range(0, document.columnCount())
+        .mapToObj(row::getCell)
+        .map(cell -> new CsvRow(row.lineNumber(), cell.isEmpty() ? List.of() : List.of(cell)))
+        .toList();
+  }
+
+  /** Rows are read by position, so a column that states another order or a date is refused. */
+  private static void checkPositionColumn(Column column, List<CsvRow> rows) {
+    String firstCell = rows.get(0).getCell(column.index());
+    boolean isTimeColumn =
+        column.getQuantity() == Column.Quantity.UNSPECIFIED
+            && (TimeColumns.isTimeHeader(column.header())
+                || TimeColumns.isDate(firstCell)
+                || firstCell.contains(":"));
+    Optional<CsvRow> violation = column.findIndexViolation(rows);
+    if ((column.isIndex() || isTimeColumn) && violation.isPresent()) {
+      throw InputErrors.createError(
+          "%s: %s is neither the row's index nor a timestamp, such as 2027-01-12T00:00:00+01:00"
+              .formatted(
+                  violation.get().describeLine(),
+                  InputErrors.quoteText(violation.get().getCell(column.index()))));
+    }
+  }
+}
