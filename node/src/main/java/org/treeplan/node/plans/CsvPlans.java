@@ -129,7 +129,11 @@ public final class CsvPlans {
     String cost =
         table
             .costRow()
-            .map(row -> decimal.normalizeNumber(row.getCell(column.index())))
+            .map(
+                row ->
+                    InputErrors.parseAt(
+                        row.describeLine(),
+                        () -> decimal.normalizeNumber(row.getCell(column.index()))))
             .orElse("0");
     Optional<String> id = Optional.of(column.getName()).filter(name -> !name.isEmpty());
     return new Candidate(

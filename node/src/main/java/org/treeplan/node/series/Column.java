@@ -20,25 +20,35 @@ public record Column(int index, String header) {
     UNSPECIFIED
   }
 
-  /** Includes units that {@link SeriesUnit} refuses, so that they are not taken for a name. */
-  private static final String UNIT = "([kmg]?wh?(?:/\\w+)?|[km]va|watts?)";
+  /** The placeholder in a row of units. */
+  static final String NO_UNIT = "-";
+
+  /**
+   * Includes units that {@link SeriesUnit} refuses, so that they are not taken for a name, and
+   * spellings such as "k Wh" and "kW h", so that no part of them is taken for the unit.
+   */
+  private static final String UNIT = "((?:[kmg][ _]?)?w(?:[ _·-]?h)?(?:/\\w+)?|[km]va|watts?)";
 
   private static final String WORD_START = "(?<![\\p{L}\\d])";
   private static final String WORD_END = "(?![\\p{L}\\d])";
   private static final String CURRENCY = "(?:eur|euro|ct|cents?|chf|gbp|usd|[dns][eko]k|pln|czk)";
   private static final String PRICE_NAME = "\\p{L}*(?:prices?|preise?|prijs|prix|tarie?ff?)";
-  private static final String OTHER_NAME = "temp|temperatu+re?|soc|co2|voltage|irradiance";
+  private static final String OTHER_NAME = "temperatu+re?|soc|co2|voltage|irradiance";
 
   /** By precedence: in brackets, at the end, or anywhere but in a rating such as "11 kW". */
   private static final List<Pattern> UNIT_POSITIONS =
       List.of(
           Pattern.compile("(?i)[(\\[] ?(?:in )?" + UNIT + " ?[)\\]]"),
-          Pattern.compile("(?i)(?:^|_| in |(?<!/) (?!w$)| / )" + UNIT + "$"),
+          Pattern.compile("(?i)(?:^|_| in |(?<!/) | / )" + UNIT + "$"),
           Pattern.compile(
               "(?i)(?<!\\d )" + WORD_START + "(?!w" + WORD_END + ")" + UNIT + WORD_END));
 
+  /** Excludes a plan's name with an amount or a unit of power, as in "save €2" or "ct_kw". */
   private static final Pattern PRICE_UNIT =
-      Pattern.compile("(?i)\\p{Sc}|" + WORD_START + CURRENCY + WORD_END);
+      Pattern.compile(
+          "(?i)(?<!\\d ?)(?:\\p{Sc}|%s%s%s)(?! ?\\d|.*[ _][km]?w$)"
+              .formatted(WORD_START, CURRENCY, WORD_END));
+
   private static final Pattern PER_ENERGY =
       Pattern.compile("(?i)(?:(?:\\bk?g|co2\\w{0,2}|\\b[cp]) ?/ ?|(?:per|pro)[ _])[km]wh");
   private static final Pattern OTHER_UNIT =
@@ -50,11 +60,11 @@ public record Column(int index, String header) {
       Pattern.compile("(?i)slot|index|#|nr\\.?|hour|uur|stunde|period|position|isp|ptu");
   private static final Pattern OTHER_HEADER =
       Pattern.compile(
-          "(?i)notes?|comments?|remarks?|opmerking(en)?|bemerkung(en)?|status|quality|ean|"
+          "(?i)notes?|comments?|remarks?|opmerking(en)?|bemerkung(en)?|status|quality|ean(.?code)?|meter.?(id|nr)|"
               + OTHER_NAME);
   private static final Pattern OTHER_WORD =
       Pattern.compile(
-          "(?i)%s(?:%s|%s|costs?|kosten)%s"
+          "(?i)%s(?:%s|%s|temp|costs?|kosten)%s"
               .formatted(WORD_START, PRICE_NAME, OTHER_NAME, WORD_END));
   private static final Pattern UNIT_CELL =
       Pattern.compile("(?i)[(\\[]?(?:(?:\\p{Sc}|" + CURRENCY + ") ?/ ?)?" + UNIT + "[)\\]]?");
@@ -128,9 +138,10 @@ public record Column(int index, String header) {
 
   /** Returns the first of {@code rows} at which this column does not count up from 0 or 1. */
   Optional<CsvRow> findIndexViolation(List<CsvRow> rows) {
-    int firstIndex = rows.get(0).getCell(index).equals("1") ? 1 : 0;
+    int firstIndex = rows.get(0).getCell(index).matches("0*1(\\.0+)?") ? 1 : 0;
     return IntStream.range(0, rows.size())
-        .filter(row -> !rows.get(row).getCell(index).equals(Integer.toString(firstIndex + row)))
+        .filter(
+            row -> !rows.get(row).getCell(index).matches("0*" + (firstIndex + row) + "(\\.0+)?"))
         .mapToObj(rows::get)
         .findFirst();
   }
@@ -151,7 +162,10 @@ public record Column(int index, String header) {
   /** Returns the unit of power or energy that a header or a title names. */
   static Optional<SeriesUnit> findUnit(String text) {
     return matchUnit(normalizeText(text))
-        .map(unit -> SeriesUnit.parse(unit.group(1).replaceFirst("(?i)watts?", "W")));
+        .map(
+            unit ->
+                SeriesUnit.parse(
+                    unit.group(1).replaceAll("[ _·-]", "").replaceFirst("(?i)watts?", "W")));
   }
 
   /** Returns whether {@code cell} holds nothing but a unit of power, energy or price. */
@@ -170,7 +184,9 @@ public record Column(int index, String header) {
       }
       return this;
     }
-    return symbol.isEmpty() ? this : new Column(index, header + " (" + symbol + ")");
+    return symbol.isEmpty() || symbol.equals(NO_UNIT)
+        ? this
+        : new Column(index, header + " (" + symbol + ")");
   }
 
   private static Optional<Matcher> matchUnit(String text) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -23,6 +24,9 @@ public record CsvDocument(char delimiter, int columnCount, List<CsvRow> rows) {
 
   /** The formula with which exports keep a spreadsheet from converting text to a number. */
   private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"$");
+
+  /** Bounds the time spent on searching the title for each column's unit. */
+  private static final int MAX_TITLE_LENGTH = 10_000;
 
   /** Parses {@code text} with the first delimiter that yields a row matching {@code isKeyRow}. */
   public static Optional<CsvDocument> parseMatching(String text, Predicate<CsvRow> isKeyRow) {
@@ -59,6 +63,21 @@ public record CsvDocument(char delimiter, int columnCount, List<CsvRow> rows) {
     return rows.stream().anyMatch(isKeyRow)
         ? Optional.of(new CsvDocument(delimiter, columnCount, rows))
         : Optional.empty();
+  }
+
+  /** Returns the text of the rows above {@code firstTableRow}. */
+  String joinTitle(CsvRow firstTableRow) {
+    String title =
+        rows.stream()
+            .takeWhile(row -> !row.equals(firstTableRow))
+            .flatMap(row -> row.cells().stream())
+            .collect(Collectors.joining(" ; "));
+    if (title.length() > MAX_TITLE_LENGTH) {
+      throw InputErrors.createError(
+          "the title above %s has %s characters, expected at most %s"
+              .formatted(firstTableRow.describeLine(), title.length(), MAX_TITLE_LENGTH));
+    }
+    return title;
   }
 
   private static List<String> stripCells(CSVRecord record) {

@@ -213,7 +213,11 @@ public final class Curve {
   private Optional<List<CsvRow>> findRows(long daySeconds, int slotCount) {
     List<CsvRow> rows = table.rows();
     List<CsvRow> filledRows = rows.stream().filter(CsvRow::hasContent).toList();
-    boolean canDropBlanks = filledRows.size() == slotCount || filledRows.size() == rows.size() - 1;
+    boolean hasOnlyTrailingBlanks = rows.subList(0, filledRows.size()).equals(filledRows);
+    boolean canDropBlanks =
+        filledRows.size() == slotCount
+            || filledRows.size() == rows.size() - 1
+            || (hasOnlyTrailingBlanks && !resampling.allowsMissingValues());
     return Stream.of(rows, canDropBlanks ? filledRows : rows)
         .filter(
             candidate ->

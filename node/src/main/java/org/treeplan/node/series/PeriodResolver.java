@@ -40,8 +40,9 @@ final class PeriodResolver {
     for (int index = 0; index < periods.size(); index++) {
       int rowIndex = index;
       Period period = periods.get(index);
-      InputErrors.parseAt(period.row().describeLine(), () -> resolver.resolveStep(rowIndex, period))
-          .ifPresent(steps::add);
+      steps.addAll(
+          InputErrors.parseAt(
+              period.row().describeLine(), () -> resolver.resolveSteps(rowIndex, period)));
     }
     Period first = periods.get(0);
     if (first.start().isEmpty()) {
@@ -66,6 +67,20 @@ final class PeriodResolver {
             ? resolveEnd(period.end().get(), local, offset)
             : start;
     return Optional.of(new Timeline.Step(rowIndex, start, end));
+  }
+
+  /** An undated period such as 22:00 to 06:00 recurs daily, so it also covers the early hours. */
+  private List<Timeline.Step> resolveSteps(int rowIndex, Period period) {
+    var steps = new ArrayList<Timeline.Step>();
+    resolveStep(rowIndex, period).ifPresent(steps::add);
+    Instant midnight = date.plusDays(1).atStartOfDay(zone).toInstant();
+    if (period.start().filter(start -> start.date().isEmpty()).isPresent()
+        && steps.stream().anyMatch(step -> step.end().isAfter(midnight))) {
+      new PeriodResolver(date.minusDays(1), zone, order)
+          .resolveStep(rowIndex, period)
+          .ifPresent(steps::add);
+    }
+    return steps;
   }
 
   /** In the hour that a DST transition repeats, the first row with a local time is the earlier. */

@@ -13,7 +13,7 @@ import org.treeplan.node.series.TimeColumns.Period;
 /**
  * A CSV table of time series: plans, prices, targets or limits.
  *
- * @param titleRows the rows above the header
+ * @param title the text above the header
  * @param columns all but the time columns
  * @param rows one per step
  * @param periods one per row, or empty if the table has no timestamps
@@ -22,7 +22,7 @@ import org.treeplan.node.series.TimeColumns.Period;
 public record SeriesTable(
     char delimiter,
     Notation notation,
-    List<CsvRow> titleRows,
+    String title,
     List<Column> columns,
     List<CsvRow> rows,
     List<Period> periods,
@@ -60,10 +60,7 @@ public record SeriesTable(
       return stated;
     }
     Optional<SeriesUnit> unit = requested.or(() -> defaultUnit);
-    for (CsvRow title : titleRows) {
-      Column.findUnit(String.join(" ", title.cells()))
-          .ifPresent(mentioned -> mentioned.checkAgreement(title.describeLine(), unit));
-    }
+    Column.findUnit(title).ifPresent(mentioned -> mentioned.checkAgreement("the title", unit));
     return unit;
   }
 
@@ -112,8 +109,7 @@ public record SeriesTable(
   }
 
   private boolean mentionsUtc() {
-    return Stream.concat(titleRows.stream(), rows.stream().limit(1))
-        .flatMap(row -> row.cells().stream())
+    return Stream.concat(Stream.of(title), rows.get(0).cells().stream())
         .anyMatch(UTC_MENTION.asPredicate());
   }
 }

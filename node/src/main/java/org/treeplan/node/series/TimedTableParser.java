@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /** Finds the title, the header and the data rows in CSV whose rows have timestamps. */
 public final class TimedTableParser {
-  private static final Pattern COST_LABEL = Pattern.compile("(?i)cost");
+  private static final Pattern COST_LABEL = Pattern.compile("(?i)costs?|kosten");
   private static final Pattern CELL_WITH_DIGIT = Pattern.compile("(?s)\\D*+\\d.*");
 
   private final CsvDocument document;
@@ -33,9 +33,9 @@ public final class TimedTableParser {
     int headerIndex = findHeader(dataIndex);
     if (headerIndex < 0) {
       List<CsvRow> body = rows.subList(dataIndex, rows.size());
-      return List.of(createTable(listRowsAbove(body.get(0)), Optional.empty(), body));
+      return List.of(createTable(document.joinTitle(body.get(0)), Optional.empty(), body));
     }
-    List<CsvRow> titleRows = listRowsAbove(rows.get(headerIndex));
+    String title = document.joinTitle(rows.get(headerIndex));
     CsvRow firstHeader = rows.get(headerIndex);
     String timeHeader = firstHeader.getCell(findTimeColumn(rows.get(dataIndex)));
     var tables = new ArrayList<SeriesTable>();
@@ -46,9 +46,7 @@ public final class TimedTableParser {
               && rows.get(index).cells().stream().anyMatch(timeHeader::equalsIgnoreCase))) {
         tables.add(
             createTable(
-                titleRows,
-                Optional.of(rows.get(headerIndex)),
-                rows.subList(headerIndex + 1, index)));
+                title, Optional.of(rows.get(headerIndex)), rows.subList(headerIndex + 1, index)));
         headerIndex = index;
       }
     }
@@ -86,7 +84,9 @@ public final class TimedTableParser {
     }
     CsvRow header = rows.get(index);
     String timeHeader = header.getCell(timeColumn);
-    if (!timeHeader.isEmpty() && Character.isDigit(timeHeader.charAt(0)) && header.hasNumber()) {
+    boolean followsHeader =
+        index > 0 && rows.get(index - 1).cells().size() == header.cells().size();
+    if (header.hasNumber() && (followsHeader || timeHeader.matches("\\d.*"))) {
       throw InputErrors.createError(
           "%s: %s is neither a timestamp nor a header"
               .formatted(header.describeLine(), InputErrors.quoteText(timeHeader)));
@@ -94,8 +94,7 @@ public final class TimedTableParser {
     return index;
   }
 
-  private SeriesTable createTable(
-      List<CsvRow> titleRows, Optional<CsvRow> header, List<CsvRow> body) {
+  private SeriesTable createTable(String title, Optional<CsvRow> header, List<CsvRow> body) {
     List<Column> columns = Column.listColumns(header, body);
     var dataRows = new ArrayList<CsvRow>();
     Optional<CsvRow> costRow = Optional.empty();
@@ -125,7 +124,7 @@ public final class TimedTableParser {
     return new SeriesTable(
         document.delimiter(),
         notation,
-        titleRows,
+        title,
         applyUnitColumn(
             columns.stream().filter(column -> !timeColumns.containsColumn(column)).toList(),
             dataRows),
@@ -165,13 +164,9 @@ public final class TimedTableParser {
     return columns;
   }
 
-  private List<CsvRow> listRowsAbove(CsvRow row) {
-    return document.rows().subList(0, document.rows().indexOf(row));
-  }
-
   /** A header such as "time;kW" is no row of units, because it names the time column. */
   private static boolean isUnitRow(CsvRow row) {
-    return row.cells().stream().anyMatch(Column::isUnit)
+    return row.cells().stream().anyMatch(cell -> Column.isUnit(cell) || cell.equals(Column.NO_UNIT))
         && !row.hasNumber()
         && row.cells().stream().noneMatch(TimeColumns::isTimeHeader);
   }

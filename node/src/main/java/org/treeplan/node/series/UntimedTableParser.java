@@ -23,7 +23,6 @@ final class UntimedTableParser {
     }
     Optional<CsvRow> header =
         dataIndex == 0 ? Optional.empty() : Optional.of(allRows.get(dataIndex - 1));
-    List<CsvRow> titleRows = allRows.stream().takeWhile(row -> !isDataRow(row)).toList();
     List<CsvRow> rows = allRows.stream().skip(dataIndex).filter(row -> !row.isComment()).toList();
     List<CsvRow> filledRows = rows.stream().filter(CsvRow::hasContent).toList();
     if (filledRows.size() == 1
@@ -40,10 +39,20 @@ final class UntimedTableParser {
         checkPositionColumn(column, filledRows);
       }
     }
+    if (columns.stream().anyMatch(column -> column.isIndex() || column.isUnnamedIndex(filledRows))
+        && columns.size() > 1) {
+      rows = filledRows;
+    }
     // A comma in a title or within quotes says nothing about the notation of a single column.
     char delimiter = filledRows.get(0).cells().size() > 1 ? document.delimiter() : ';';
     return new SeriesTable(
-        delimiter, notation, titleRows, columns, rows, List.of(), Optional.empty());
+        delimiter,
+        notation,
+        document.joinTitle(filledRows.get(0)),
+        columns,
+        rows,
+        List.of(),
+        Optional.empty());
   }
 
   private static boolean isDataRow(CsvRow row) {

@@ -36,6 +36,8 @@ class CsvPlansTest {
   static Stream<String> listEquivalentSheets() {
     return Stream.of(
         SHEET,
+        SHEET.replace("(W)", "W"),
+        SHEET.replace("cost,", "-,-,-\ncost,"),
         SHEET.replace("time", "Uhrzeit"),
         SHEET.replace("time", ""),
         "Exported,2027-01-11 14:00\n" + SHEET + "Source: my meter",
@@ -104,6 +106,7 @@ class CsvPlansTest {
       00:30      | 13/01/2027 00:30 | gap in the timestamps
       (kW)       | plan             | unit is missing
       (kW)       | (kVA)            | unit is "kVA"
+      cost       | discomfort       | line 2: "discomfort" is neither
       :          | h                | found no row with a time
       late (W)   | low price        | the column "low price" is ambiguous
       late (W)   | total (W)        | parts of one plan
@@ -125,13 +128,20 @@ class CsvPlansTest {
         .hasMessageContaining("the unit kWh in the header contradicts the requested unit kW");
     assertThatThrownBy(
             () -> parseSheet(WINTER, "Unit;kWh\n" + sheet.replace("(kWh)", ""), kilowatts))
-        .hasMessageContaining("the unit kWh in line 1 contradicts");
+        .hasMessageContaining("the unit kWh in the title contradicts");
     int[] watts = parseSheet(WINTER, sheet, NO_OPTIONS).plans().getWatts(0);
     assertThat(Arrays.copyOfRange(watts, 71, 74)).containsExactly(400, 3600, 400);
   }
 
   @ParameterizedTest
-  @CsvSource({"usual [kWh],''", "volume;unit,;kWh", "Energiemenge in kWh;Ersatzwert,;nein"})
+  @CsvSource({
+    "usual [kWh],''",
+    "Usual [k Wh],''",
+    "usual_k_wh,''",
+    "usual kW h,''",
+    "volume;unit,;kWh",
+    "Energiemenge in kWh;Ersatzwert,;nein"
+  })
   void readsAMeterExportWithDateStartAndEndColumns(String header, String extraCells) {
     String sheet =
         "\uFEFFdate;start;end;"

@@ -49,7 +49,7 @@ class CurveTest {
         COLUMN.replace("\n", ",\n"),
         "Day-ahead prices\n\nprice\n" + COLUMN.replaceAll(".+", "\"$0\""),
         HOURLY,
-        HOURLY + "\n",
+        HOURLY + "\n\n",
         "hour,price\n" + joinItems(24, "\n", hour -> (hour + 1) + "," + PRICES[4 * hour]),
         joinItems(96, "\n", slot -> slot + "," + PRICES[slot]),
         joinItems(144, "\n", step -> PRICES[step / 6 * 4]),
@@ -121,6 +121,13 @@ class CurveTest {
       assertThat(curve.alignToWallClock(day)).containsExactly(createEveningLimit(96));
       assertThat(curve.alignToDay(day)).containsExactly(createEveningLimit(day.getSlotCount()));
     }
+  }
+
+  @Test
+  void appliesAnUndatedNightToBothEndsOfTheDay() {
+    Curve curve =
+        parseLimit("from,to,limit\n23:45,00:30,1", Notation.UNSPECIFIED, Resampling.MINIMUM);
+    assertThat(curve.alignToDay(WINTER)).startsWith(1000, 1000, NO_LIMIT).endsWith(NO_LIMIT, 1000);
   }
 
   @Test
