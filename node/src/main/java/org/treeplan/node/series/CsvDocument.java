@@ -1,0 +1,93 @@
+package org.treeplan.node.series;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * All rows of a CSV file, empty ones included.
+ *
+ * @param columnCount the most cells in a row, trailing empty cells included
+ */
+public record CsvDocument(char delimiter, int columnCount, List<CsvRow> rows) {
+  /** The comma is last because it also occurs inside numbers. */
+  private static final String DELIMITERS = ";\t|,";
+
+  /** The formula with which exports keep a spreadsheet from converting text to a number. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("^=\"([^\"]*)\"$");
+
+  /** Bounds the time spent on searching the title for each column's unit. */
+  private static final int MAX_TITLE_LENGTH = 10_000;
+
+  /** Parses {@code text} with the first delimiter that yields a row matching {@code isKeyRow}. */
+  public static Optional<CsvDocument> parseMatching(String text, Predicate<CsvRow> isKeyRow) {
+    return DELIMITERS
+        .chars()
+        .filter(delimiter -> text.indexOf(delimiter) >= 0)
+        .mapToObj(delimiter -> parseRows(text, (char) delimiter, isKeyRow))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  /** Returns empty if no row matches {@code isKeyRow} before the end or a syntax error. */
+  static Optional<CsvDocument> parseRows(String text, char delimiter, Predicate<CsvRow> isKeyRow) {
+    CSVFormat format =
+        CSVFormat.DEFAULT
+            .builder()
+            .setDelimiter(delimiter)
+            .setIgnoreSurroundingSpaces(true)
+            .setIgnoreEmptyLines(false)
+            .get();
+    var rows = new ArrayList<CsvRow>();
+    int columnCount = 0;
+    try (CSVParser parser = CSVParser.parse(text, format)) {
+      for (CSVRecord record : parser) {
+        columnCount = Math.max(columnCount, record.size());
+        rows.add(new CsvRow(parser.getCurrentLineNumber(), stripCells(record)));
+      }
+    } catch (IOException | UncheckedIOException e) {
+      if (rows.stream().anyMatch(isKeyRow)) {
+        throw InputErrors.createError(
+            "malformed CSV: " + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+      }
+    }
+    return rows.stream().anyMatch(isKeyRow)
+        ? Optional.of(new CsvDocument(delimiter, columnCount, rows))
+        : Optional.empty();
+  }
+
+  /** Returns the text of the rows above {@code firstTableRow}. */
+  String joinTitle(CsvRow firstTableRow) {
+    String title =
+        rows.stream()
+            .takeWhile(row -> !row.equals(firstTableRow))
+            .flatMap(row -> row.cells().stream())
+            .collect(Collectors.joining(" ; "));
+    if (title.length() > MAX_TITLE_LENGTH) {
+      throw InputErrors.createError(
+          "the title above %s has %s characters, expected at most %s"
+              .formatted(firstTableRow.describeLine(), title.length(), MAX_TITLE_LENGTH));
+    }
+    return title;
+  }
+
+  private static List<String> stripCells(CSVRecord record) {
+    var cells = new ArrayList<String>(record.size());
+    for (String cell : record) {
+      cells.add(TEXT_FORMULA.matcher(cell.replace('\u00A0', ' ').strip()).replaceFirst("$1"));
+    }
+    while (!cells.isEmpty() && cells.get(cells.size() - 1).isEmpty()) {
+      cells.remove(cells.size() - 1);
+    }
+    return cells;
+  }
+}
