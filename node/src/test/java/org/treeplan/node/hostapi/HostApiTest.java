@@ -57,6 +57,9 @@ class HostApiTest {
     volatile Duration ledgerClockOffset = Duration.ZERO;
 
     @Override
+    public void notifyPlans(int agent, String date) {}
+
+    @Override
     public CompletableFuture<Selections> getSelections(String runId, OptionalInt round) {
       var request =
           new RunRequest(

@@ -16,10 +16,12 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerNode;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.AgentTable;
@@ -28,9 +30,7 @@ import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.TreeHealth;
-import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.runtime.Scheduler;
 
 /**
  * The real {@link LedgerApi} and ledger state on an in-memory log, with a manual clock and offline
@@ -55,7 +55,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   private LedgerApi api;
 
   TestReplica() {
-    startApi(new LedgerState(new Registry()));
+    startApi(new LedgerState(new Registry(), HOST_COUNT));
     administerRegistry(
         new RegistryCommand.AddCredential(
             new ApiCredential(
@@ -97,27 +97,30 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   /** Sets the clock, then lets the ledger apply its deadlines and the schedule open its run. */
   void advanceClock(String instant) {
     now = Instant.parse(instant);
-    new LedgerNode(ledger, new ImmediateScheduler(), new DisconnectedNetwork(), now::toEpochMilli)
-        .start();
+    createNode().checkRuns();
     api.runPeriodicTasks();
   }
 
   /** Makes agent 0 the root of the oldest unfinished run, and delivers its heartbeat. */
   void reportHealth(TreeHealth health) {
-    var network = new DisconnectedNetwork();
-    var node = new LedgerNode(ledger, new ImmediateScheduler(), network, now::toEpochMilli);
-    node.start();
-    node.receive(0, new Message.Watch());
-    long run = ((Message.RunList) network.lastMessage).runs().get(0).run();
+    long run = createNode().checkRuns().get(0).key();
     ledger.execute(new Command.ClaimEpoch(run, 0, 0, 1)).join();
-    node.receive(0, new Message.Heartbeat(run, 1, 0, health));
+    ledger
+        .getLocalState()
+        .recordHeartbeat(
+            new Message.Heartbeat(run, 1, health, new Message.LayoutState(0, 0, new int[0])));
+  }
+
+  private LedgerNode createNode() {
+    return new LedgerNode(
+        new ReplicaEnvironment(ledger, null, null, null, now::toEpochMilli, new DropCounter()));
   }
 
   void restartFromSnapshot() throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     ledger.getLocalState().captureSnapshot().writeTo(snapshot);
     close();
-    LedgerState restored = new LedgerState(new Registry());
+    LedgerState restored = new LedgerState(new Registry(), HOST_COUNT);
     restored.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
     startApi(restored);
   }
@@ -157,35 +160,5 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
             () -> CompletableFuture.completedFuture(List.of(health)),
             () -> now);
     server = new TestServer(api);
-  }
-
-  /** Runs tasks inline and drops timers, so that {@link LedgerNode#start} checks each run once. */
-  private static final class ImmediateScheduler implements Scheduler {
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public long getNanoTime() {
-      return 0;
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {}
-  }
-
-  private static final class DisconnectedNetwork implements Network<Message> {
-    Message lastMessage;
-
-    @Override
-    public void send(int peer, Message message) {
-      lastMessage = message;
-    }
-
-    @Override
-    public List<Integer> getReplicas() {
-      return List.of();
-    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -183,14 +184,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     if (command instanceof Command.Fenced fenced) {
       applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {
-      RunRecord run =
-          runs.openRun(
-              open.request(),
-              registry,
-              roster -> validateRoster(open.request(), roster),
-              nowMillis);
-      runs.applyRetention(nowMillis);
-      return new Reply.Opened(run.getSpec().id());
+      return openRun(open.request(), roster -> validateRoster(open.request(), roster), nowMillis);
+    } else if (command instanceof Command.Format3Open open) {
+      return openRun(
+          open.request(),
+          roster -> Format3Roster.validate(roster, open.request().tree()),
+          nowMillis);
     } else if (command instanceof Command.Administer administer) {
       registry.apply(administer.command(), nowMillis);
     } else if (command instanceof Command.PutSetting setting) {
@@ -211,6 +210,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       }
     }
     return new Reply.Done();
+  }
+
+  private Reply openRun(RunRequest request, Consumer<Roster> validateRoster, long nowMillis) {
+    RunRecord run = runs.openRun(request, registry, validateRoster, nowMillis);
+    runs.applyRetention(nowMillis);
+    return new Reply.Opened(run.getSpec().id());
   }
 
   private void applyFenced(Command.Fenced command, long nowMillis) {

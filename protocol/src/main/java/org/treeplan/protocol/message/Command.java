@@ -82,7 +82,10 @@ public sealed interface Command extends Request {
   /** The entry that a restore appends to a backup's log. It abandons every active run. */
   record MarkRestored() implements Command {}
 
-  /** A command that occurs only in a log of ledger format 3. */
+  /** {@link OpenRun} in a log of ledger format 3. */
+  record Format3Open(RunRequest request) implements Command {}
+
+  /** A command on a run that occurs only in a log of ledger format 3. */
   sealed interface Format3 extends Command {
     long run();
   }

@@ -2,35 +2,52 @@ package org.treeplan.protocol.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.token.TokenUpdate;
+import org.treeplan.protocol.runtime.ManualScheduler;
 
 class LedgerClientTest {
-  private final FakeNode node = new FakeNode();
-  private final LedgerClient client = new LedgerClient(node, node, new SplittableRandom(1));
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final List<Integer> replicas = new ArrayList<>();
+  private final Deque<Call.LedgerRequest> requests = new ArrayDeque<>();
+  private final LedgerClient client =
+      new LedgerClient(
+          scheduler,
+          List.of(-1, -2, -3),
+          () -> -2,
+          (replica, request, isRetry) -> {
+            replicas.add(replica);
+            requests.add(request);
+          },
+          new SplittableRandom(1));
 
   @Test
-  void bulkCommandsAreRetriedMuchLaterThanAQueryOfTheRoot() {
-    client.call(new Query.GetProgress(1), reply -> {});
-    long queryDelayNanos = node.retryDelayNanos;
-    client.call(new Command.StoreBackups(1, List.of()), reply -> {});
+  void asksTheNearestReplicaFirstAndThenTheOthers() {
+    client.call(new Query.GetSpec(1), reply -> {});
+    scheduler.runFor(Duration.ofSeconds(2));
 
-    assertThat(node.retryDelayNanos).isGreaterThan(10 * queryDelayNanos);
-    BitSet joiners = new BitSet();
-    joiners.set(0, 1 << 20);
-    var tokens = new TokenUpdate(1, joiners, new byte[1 << 20], new long[1 << 20]);
-    client.call(new Command.RecordJoins(1, 1, new JoinBatch(new long[0], tokens)), reply -> {});
-    assertThat(node.retryDelayNanos).isGreaterThan(4 * queryDelayNanos);
+    assertThat(replicas).startsWith(-2, -3, -1);
+  }
+
+  @Test
+  void retriesABulkCommandMuchLaterThanAQuery() {
+    client.call(new Command.StoreBackups(1, List.of()), reply -> {});
+    scheduler.runFor(Duration.ofSeconds(4));
+    assertThat(requests).hasSize(1);
+
+    scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(requests).hasSize(2);
   }
 
   @Test
@@ -38,32 +55,19 @@ class LedgerClientTest {
     int[] numbers = IntStream.rangeClosed(0, Query.MAX_LOOKUP_COUNT).toArray();
     var result =
         client.fetchPages(numbers, Query.GetAgents::new, Reply.Agents.class, Reply.Agents::agents);
+
     for (int expectedSize : new int[] {Query.MAX_LOOKUP_COUNT, 1}) {
-      Message.LedgerRequest request = node.getLastRequest();
+      Call.LedgerRequest request = requests.getLast();
       int[] page = ((Query.GetAgents) request.request()).agents();
       assertThat(page).hasSize(expectedSize);
       List<Reply.PublicAgent> agents =
           Arrays.stream(page)
               .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], 0))
               .toList();
-      client.receive(-1, new Message.LedgerResponse(request.id(), new Reply.Agents(agents)));
+      client.receive(-1, new Call.LedgerResponse(request.id(), new Reply.Agents(agents)));
     }
+
     assertThat(result.getNow(List.of()).stream().mapToInt(Reply.PublicAgent::number).toArray())
         .isEqualTo(numbers);
-  }
-
-  @Test
-  void lookupStaysAtItsReplicaWhenAnotherRequestFailsOver() {
-    client.call(new Query.GetProgress(1), reply -> {});
-    node.retry.run();
-    int firstReplica = node.peers.get(0);
-    int secondReplica = node.peers.get(1);
-    client.receive(
-        secondReplica, new Message.LedgerResponse(node.getLastRequest().id(), new Reply.Done()));
-    client.call(new Query.GetProgress(1), reply -> {});
-    client.call(new Query.GetHosts(new int[] {0}), reply -> {});
-
-    assertThat(secondReplica).isNotEqualTo(firstReplica);
-    assertThat(node.peers).endsWith(secondReplica, firstReplica);
   }
 }

@@ -2,7 +2,6 @@ package org.treeplan.protocol.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BackupPacerTest {
@@ -31,8 +30,6 @@ class BackupPacerTest {
   }
 
   private long countDueHosts(int hostCount, long elapsedMillis) {
-    return IntStream.range(0, hostCount)
-        .filter(host -> pacer.isBackupDue(host, hostCount, NOW_MILLIS + elapsedMillis))
-        .count();
+    return pacer.countDueHosts(hostCount, NOW_MILLIS + elapsedMillis);
   }
 }

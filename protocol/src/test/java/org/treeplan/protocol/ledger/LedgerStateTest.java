@@ -7,10 +7,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +18,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
-import org.treeplan.core.optimize.Controller;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Query;
@@ -29,19 +29,20 @@ import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
-import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.token.LinearChecksum;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
-import org.treeplan.protocol.token.TokenUpdate;
 
 class LedgerStateTest {
   private static final int AGENT_COUNT = 90;
   private static final long OPENED_MILLIS = 1_000;
   private static final long CUTOFF_MILLIS = 1_000_000;
+  private static final long LIMIT_WATTS = 4_000;
   private static final String RUN_ID = "2027-01-12-1";
   private static final Reply DONE = new Reply.Done();
 
@@ -74,41 +75,27 @@ class LedgerStateTest {
     state = new LedgerState(registry);
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
     run = state.readRuns(runs -> runs.getById(RUN_ID).getSpec().key());
-    JoinBatch batch = createJoinBatch(1, 0, 40, createTotal(100, 20));
-    tokens.apply(batch.tokens());
-    assertThat(
-            Stream.of(
-                    new Command.ClaimEpoch(run, 0, 5, 11),
-                    new Command.RecordJoins(run, 1, batch),
-                    new Command.RecordJoins(run, 1, batch),
-                    new Command.StartRun(run, 1))
-                .map(this::apply))
+    Command joins = createJoins(run);
+    assertThat(Stream.of(new Command.ClaimEpoch(run, 0, 5, 11), joins, joins).map(this::apply))
         .containsOnly(DONE);
   }
 
   @Test
-  void countsRepeatedJoinBatchOnce() {
+  void countsRepeatedJoinsOnce() {
     assertThat(getLatestRound().total()).isEqualTo(createTotal(100, 20));
     assertThat(getLatestRound().standardProfileCount()).isEqualTo(50);
-    assertRefused(
-        new Command.RecordJoins(run, 1, createJoinBatch(2, 39, 80, createTotal(1, 1))),
-        "join twice");
   }
 
   @Test
-  void keepsLateJoinersWaitingUntilARoundAdmitsThem() {
-    JoinBatch batch = createJoinBatch(2, 40, 80, createTotal(-5, 9));
-    apply(new Command.RecordJoins(run, 1, batch));
-    assertThat(state.getRun(RUN_ID).waitingCount()).isEqualTo(40);
-    tokens.apply(batch.tokens());
-    assertThat(apply(createCommit(1, 10, 0, createTotal(95, 29), 2))).isEqualTo(DONE);
-    assertThat(state.getRun(RUN_ID).waitingCount()).isZero();
+  void admitsLateJoinersWithARound() {
+    joinAgents(2, 40, 80);
+    assertThat(apply(createCommit(1, 10, 0, createTotal(95, 29)))).isEqualTo(DONE);
     assertThat(getLatestRound().standardProfileCount()).isEqualTo(10);
   }
 
   @Test
   void appliesRepeatedCommandsOnce() {
-    Command commit = createCommit(1, 10, 0, createTotal(90, 30), 1);
+    Command commit = createCommit(1, 10, 0, createTotal(90, 30));
     assertThat(List.of(apply(commit), apply(commit), apply(new Command.ClaimEpoch(run, 0, 5, 11))))
         .containsOnly(DONE);
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
@@ -118,31 +105,55 @@ class LedgerStateTest {
 
   @Test
   void refusesWorseCost() {
-    assertRefused(createCommit(1, 10, 0, createTotal(101, 0), 1), "cost is worse");
+    assertRefused(createCommit(1, 10, 0, createTotal(101, 0)), "cost is worse");
   }
 
   @Test
   void refusesWrongBase() {
-    assertRefused(createCommit(1, 10, 7, createTotal(90, 30), 1), "not the latest round");
+    assertRefused(createCommit(1, 10, 7, createTotal(90, 30)), "not the latest round");
   }
 
   @Test
-  void refusesDivergedTokenTable() {
-    tokens.set(3, 1, (byte) 77);
-    assertRefused(createCommit(1, 10, 0, createTotal(90, 30), 1), "token table differs");
+  void refusesATotalOrTokenWithAFlippedBit() {
+    List<Consumer<Command.RoundContent>> faults =
+        List.of(
+            content -> content.total()[1] ^= 4,
+            content -> content.updates().get(0).ciphertexts()[0] ^= 1,
+            content -> content.updates().get(0).tags()[0] ^= Long.MIN_VALUE,
+            content -> content.updates().get(0).digests()[0] ^= 8);
+    for (Consumer<Command.RoundContent> fault : faults) {
+      Command.CommitRound commit = createCommit(1, 10, 0, createTotal(90, 30));
+      fault.accept(commit.content());
+      assertRefused(commit, "does not match the checksums");
+    }
+  }
+
+  @Test
+  void refusesATotalBeyondThePowerLimits() {
+    assertRefused(createCommit(1, 10, 0, createTotal(90, -LIMIT_WATTS - 1)), "power limits");
+  }
+
+  @Test
+  void refusesToFinalizeEarlyUnlessTheRunAsksForIt() {
+    apply(createOpenCommand(2, false));
+    long other = state.readRuns(runs -> runs.getById("2027-01-12-2").getSpec().key());
+    apply(new Command.ClaimEpoch(other, 0, 5, 1));
+    apply(createJoins(other));
+
+    assertRefused(new Command.FinalizeRun(other, 1), "only at its cutoff");
   }
 
   @Test
   void fencesEarlierEpochAndSecondClaimant() {
     assertThat(apply(new Command.ClaimEpoch(run, 1, 6, 12))).isEqualTo(DONE);
     assertRefused(new Command.ClaimEpoch(run, 1, 7, 13), "fenced");
-    assertRefused(createCommit(1, 10, 0, createTotal(90, 30), 1), "fenced");
+    assertRefused(createCommit(1, 10, 0, createTotal(90, 30)), "fenced");
   }
 
   @Test
   void finalizesInsteadOfCommittingNearCutoff() {
     nowMillis = CUTOFF_MILLIS - 1;
-    assertRefused(createCommit(1, 10, 0, createTotal(90, 30), 1), "it is final");
+    assertRefused(createCommit(1, 10, 0, createTotal(90, 30)), "it is final");
     assertThat(getLatestRound().isFinal()).isTrue();
   }
 
@@ -152,7 +163,7 @@ class LedgerStateTest {
     apply(createOpenCommand(2));
     long repeat = state.readRuns(runs -> runs.getById("2027-01-12-2").getSpec().key());
     apply(new Command.ClaimEpoch(repeat, 0, 5, 1));
-    apply(new Command.StartRun(repeat, 1));
+    apply(createJoins(repeat));
     assertThat(getRunInForce()).isEqualTo(run);
     apply(new Command.FinalizeRun(repeat, 1));
     assertThat(getRunInForce()).isEqualTo(repeat);
@@ -160,8 +171,8 @@ class LedgerStateTest {
 
   @Test
   void restoresEveryRoundsTokensFromSnapshot() throws IOException {
-    apply(createCommit(1, 10, 0, createTotal(90, 30), 1));
-    apply(createCommit(1, 20, 10, createTotal(80, 40), 1));
+    apply(createCommit(1, 10, 0, createTotal(90, 30)));
+    apply(createCommit(1, 20, 10, createTotal(80, 40)));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     state.captureSnapshot().writeTo(output);
     LedgerState restored = new LedgerState(new Registry());
@@ -179,15 +190,15 @@ class LedgerStateTest {
     apply(new Command.MarkRestored());
     assertThat(
             Stream.of(
-                    createCommit(1, 10, 0, createTotal(90, 30), 1),
+                    createCommit(1, 10, 0, createTotal(90, 30)),
                     new Command.ClaimEpoch(run, 1, 6, 12),
-                    new Command.StartRun(run, 1),
+                    createJoins(run),
                     new Command.FinalizeRun(run, 1))
                 .map(this::apply))
         .hasOnlyElementsOfType(Reply.Refused.class);
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened("2027-01-12-2"));
     nowMillis = CUTOFF_MILLIS;
-    apply(new Command.ApplyDeadlines(run));
+    apply(new Command.FinalizeIfDue(run));
     assertThat(state.getRun(RUN_ID).phase()).isEqualTo(RunPhase.ABANDONED);
     assertThat(state.getRounds(RUN_ID)).isEmpty();
   }
@@ -213,11 +224,9 @@ class LedgerStateTest {
 
   @Test
   void servesAHostOnlyForItsOwnAgents() {
-    HostRequests requests = new HostRequests(new Ledger(new LocalLog(), state), () -> nowMillis);
+    HostRequests requests = createHostRequests();
     for (Request request :
         List.of(
-            createCommit(1, 10, 0, createTotal(90, 30), 1),
-            new Command.ClaimEpoch(run, 1, 5, 12),
             new Command.StoreBackups(run, List.of(new Command.Backup(5, new byte[1]))),
             new Query.GetBackups(run, new int[] {5}),
             new Query.GetJoin(run, 5))) {
@@ -225,13 +234,22 @@ class LedgerStateTest {
           .hasMessageContaining("agent 5 is not on host 1");
       assertThat(requests.serveRequest(0, request)).isCompleted();
     }
-    assertThatThrownBy(requests.serveRequest(0, createOpenCommand(2))::join)
-        .hasMessageContaining("may not send this OpenRun");
+    for (Command command :
+        List.of(
+            createOpenCommand(2),
+            createCommit(1, 10, 0, createTotal(90, 30)),
+            new Command.ClaimEpoch(run, 1, 5, 12),
+            new Command.FinalizeRun(run, 1))) {
+      assertThat(requests.serveRequest(0, command).join())
+          .isInstanceOfSatisfying(
+              Reply.Refused.class,
+              refused -> assertThat(refused.message()).contains("a host may not send"));
+    }
   }
 
   @Test
   void returnsOnlyTheTokensOfTheQueryingHost() {
-    HostRequests requests = new HostRequests(new Ledger(new LocalLog(), state), () -> nowMillis);
+    HostRequests requests = createHostRequests();
     Query query =
         new Query.GetTokens(
             new Query.RoundSelector(RUN_ID, false, Optional.empty()), Optional.empty());
@@ -241,7 +259,7 @@ class LedgerStateTest {
 
   @Test
   void refusesALookupAboveTheLimit() {
-    HostRequests requests = new HostRequests(new Ledger(new LocalLog(), state), () -> nowMillis);
+    HostRequests requests = createHostRequests();
     int[] numbers = new int[Query.MAX_LOOKUP_COUNT + 1];
     assertThat(
             Stream.of(
@@ -292,26 +310,41 @@ class LedgerStateTest {
   }
 
   /** Creates a round in which agent 2 has a new token. */
-  private Command createCommit(int epoch, long id, long baseId, long[] total, int batchCount) {
-    tokens.set(2, id - 1, (byte) id);
-    Controller controller = new Controller(createSearchSettings(), 2, 32, total, Optional.empty());
-    RootCheckpoint checkpoint =
-        new RootCheckpoint(controller.getCheckpoint(), 0, 0, new byte[2], new byte[2], 1);
+  private Command.CommitRound createCommit(int epoch, long id, long baseId, long[] total) {
+    joinAgents(id - 1, 2, 3);
     return new Command.CommitRound(
-        run,
-        epoch,
-        id,
-        baseId,
-        1,
+        run, epoch, id, baseId, createContent(total, 0), 1, Optional.empty(), new byte[0]);
+  }
+
+  private Command createJoins(long key) {
+    joinAgents(1, 0, 40);
+    return new Command.CommitJoins(key, 1, createContent(createTotal(100, 20), LIMIT_WATTS));
+  }
+
+  private Command.RoundContent createContent(long[] total, long addedLimitWatts) {
+    return new Command.RoundContent(
         total,
-        batchCount,
-        tokens.getUpdatesAfter(id - 2),
-        tokens.computeChecksum(),
-        Optional.empty(),
-        checkpoint);
+        tokens.sumBlindedChecksums() - LinearChecksum.compute(total),
+        tokens.computeUpdates(TokenTable.create(AGENT_COUNT)),
+        addedLimitWatts);
+  }
+
+  private HostRequests createHostRequests() {
+    return new HostRequests(
+        new ReplicaEnvironment(
+            new Ledger(new LocalLog(), state),
+            null,
+            null,
+            null,
+            () -> nowMillis,
+            new DropCounter()));
   }
 
   private static Command createOpenCommand(long nonce) {
+    return createOpenCommand(nonce, true);
+  }
+
+  private static Command createOpenCommand(long nonce, boolean finalizeWhenConverged) {
     return new Command.OpenRun(
         new RunRequest(
             nonce,
@@ -322,7 +355,7 @@ class LedgerStateTest {
             StandardProfile.createShape(2),
             CUTOFF_MILLIS / 2,
             CUTOFF_MILLIS,
-            true,
+            finalizeWhenConverged,
             TreeSettings.create(4, 512, 32, 1),
             createSearchSettings()));
   }
@@ -331,11 +364,13 @@ class LedgerStateTest {
     return SearchSettings.create(Objective.of("peak"));
   }
 
-  private static JoinBatch createJoinBatch(long iteration, int from, int to, long[] delta) {
-    BitSet agents = new BitSet();
-    agents.set(from, to);
-    return new JoinBatch(
-        delta, new TokenUpdate(iteration, agents, new byte[to - from], new long[to - from]));
+  private void joinAgents(long iteration, int from, int to) {
+    IntStream.range(from, to)
+        .forEach(
+            agent ->
+                tokens.set(
+                    agent,
+                    new Token(iteration, (byte) iteration, 7, 0).withBlindedChecksum(agent)));
   }
 
   private static long[] createTotal(long... watts) {

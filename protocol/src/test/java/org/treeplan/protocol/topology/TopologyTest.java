@@ -3,37 +3,40 @@ package org.treeplan.protocol.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.TreeSettings;
 
 class TopologyTest {
-  private static RosterIndex createRoster(
-      int hostCount, int agentsPerHost, IntPredicate reachable) {
-    return new RosterIndex(
-        new Roster(
-            List.of(new Roster.Range(0, hostCount * agentsPerHost, 0, agentsPerHost)),
-            IntStream.range(0, hostCount)
-                .filter(reachable.negate())
-                .collect(BitSet::new, BitSet::set, BitSet::or)));
+  private static final TreeSettings SETTINGS = TreeSettings.create(4, 64, 32, 1);
+
+  private static RosterIndex createRoster(int hostCount, int agentsPerHost, int enrolledCount) {
+    List<Roster.Range> ranges = new ArrayList<>();
+    for (int host = 0, agent = 0; host < hostCount + enrolledCount; host++) {
+      int agentCount = host < hostCount ? agentsPerHost : 1;
+      Roster.appendAgents(ranges, agent, agentCount, host);
+      agent += agentCount;
+    }
+    return new RosterIndex(new Roster(ranges, new BitSet()), hostCount);
   }
 
   @Property(seed = "1", tries = 100)
-  void assignsEveryAgentToOneCohortAndGroup(
-      @ForAll @IntRange(min = 10, max = 300) int agentsPerHost,
+  void assignsEveryAgentToOneCohort(
+      @ForAll @IntRange(min = 1, max = 300) int agentsPerHost,
       @ForAll @IntRange(min = 1, max = 600) int cohortSize,
       @ForAll long seed) {
-    RosterIndex roster = createRoster(3, agentsPerHost, host -> true);
-    Topology topology = new Topology(roster, TreeSettings.create(4, cohortSize, 1, seed), 0);
+    RosterIndex roster = createRoster(3, agentsPerHost, 0);
+    Topology topology =
+        new Topology(new RoleDraw(roster, 0, seed), TreeSettings.create(4, cohortSize, 1, 0), 0);
+
     assertThat(
             IntStream.range(0, topology.getTree().getCohortCount())
                 .flatMap(cohort -> Arrays.stream(topology.getMembers(cohort)))
@@ -41,39 +44,47 @@ class TopologyTest {
                 .toArray())
         .isEqualTo(IntStream.range(0, roster.getSize()).toArray());
     for (int agent = 0; agent < roster.getSize(); agent++) {
-      int cohort = topology.getCohort(agent);
-      int group = topology.getGroup(agent);
-      assertThat(topology.getMember(cohort, topology.getOffset(agent))).isEqualTo(agent);
-      assertThat(topology.getOffset(agent))
-          .isBetween(
-              topology.getGroupStart(cohort, group), topology.getGroupStart(cohort, group + 1) - 1);
+      assertThat(topology.getMember(topology.getCohort(agent), topology.getOffset(agent)))
+          .isEqualTo(agent);
     }
   }
 
   @Property(seed = "2", tries = 50)
-  void separatesTheRolesThatCouldUnmaskAReply(
-      @ForAll @IntRange(min = 5, max = 40) int hostCount, @ForAll long seed) {
-    RosterIndex roster = createRoster(hostCount, 50, host -> host % 2 == 0);
-    Topology topology = new Topology(roster, TreeSettings.create(4, 64, 32, seed), 0);
-    Set<Integer> firstHosts = new HashSet<>();
-    Set<Integer> secondHosts = new HashSet<>();
-    for (int cohort = 0; cohort < topology.getTree().getCohortCount(); cohort++) {
-      for (int index = 0; index < Topology.TEAM_COUNT; index++) {
-        Team team = topology.getTeam(cohort, index, topology.getRootCandidate(index / 2));
-        List<Integer> roles = List.of(team.collector(), team.firstHolder(), team.secondHolder());
-        assertThat(roles).allMatch(roster::isReachable);
-        assertThat(roles.stream().map(roster::getHost)).doesNotHaveDuplicates();
-        assertThat(roles.stream().map(topology::getCohort)).doesNotContain(cohort);
-        firstHosts.add(roster.getHost(team.firstHolder()));
-        secondHosts.add(roster.getHost(team.secondHolder()));
-      }
+  void drawsDistinctEnrolledHomesForEveryRole(
+      @ForAll @IntRange(min = 64, max = 300) int enrolledCount, @ForAll long seed) {
+    RosterPolicy policy = new RosterPolicy(createRoster(3, 50, enrolledCount), SETTINGS);
+    Topology topology = new Topology(policy.createRoleDraw(seed), SETTINGS, 0);
+
+    assertThat(policy.getHolderCount()).isEqualTo(3);
+    for (Role role : Role.values()) {
+      assertThat(topology.streamCandidates(role, 1))
+          .doesNotHaveDuplicates()
+          .allMatch(agent -> agent >= 150);
     }
-    assertThat(firstHosts).doesNotContainAnyElementsOf(secondHosts);
+  }
+
+  @Test
+  void drawsEveryHostOnceEvenIfRemovalsHaveSplitIt() {
+    List<Roster.Range> ranges = new ArrayList<>();
+    for (int[] segment :
+        new int[][] {{0, 5, 0}, {5, 5, 1}, {11, 2, 1}, {14, 3, 1}, {17, 3, 2}, {25, 1, 4}}) {
+      Roster.appendAgents(ranges, segment[0], segment[1], segment[2]);
+    }
+    RosterIndex roster = new RosterIndex(new Roster(ranges, new BitSet()), 5);
+    RoleDraw draw = new RoleDraw(roster, 0, 1);
+
+    assertThat(
+            IntStream.range(0, 4)
+                .map(rank -> roster.getHost(draw.getCandidate(Role.HOLDER, 0, rank))))
+        .containsExactlyInAnyOrder(0, 1, 2, 4);
+    assertThat(IntStream.of(9, 10, 11, 25, 26).map(roster::findIndex))
+        .containsExactly(9, -1, 10, 18, -1);
   }
 
   @Test
   void balancesSubtrees() {
     CohortTree tree = new CohortTree(78, 4);
+
     assertThat(tree.getChildren(0).stream().map(tree::getSubtreeSize))
         .containsExactly(19, 19, 19, 20);
     assertThat(tree.getHeight(0)).isEqualTo(3);
@@ -82,10 +93,15 @@ class TopologyTest {
 
   @Test
   void refusesRosterThatCannotBePrivate() {
-    TreeSettings settings = TreeSettings.create(4, 512, 32, 1);
-    assertThatThrownBy(() -> new Topology(createRoster(3, 21, host -> true), settings, 0))
+    assertThatThrownBy(new RosterPolicy(createRoster(3, 21, 0), SETTINGS)::validate)
         .hasMessageContaining("min_movers is 32");
-    assertThatThrownBy(() -> new Topology(createRoster(4, 100, host -> host < 2), settings, 0))
-        .hasMessageContaining("hosts is 2");
+    assertThatThrownBy(new RosterPolicy(createRoster(2, 100, 63), SETTINGS)::validate)
+        .hasMessageContaining("63 enrolled homes and 2 stand-in hosts");
+  }
+
+  @Test
+  void protectsNoEnrolledHomeAmongStandInsAlone() {
+    assertThat(new RosterPolicy(createRoster(3, 50, 63), SETTINGS).protectsAgent(150)).isFalse();
+    assertThat(new RosterPolicy(createRoster(3, 50, 64), SETTINGS).protectsAgent(150)).isTrue();
   }
 }

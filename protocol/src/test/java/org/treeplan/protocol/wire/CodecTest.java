@@ -26,23 +26,6 @@ class CodecTest {
     assertThat(CODEC.decode(CODEC.encode(message))).usingRecursiveComparison().isEqualTo(message);
   }
 
-  @Property(seed = "4", tries = 300)
-  void encodesDirectlyWithTheDerivedBytes(@ForAll long seed) {
-    for (Class<?> type :
-        List.of(
-            Message.Envelope.class,
-            AgentMessage.MemberPoll.class,
-            AgentMessage.MemberReply.class)) {
-      Object value = RandomValues.createValid(type, new Random(seed));
-      WireWriter direct = new WireWriter();
-      WireWriter derived = new WireWriter();
-      DirectEncodings.findEncoding(type).write(direct, value);
-      Encodings.deriveRecord(type).write(derived, value);
-      assertThat(Arrays.copyOf(direct.getArray(), direct.getLength()))
-          .isEqualTo(Arrays.copyOf(derived.getArray(), derived.getLength()));
-    }
-  }
-
   @Test
   void decodesOrRefusesEveryMutatedMessage() {
     Random random = new Random(2);

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
@@ -51,14 +55,24 @@ class LateAdmissionTest {
             IntStream.range(0, LATE_COUNT)
                 .forEach(agent -> simulation.submitPlans(agent, request.date(), plans)));
 
+    Set<Long> joinIterations = new HashSet<>();
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.RelayPoll relay
+                && relay.poll().kind() == IterationKind.JOIN) {
+              joinIterations.add(relay.poll().iteration());
+            }
+          }
+        });
     simulation.getEvents().runFor(65 * SECOND);
     RunStatus afterRejection = getStatus();
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
 
     assertThat(afterRejection.health().hasRejectedJoins()).isTrue();
-    // Each rejection starts a new epoch.
-    assertThat(getStatus().epoch()).isGreaterThan(afterRejection.epoch());
+    assertThat(joinIterations).as("round 0, the rejected join and a retry").hasSizeGreaterThan(2);
     assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
   }
 

@@ -3,61 +3,49 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 class MassReturnTest {
-  private static final int AGENT_COUNT = 6_400;
+  private static final int AGENT_COUNT = 3_200;
 
   @Test
-  void restartsTheSearchWhenAThirdOfTheHomesReturns() {
+  void searchRecoversWhenAThirdOfTheHomesReturns() {
+    assertThat((double) executeRun(AGENT_COUNT / 3)).isLessThan(1.01 * executeRun(0));
+  }
+
+  /** Returns the final peak of a run in which some agents are down for its first 20 s. */
+  private static long executeRun(int absentCount) {
     CheckedCluster cluster =
-        new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, 8, LinkModel.DATA_CENTER));
+        new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, 24, LinkModel.DATA_CENTER));
     Simulation simulation = cluster.getSimulation();
-    RunRequest request =
+    cluster.openRunWithPlans(
         cluster.createRequest(
             TreeSettings.create(4, 512, 32, 1),
-            new SearchSettings(Objective.of("peak"), 10, true),
+            SearchSettings.create(Objective.of("peak")),
             20 * SECOND,
             60 * SECOND,
-            true);
-    cluster.openRunWithPlans(request);
-    List<Double> smoothings = new ArrayList<>();
+            false));
     simulation.addObserver(
         new Observer() {
           @Override
-          public void onSend(int from, int to, Message message, byte[] bytes) {
-            if (message instanceof Message.Envelope envelope
-                && envelope.scope().kind() == IterationKind.MOVE
-                && envelope.scope().cohort() == 1
-                && envelope.body() instanceof AgentMessage.Down down) {
-              smoothings.add(down.signal().orElseThrow().smoothing());
+          public void onCommit(Command command, Reply reply, byte[] entry) {
+            if (command instanceof Command.CommitJoins) {
+              IntStream.range(0, absentCount)
+                  .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 20 * SECOND));
             }
           }
         });
-    simulation
-        .getNetwork()
-        .addFilter(
-            (from, to, message) ->
-                message instanceof Message.Envelope envelope
-                    && envelope.scope().kind() == IterationKind.MOVE
-                    && envelope.body() instanceof AgentMessage.MemberPoll
-                    && to < 3
-                    && smoothings.size() <= 8,
-            AgentFaultTable.PERMANENT_NANOS);
     simulation.startMachines();
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
-
-    assertThat(smoothings.get(8)).isLessThan(smoothings.get(0));
-    assertThat(smoothings.get(9)).isEqualTo(smoothings.get(0));
+    return Aggregate.getPeakWatts(cluster.getLatestRun().getLatestRound().total());
   }
 }

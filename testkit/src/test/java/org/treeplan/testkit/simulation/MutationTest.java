@@ -3,15 +3,20 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.wire.Codec;
 import org.treeplan.testkit.simulation.Violation.Invariant;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
@@ -21,22 +26,40 @@ import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /** Injects one defect at a time into a scenario that passes without it. */
 class MutationTest {
+  /** The blinding is adjusted, so that the ledger's checksum does not catch the error first. */
   @Test
-  void detectsDoubleCountedBatch() {
+  void detectsWrongTotal() {
     assertDetected(
         Invariant.EXACT,
         cluster ->
-            rewriteBodies(
-                body -> {
-                  if (!(body instanceof AgentMessage.Report original)) {
-                    return body;
+            rewriteCalls(
+                call -> {
+                  if (!(call instanceof Call.RoleResponse response)
+                      || !(response.result() instanceof RoleResult.Decision decision)
+                      || decision.round().isEmpty()) {
+                    return call;
                   }
-                  Codec<AgentMessage.Report> codec = Codec.of(AgentMessage.Report.class);
-                  AgentMessage.Report report = codec.decode(codec.encode(original));
-                  report
-                      .proposals()
-                      .forEach(proposal -> Aggregate.add(proposal.delta(), proposal.delta()));
-                  return report;
+                  RoundProposal round = decision.round().get();
+                  long[] total = round.total().clone();
+                  total[0]--;
+                  RoundProposal wrong =
+                      new RoundProposal(
+                          total,
+                          round.blinding() + LinearChecksum.compute(new long[] {1}),
+                          round.iterationCount(),
+                          round.certificate(),
+                          round.checkpoint());
+                  return new Call.RoleResponse(
+                      response.run(),
+                      response.id(),
+                      response.sender(),
+                      new RoleResult.Decision(
+                          decision.approvedPools(),
+                          Optional.of(wrong),
+                          decision.action(),
+                          decision.order(),
+                          decision.status()),
+                      response.faultyAgents());
                 }));
   }
 
@@ -74,10 +97,7 @@ class MutationTest {
                     }));
   }
 
-  /**
-   * The root loses its lease while its round is delayed, and the log then ignores the round's
-   * epoch.
-   */
+  /** The leader changes while a round is delayed, and the log then ignores the round's epoch. */
   @Test
   void detectsMissingEpochFence() {
     assertDetected(
@@ -94,10 +114,9 @@ class MutationTest {
                         }
                         Simulation simulation = cluster.getSimulation();
                         simulation
-                            .getNetwork()
-                            .addFilter(
-                                (from, to, message) -> message instanceof Message.Heartbeat,
-                                EventQueue.SECOND);
+                            .getLog()
+                            .findLeader()
+                            .ifPresent(leader -> leader.isolateFor(2 * EventQueue.SECOND));
                         return CompletableFuture.supplyAsync(
                                 () ->
                                     replaceEpoch(
@@ -121,11 +140,25 @@ class MutationTest {
     assertDetected(
         Invariant.NO_EXCEPTION,
         cluster ->
-            rewriteBodies(
-                body ->
-                    body instanceof AgentMessage.ReplyList list
-                        ? new AgentMessage.ReplyList(list.members(), new byte[0])
-                        : body));
+            rewriteCalls(
+                call ->
+                    call instanceof Call.RoleRequest request
+                            && request.task() instanceof RoleTask.Collect task
+                        ? new Call.RoleRequest(
+                            request.run(),
+                            request.id(),
+                            request.agent(),
+                            request.grant(),
+                            request.keyId(),
+                            new RoleTask.Collect(
+                                task.scope(),
+                                task.kind(),
+                                Optional.empty(),
+                                task.pools(),
+                                task.reports(),
+                                task.checksums(),
+                                task.parent()))
+                        : call));
   }
 
   @Test
@@ -163,26 +196,18 @@ class MutationTest {
         epoch,
         commit.id(),
         commit.baseId(),
+        commit.content(),
         commit.iterationCount(),
-        commit.total(),
-        commit.admittedBatchCount(),
-        commit.updates(),
-        commit.tableChecksum(),
         commit.certificate(),
         commit.checkpoint());
   }
 
-  private static Mutation rewriteBodies(Function<AgentMessage, AgentMessage> rewrite) {
+  private static Mutation rewriteCalls(Function<Call, Call> rewrite) {
     return new Mutation() {
       @Override
       public Message rewriteMessage(Message message) {
-        return message instanceof Message.Envelope envelope
-            ? new Message.Envelope(
-                envelope.run(),
-                envelope.scope(),
-                envelope.from(),
-                envelope.to(),
-                rewrite.apply(envelope.body()))
+        return message instanceof Message.Forwarded forwarded
+            ? new Message.Forwarded(forwarded.peer(), rewrite.apply(forwarded.call()))
             : message;
       }
     };

@@ -3,14 +3,16 @@ package org.treeplan.testkit.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.AgentFaultTable;
@@ -30,88 +32,45 @@ class TreeTrafficTest {
           new ClusterShape(
               AGENT_COUNT, AGENT_COUNT, 0, 3, 96, new LinkModel(SECOND / 100, 1_000_000_000, 0)));
   private final Simulation simulation = cluster.getSimulation();
-  private final List<Message.Envelope> envelopes = new ArrayList<>();
+  private final Set<Integer> approvedPools = new HashSet<>();
 
   @Test
-  void silentSiblingsDoNotDelayACohort() {
-    silenceCohorts(Set.of(3, 4));
+  void silentSiblingsDoNotKeepACohortOut() {
+    silenceHolders(Set.of(3, 4));
     executeRun();
 
-    Message.Envelope first =
-        envelopes.stream()
-            .filter(
-                envelope ->
-                    envelope.scope().kind() == IterationKind.MOVE
-                        && envelope.body() instanceof AgentMessage.Report report
-                        && report.cohort() == 1)
-            .findFirst()
-            .orElseThrow();
-    AgentMessage.Report report = (AgentMessage.Report) first.body();
-    assertThat(report.isLast()).isFalse();
-    assertThat(report.batches())
-        .extracting(AgentMessage.Batch::cohort)
-        .containsExactlyInAnyOrder(1, 2);
-    assertThat(countTokenChecksums(2)).isGreaterThan(1);
-    assertThat(countTokenChecksums(3)).isEqualTo(1);
+    assertThat(approvedPools).contains(2).doesNotContain(3, 4);
   }
 
   @Test
   void reportsAFailedMajorityOfASubtree() {
-    silenceCohorts(Set.of(2, 3, 4));
-    executeRun();
-
-    assertThat(envelopes)
-        .filteredOn(envelope -> envelope.scope().kind() == IterationKind.MOVE)
-        .anyMatch(
-            envelope ->
-                envelope.body() instanceof AgentMessage.Report report
-                    && !report.isLast()
-                    && report.failedCohorts().cardinality() == 3);
-  }
-
-  @Test
-  void onlyTheNewRootFetchesTokensAfterJoinsAndATakeover() {
-    simulation.addObserver(
-        new MessageTrigger(
-            1,
-            envelope ->
-                envelope.scope().kind() == IterationKind.MOVE
-                    && cluster.getLatestRun().getRounds().size() >= 3,
-            envelope ->
-                simulation.getAgentFaults().pauseAgent(envelope.scope().root(), SECOND / 2)));
+    silenceHolders(Set.of(2, 3, 4));
     executeRun();
 
     assertThat(
-            simulation.getLog().getCommittedState().getRun(cluster.getLatestRun().getId()).epoch())
-        .isEqualTo(2);
-    assertThat(envelopes)
-        .filteredOn(envelope -> envelope.body() instanceof AgentMessage.CohortTokens)
-        .extracting(envelope -> envelope.scope().cohort())
-        .containsExactly(0);
+            simulation
+                .getReplicas()
+                .get(0)
+                .getLedger()
+                .getLocalState()
+                .listRuns()
+                .get(0)
+                .health()
+                .failedCohortCount())
+        .isEqualTo(3);
   }
 
-  private void silenceCohorts(Set<Integer> cohorts) {
+  private void silenceHolders(Set<Integer> cohorts) {
     simulation
         .getNetwork()
         .addFilter(
             (from, to, message) ->
-                message instanceof Message.Envelope envelope
-                    && envelope.scope().kind() == IterationKind.MOVE
-                    && cohorts.contains(envelope.scope().cohort()),
+                message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.RoleRequest request
+                    && request.task() instanceof RoleTask.CheckList list
+                    && cohorts.contains(list.scope().cohort())
+                    && !cluster.getLatestRun().getRounds().isEmpty(),
             AgentFaultTable.PERMANENT_NANOS);
-  }
-
-  /** The checksum of a cohort changes when the root accepts its batch. */
-  private long countTokenChecksums(int cohort) {
-    return envelopes.stream()
-        .filter(
-            envelope ->
-                envelope.scope().kind() == IterationKind.MOVE
-                    && envelope.scope().cohort() == cohort
-                    && envelope.body() instanceof AgentMessage.Down)
-        .map(envelope -> ((AgentMessage.Down) envelope.body()).orders().get(0).tokenChecksum())
-        .distinct()
-        .count();
   }
 
   private void executeRun() {
@@ -127,9 +86,10 @@ class TreeTrafficTest {
         new Observer() {
           @Override
           public void onSend(int from, int to, Message message, byte[] bytes) {
-            // A later layout has other cohorts, whose collectors all start without tokens.
-            if (message instanceof Message.Envelope envelope && envelope.scope().layout() == 0) {
-              envelopes.add(envelope);
+            if (message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleResponse response
+                && response.result() instanceof RoleResult.Decision decision) {
+              Arrays.stream(decision.approvedPools()).forEach(approvedPools::add);
             }
           }
         });
