@@ -12,6 +12,7 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
@@ -58,7 +59,8 @@ class RetentionTest {
         .getNetwork()
         .addFilter(
             (from, to, message) ->
-                message instanceof Message.LedgerResponse response
+                message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.LedgerResponse response
                     && response.reply() instanceof Reply.Backups,
             AgentFaultTable.PERMANENT_NANOS);
 
