@@ -2,21 +2,31 @@ package org.treeplan.testkit;
 
 import org.treeplan.cli.Main;
 import org.treeplan.testkit.benchmark.BenchmarkCommand;
+import org.treeplan.testkit.benchmark.FleetBenchmarkCommand;
 import org.treeplan.testkit.deployment.ManifestCommand;
 import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
+import org.treeplan.testkit.fleet.FleetServeCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.search.SearchCommand;
 import org.treeplan.testkit.simulation.command.SimulateCommand;
+import picocli.CommandLine.Command;
 
 /** The CLI with the development commands, which are not shipped. */
 public final class TestkitMain {
+  @Command(
+      name = "fleet",
+      description = "Run thousands of enrolled homes in few processes.",
+      subcommands = {FleetServeCommand.class, FleetBenchmarkCommand.class})
+  static final class FleetCommand {}
+
   private TestkitMain() {}
 
   public static void main(String[] arguments) {
     System.exit(
         Main.createCommandLine(
                 new BenchmarkCommand(),
+                new FleetCommand(),
                 new SimulateCommand(),
                 new SearchCommand(),
                 new CheckCommand(),

@@ -82,6 +82,14 @@ public final class ApiClient {
     return new ApiClient(http, List.of(server), serverToken);
   }
 
+  /**
+   * Returns a client with another bearer token that shares this client's threads and connection
+   * pool.
+   */
+  public ApiClient withToken(String otherToken) {
+    return new ApiClient(http, servers, otherToken);
+  }
+
   /** Percent-encodes {@code text} for use as one path segment or query value. */
   public static String encodeSegment(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");

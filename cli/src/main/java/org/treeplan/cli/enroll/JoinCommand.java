@@ -13,15 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.LedgerConfig;
-import org.treeplan.node.config.Secrets;
-import org.treeplan.node.enrollment.EnrollmentBodies.JoinRequest;
-import org.treeplan.node.enrollment.EnrollmentBodies.JoinResponse;
 import org.treeplan.node.enrollment.EnrollmentToken;
-import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -53,10 +48,12 @@ final class JoinCommand implements Callable<Integer> {
           "Take the secret and limits from this backup of the old device's configuration.")
   private @Nullable Path backupDirectory;
 
+  @SuppressWarnings("UnusedVariable") // Released command lines pass it.
   @Option(
       names = "--address",
+      hidden = true,
       paramLabel = "HOST:PORT",
-      description = "Where other homes can connect. Without it, the home only dials out.")
+      description = "Ignored: a home only dials out.")
   private @Nullable Endpoint address;
 
   @Option(
@@ -109,37 +106,14 @@ final class JoinCommand implements Callable<Integer> {
     Arguments.requirePositive("--power-limit-watts", powerLimit);
     Arguments.requireAtLeast("--min-movers", floor, TreeSettings.MIN_ENROLLED_FLOOR);
 
-    PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
-    byte[] secret = backup.map(AgentConfig::secret).orElse(keys.agentSecret());
-    JoinResponse response =
-        ApiClient.createForLedger(token.authority(), token.replicas(), token.secret())
-            .sendJson(
-                "POST",
-                "/v1/enrollments",
-                new JoinRequest(
-                    keys.tlsPublicKey(), AgentIdentity.derivePublicKey(secret), address),
-                JoinResponse.class);
-
-    keys.toCredentials(token.authority(), response.certificate()).write(configDirectory);
     AgentConfig agent =
-        new AgentConfig(
-            response.agentId(),
-            response.agentNumber(),
-            secret,
-            Secrets.generateToken(),
-            powerLimit,
-            floor);
-    new HostConfig(
-            ConfigFiles.VERSION,
-            response.hostNumber(),
-            agent.id(),
-            response.cluster(),
-            address,
-            apiAddress,
-            Secrets.generateToken(),
-            List.of(agent))
-        .write(configDirectory);
-    PendingKeys.deleteFile(configDirectory);
+        new HomeEnrollment(apiAddress, powerLimit, floor, backup)
+            .joinCluster(
+                ApiClient.createForLedger(token.authority(), token.replicas(), token.secret()),
+                token.authority(),
+                configDirectory)
+            .agents()
+            .get(0);
     spec.commandLine()
         .getOut()
         .printf(

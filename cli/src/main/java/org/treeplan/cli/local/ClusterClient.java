@@ -1,8 +1,10 @@
 package org.treeplan.cli.local;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.treeplan.cli.client.ApiClient;
@@ -17,6 +19,8 @@ import org.treeplan.node.tls.Tls;
 /** Calls the HTTP APIs of the processes in a manifest. Thread-safe. */
 public class ClusterClient {
   public static final int MAX_CONCURRENT_HOSTS = 256;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final long POLL_INTERVAL_MILLIS = 50;
 
   /** A blocking call to one host. */
   public interface HostCall<R> {
@@ -74,5 +78,35 @@ public class ClusterClient {
 
   static Endpoint getEndpoint(ProcessEntry process) {
     return Endpoint.parse(URI.create(process.url()).getAuthority());
+  }
+
+  /** Throws an exception with the end of the log if a process that this one started has exited. */
+  public void requireAllAlive() throws IOException {}
+
+  /** Returns the body of the first successful health check. */
+  protected final byte[] waitUntilHealthy(ProcessEntry process)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (true) {
+      requireAllAlive();
+      try {
+        // The client retries for many seconds, which would delay the report of a failed start.
+        try (Socket socket = new Socket()) {
+          socket.connect(getEndpoint(process).toSocketAddress());
+        }
+        return getClient(process).sendRequest("GET", "/health", null);
+      } catch (IOException error) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException(
+              process.name()
+                  + " did not start within "
+                  + START_TIMEOUT.toSeconds()
+                  + " s: "
+                  + error.getMessage(),
+              error);
+        }
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    }
   }
 }

@@ -53,4 +53,10 @@ public record ClusterSpec(
     HostShare share = HostShare.of(plans.agents().size(), hostCount, hostIndex);
     return plans.agents().subList(share.start(), share.end());
   }
+
+  /** Returns the same cluster without stand-in hosts, for homes that enroll themselves. */
+  public ClusterSpec withoutHosts() {
+    return new ClusterSpec(
+        plans, day, dayCount, 0, replicaCount, minMoversFloor, enablesFaultInjection, jvmOptions);
+  }
 }

@@ -15,6 +15,11 @@ public final class JavaCommand {
 
   /** Returns a mutable list, to which the caller appends the arguments. */
   public static List<String> createCliCommand(List<String> jvmOptions) {
+    return createCommand(Main.class, jvmOptions);
+  }
+
+  /** Like {@link #createCliCommand}, with another entry point. */
+  public static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions) {
     String classPath =
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
@@ -24,7 +29,7 @@ public final class JavaCommand {
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("-Dsun.misc.unsafe.memory.access=allow");
     command.addAll(jvmOptions);
-    Collections.addAll(command, "-cp", classPath, Main.class.getName());
+    Collections.addAll(command, "-cp", classPath, mainClass.getName());
     return command;
   }
 }

@@ -1,10 +1,8 @@
 package org.treeplan.cli.local;
 
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +19,6 @@ import org.treeplan.node.tls.Credentials;
 
 /** Ledger replicas and hosts as child processes on loopback, with TLS and their own directories. */
 public final class LocalCluster extends ClusterClient {
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
-  private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final ClusterSpec spec;
   private final ProcessGroup processes;
@@ -102,7 +98,7 @@ public final class LocalCluster extends ClusterClient {
     waitUntilHealthy(process);
   }
 
-  /** Throws an exception with the end of the log if a process has exited. */
+  @Override
   public void requireAllAlive() throws IOException {
     processes.requireAllAlive();
   }
@@ -125,31 +121,5 @@ public final class LocalCluster extends ClusterClient {
         apiAddress.toHttpsUrl(),
         host == null ? null : host.apiToken(),
         host == null ? null : host.agents().stream().map(AgentConfig::id).toList());
-  }
-
-  /** Returns the body of the first successful health check. */
-  private byte[] waitUntilHealthy(ProcessEntry process) throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-    while (true) {
-      requireAllAlive();
-      try {
-        // The client retries for many seconds, which would delay the report of a failed start.
-        try (Socket socket = new Socket()) {
-          socket.connect(getEndpoint(process).toSocketAddress());
-        }
-        return getClient(process).sendRequest("GET", "/health", null);
-      } catch (IOException error) {
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException(
-              process.name()
-                  + " did not start within "
-                  + START_TIMEOUT.toSeconds()
-                  + " s: "
-                  + error.getMessage(),
-              error);
-        }
-        Thread.sleep(POLL_INTERVAL_MILLIS);
-      }
-    }
   }
 }

@@ -1,8 +1,12 @@
 package org.treeplan.node.hostapi;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.Selection;
 
 /**
@@ -17,6 +21,22 @@ public record HostSelections(
     @JsonProperty("final") boolean isFinal,
     List<AgentEntry> selections,
     List<String> unresolvedAgentIds) {
+  /** Describes {@code round}; {@code agentIds} has the id of each of its agent numbers. */
+  public static HostSelections of(Selections round, Map<Integer, String> agentIds) {
+    var entries = new ArrayList<AgentEntry>();
+    var unresolvedIds = new ArrayList<String>();
+    for (Selection selection : round.selections()) {
+      String id = Objects.requireNonNull(agentIds.get(selection.agent()));
+      if (selection.kind() == Selection.Kind.UNRESOLVED) {
+        unresolvedIds.add(id);
+      } else {
+        entries.add(AgentEntry.of(id, selection));
+      }
+    }
+    return new HostSelections(
+        round.runId(), round.round(), round.isFinal(), entries, unresolvedIds);
+  }
+
   /** {@code planIndex} is null for an agent that is counted at its standard profile. */
   public record AgentEntry(
       String agentId, String countedAs, @Nullable Integer planIndex, int[] watts) {

@@ -9,10 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +82,7 @@ final class SelectionRoutes {
             round == null
                 ? OptionalInt.empty()
                 : OptionalInt.of(Requests.parseNonNegativeInt("round", round))),
-        this::describeSelections);
+        selections -> HostSelections.of(selections, agentIds));
   }
 
   /** Serializes on a server thread, because {@code query} completes on the protocol's thread. */
@@ -107,21 +105,6 @@ final class SelectionRoutes {
                   return body;
                 },
                 context.req().getAsyncContext()::start));
-  }
-
-  private HostSelections describeSelections(Selections round) {
-    var entries = new ArrayList<AgentEntry>();
-    var unresolvedIds = new ArrayList<String>();
-    for (Selection selection : round.selections()) {
-      String id = Objects.requireNonNull(agentIds.get(selection.agent()));
-      if (selection.kind() == Selection.Kind.UNRESOLVED) {
-        unresolvedIds.add(id);
-      } else {
-        entries.add(AgentEntry.of(id, selection));
-      }
-    }
-    return new HostSelections(
-        round.runId(), round.round(), round.isFinal(), entries, unresolvedIds);
   }
 
   private SelectedPlan describeSelection(AgentConfig agent, Selections round) {

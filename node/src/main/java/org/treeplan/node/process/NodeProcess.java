@@ -29,6 +29,11 @@ public final class NodeProcess implements AutoCloseable {
     void startServices(NodeProcess process) throws IOException;
   }
 
+  @FunctionalInterface
+  interface Factory<T> {
+    T create(NodeProcess process) throws IOException;
+  }
+
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
   private final CompletableFuture<Optional<IOException>> termination = new CompletableFuture<>();
 
@@ -36,10 +41,18 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Runs {@code wiring}; if it throws, the services that it has added are closed. */
   static NodeProcess start(Wiring wiring) throws IOException {
+    return create(
+        process -> {
+          wiring.startServices(process);
+          return process;
+        });
+  }
+
+  /** Like {@link #start}, but returns the result of {@code factory}. */
+  static <T> T create(Factory<T> factory) throws IOException {
     NodeProcess process = new NodeProcess();
     try {
-      wiring.startServices(process);
-      return process;
+      return factory.create(process);
     } catch (IOException | RuntimeException | Error e) {
       process.close();
       throw e;

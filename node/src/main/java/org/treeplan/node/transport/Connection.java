@@ -177,7 +177,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
-    if (isOutbound() && isHelloSent && !isHelloReceived && !channel.eventLoop().isShuttingDown()) {
+    if (isOutbound() && isHelloSent && !isHelloReceived && !context.scheduler().isClosed()) {
       context
           .log()
           .logWarning(

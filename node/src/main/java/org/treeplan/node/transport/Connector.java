@@ -101,7 +101,7 @@ final class Connector {
             (address, failure) -> {
               if (failure != null || address.isEmpty() || address.get().isUnresolved()) {
                 link.onDialFailed();
-              } else if (!context.scheduler().getEventLoop().isShuttingDown()) {
+              } else {
                 connectChannel(link, address.get());
               }
             },
@@ -119,7 +119,9 @@ final class Connector {
     // TLS is added after the TCP handshake, so dialing a stopped peer allocates no TLS engine.
     connecting.addListener(
         result -> {
-          if (result.isSuccess()) {
+          if (context.scheduler().isClosed()) {
+            connecting.channel().close();
+          } else if (result.isSuccess()) {
             initializeOutbound(connecting.channel(), link);
           } else {
             link.onDialFailed();

@@ -24,11 +24,25 @@ import org.treeplan.protocol.runtime.Scheduler;
 public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoopScheduler.class);
 
-  private final Queue<Runnable> localInput = new ArrayDeque<>();
-  private final Queue<Runnable> dueTimers = new ArrayDeque<>();
-  private final Queue<Runnable> flushes = new ArrayDeque<>();
-  private final Loop loop =
-      new Loop(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  private final Loop loop;
+  private final boolean ownsLoop;
+  private volatile boolean isClosed;
+
+  public EventLoopScheduler() {
+    this(
+        new Loop(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()),
+        true);
+  }
+
+  private EventLoopScheduler(Loop loop, boolean ownsLoop) {
+    this.loop = loop;
+    this.ownsLoop = ownsLoop;
+  }
+
+  /** Returns a scheduler for another node on this thread. Closing it cancels only its own tasks. */
+  public EventLoopScheduler shareThread() {
+    return new EventLoopScheduler(loop, false);
+  }
 
   @Override
   public long getNanoTime() {
@@ -37,26 +51,43 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
+    Runnable timer = () -> runUnlessClosed(task);
     if (delayNanos <= 0) {
-      dueTimers.add(task);
+      loop.dueTimers.add(timer);
     } else {
-      loop.schedule(() -> dueTimers.add(task), delayNanos, TimeUnit.NANOSECONDS);
+      loop.schedule(() -> loop.dueTimers.add(timer), delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(task);
+      loop.execute(() -> runUnlessClosed(task));
     } catch (RejectedExecutionException e) {
       LOG.debug("Dropped a task because the event loop is closed", e);
     }
   }
 
-  /** Closes every socket on this loop and stops its thread. */
+  /** Cancels all tasks. A scheduler that owns its thread also closes every socket and stops it. */
   @Override
   public void close() {
-    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    isClosed = true;
+    if (ownsLoop) {
+      loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Runs {@code lastTask} on the loop, waits for it and closes this scheduler. */
+  void closeAfter(Runnable lastTask) {
+    if (!isClosed && !loop.isShuttingDown()) {
+      isClosed = true;
+      loop.submit(lastTask).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+    close();
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   EventLoop getEventLoop() {
@@ -64,11 +95,17 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   }
 
   void addLocalInput(Runnable delivery) {
-    localInput.add(delivery);
+    loop.localInput.add(delivery);
   }
 
   void addFlush(Runnable flush) {
-    flushes.add(flush);
+    loop.flushes.add(flush);
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!isClosed) {
+      task.run();
+    }
   }
 
   private static void runTasks(Queue<Runnable> tasks, int count) {
@@ -81,7 +118,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
   }
 
-  private final class Loop extends SingleThreadIoEventLoop {
+  private static final class Loop extends SingleThreadIoEventLoop {
+    final Queue<Runnable> localInput = new ArrayDeque<>();
+    final Queue<Runnable> dueTimers = new ArrayDeque<>();
+    final Queue<Runnable> flushes = new ArrayDeque<>();
+
     Loop(IoHandlerFactory ioHandlerFactory) {
       super(null, new DefaultThreadFactory("treeplan-node"), ioHandlerFactory);
     }

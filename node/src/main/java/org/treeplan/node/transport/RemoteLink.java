@@ -93,16 +93,14 @@ final class RemoteLink extends Link {
   }
 
   private void reportDisconnection() {
-    if (!context.scheduler().getEventLoop().isShuttingDown()) {
-      context
-          .scheduler()
-          .execute(
-              () -> {
-                if (active == null) {
-                  onDisconnected.run();
-                }
-              });
-    }
+    context
+        .scheduler()
+        .execute(
+            () -> {
+              if (active == null) {
+                onDisconnected.run();
+              }
+            });
   }
 
   void onDialFailed() {

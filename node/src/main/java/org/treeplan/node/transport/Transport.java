@@ -78,6 +78,14 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
         TransportMetrics.PREFIX + "queued.bytes", context.outputBudget(), ByteBudget::getUsedBytes);
   }
 
+  /**
+   * Returns the bytes sent and received so far, without TLS overhead. Other threads may see an
+   * older value.
+   */
+  public long getTransferredBytes() {
+    return context.metrics().sentBytes + context.metrics().receivedBytes;
+  }
+
   /** Reports each sent message with its encoded length. Call it before {@link #start}. */
   public void setSendObserver(ObjIntConsumer<M> observer) {
     sendObserver = observer;
@@ -129,14 +137,17 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     return context.directory().getReplicas();
   }
 
-  /** Closes the connections and the event loop, and discards queued messages. */
+  /** Closes the connections and the scheduler, and discards queued messages. */
   @Override
   public void close() {
-    context.scheduler().close();
-    if (context.scheduler().getEventLoop().isTerminated()) {
-      localLink.queue.clear();
-      links.values().forEach(link -> link.queue.clear());
-    }
+    context
+        .scheduler()
+        .closeAfter(
+            () -> {
+              connector.getConnections().forEach(Connection::close);
+              localLink.queue.clear();
+              links.values().forEach(link -> link.queue.clear());
+            });
   }
 
   private RemoteLink getLink(int peer) {

@@ -34,6 +34,21 @@ public final class BenchmarkCommand implements Callable<Integer> {
       description = "Number of generated homes (default: ${DEFAULT-VALUE}).")
   private int agentCount = 40_000;
 
+  @Option(
+      names = "--scenarios",
+      split = ",",
+      paramLabel = "NAME",
+      description = {
+        "Default: all of these.",
+        "solve: the solve command, cold",
+        "traffic: bytes sent per agent",
+        "failover: the root's host, or the ledger leader, is killed",
+        "faults: runs under the standard faults",
+        "fetch: every home fetches its final selection at once",
+        "runs: fault-free runs"
+      })
+  private List<BenchmarkOptions.Scenario> scenarios = List.of(BenchmarkOptions.Scenario.values());
+
   static final class DeploymentOptions {
     @Option(
         names = "--manifest",
@@ -66,7 +81,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
     if (deployment == null) {
       measureLocalClusters(figures, faultSeeds);
     } else if (planDirectories.isEmpty()) {
-      new DeploymentBenchmark(deployment.manifestFile, deployment.firstDate, options)
+      new DeploymentBenchmark(deployment.manifestFile, deployment.firstDate, scenarios, options)
           .measureScenarios(Workload.generateHomes(agentCount, options.seed), figures, faultSeeds);
     } else {
       throw new IllegalArgumentException("--manifest takes --agents and --seed, not --plans");
@@ -86,7 +101,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       for (Path directory : planDirectories) {
         System.out.println("Workload " + directory);
         var benchmark = new WorkloadBenchmark(directory, options, figures, faultSeeds);
-        for (BenchmarkOptions.Scenario scenario : options.scenarios) {
+        for (BenchmarkOptions.Scenario scenario : scenarios) {
           benchmark.measureScenario(scenario);
         }
       }

@@ -1,10 +1,14 @@
 package org.treeplan.testkit.benchmark;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.command.LocalClusterOptions;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import picocli.CommandLine.Mixin;
@@ -20,21 +24,6 @@ final class BenchmarkOptions {
     FETCH,
     RUNS
   }
-
-  @Option(
-      names = "--scenarios",
-      split = ",",
-      paramLabel = "NAME",
-      description = {
-        "Default: all of these.",
-        "solve: the solve command, cold",
-        "traffic: bytes sent per agent",
-        "failover: the root's host, or the ledger leader, is killed",
-        "faults: runs under the standard faults",
-        "fetch: every home fetches its final selection at once",
-        "runs: fault-free runs"
-      })
-  List<Scenario> scenarios = List.of(Scenario.values());
 
   @Option(
       names = "--runs",
@@ -85,5 +74,16 @@ final class BenchmarkOptions {
 
   OpenRunBody createRunSettings() {
     return Json.parse(runOptionsJson.getBytes(StandardCharsets.UTF_8), OpenRunBody.class);
+  }
+
+  ClusterSpec createSpec(PlanDirectory plans) {
+    return cluster.createSpec(
+        plans, ClusterSpec.createNominalDay(), createRunSettings().createTreeSettings(0), true);
+  }
+
+  Path createClusterDirectory(ExitCleanup cleanup) throws IOException {
+    return dataDirectory == null
+        ? cleanup.createTemporaryDirectory()
+        : Files.createTempDirectory(Files.createDirectories(dataDirectory), "cluster-");
   }
 }

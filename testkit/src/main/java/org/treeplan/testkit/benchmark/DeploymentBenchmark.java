@@ -3,6 +3,7 @@ package org.treeplan.testkit.benchmark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -17,23 +18,26 @@ import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
 final class DeploymentBenchmark {
   private final ClusterClient cluster;
   private final BenchmarkOptions options;
+  private final List<Scenario> scenarios;
   private LocalDate date;
 
-  DeploymentBenchmark(Path manifestFile, LocalDate firstDate, BenchmarkOptions options)
+  DeploymentBenchmark(
+      Path manifestFile, LocalDate firstDate, List<Scenario> scenarios, BenchmarkOptions options)
       throws IOException {
-    if (!Set.of(Scenario.RUNS, Scenario.FAULTS, Scenario.FETCH).containsAll(options.scenarios)
+    if (!Set.of(Scenario.RUNS, Scenario.FAULTS, Scenario.FETCH).containsAll(scenarios)
         || options.roundTripMillis > 0) {
       throw new IllegalArgumentException(
           "--manifest needs --scenarios with only runs, faults or fetch, and no --round-trip-ms");
     }
     this.options = options;
+    this.scenarios = scenarios;
     cluster = new ClusterClient(ConfigFiles.readFile(manifestFile, ClusterManifest.class));
     date = firstDate;
   }
 
   void measureScenarios(Workload workload, Figures figures, Random faultSeeds)
       throws IOException, InterruptedException {
-    for (Scenario scenario : options.scenarios) {
+    for (Scenario scenario : scenarios) {
       if (scenario == Scenario.FAULTS) {
         measureFaultRuns(workload, figures, faultSeeds);
       } else {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.cli.local.ClusterClient;
-import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.solve.SolveResult;
+import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
@@ -45,6 +47,16 @@ final class RunMeasurement {
       BenchmarkOptions options)
       throws IOException, InterruptedException {
     this.workload = workload;
+    if (options.roundTripMillis > 0) {
+      for (ProcessEntry process : cluster.getManifest().processes()) {
+        cluster
+            .getClient(process)
+            .sendRequest(
+                "PUT",
+                "/v1/faults/links",
+                new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
+      }
+    }
     faults.injectInitialFaults();
     OpenRunBody settings = options.createRunSettings();
     settings.date = date;
@@ -61,9 +73,7 @@ final class RunMeasurement {
       openTime = Instant.now();
       run = new LocalRun(cluster, settings, joinTimeout, joinTimeout.plus(timeout));
       for (status = run.fetchStatus(); !status.isFinal(); status = run.fetchStatus()) {
-        if (cluster instanceof LocalCluster local) {
-          local.requireAllAlive();
-        }
+        cluster.requireAllAlive();
         if (status.startedAt() != null) {
           faults.injectDueFaults(status);
         }
@@ -139,6 +149,19 @@ final class RunMeasurement {
           cpuTime.toNanos() / 1e3 / round.agentCount() / round.iteration());
     }
     return figures;
+  }
+
+  /**
+   * Returns the gap of the final selections, with each home in {@code uncounted} at its default
+   * plan.
+   */
+  double computeGapPercent(List<AgentEntry> uncounted) {
+    long[] total = result.getFinalRound().totalWatts().clone();
+    for (AgentEntry home : uncounted) {
+      int[] defaultWatts = workload.getWatts(home.agentId())[0];
+      Arrays.setAll(total, slot -> total[slot] - home.watts()[slot] + defaultWatts[slot]);
+    }
+    return 100 * workload.computeGap(Arrays.stream(total).max().orElseThrow(), boundWatts.join());
   }
 
   double computeGapPercent() {

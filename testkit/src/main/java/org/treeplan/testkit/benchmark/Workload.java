@@ -95,7 +95,7 @@ public final class Workload {
     return (peakWatts - bound) / (defaultPeakWatts - bound);
   }
 
-  private int[][] getWatts(String agentId) {
+  int[][] getWatts(String agentId) {
     return Objects.requireNonNull(wattsByAgent.get(agentId));
   }
 

@@ -1,7 +1,6 @@
 package org.treeplan.testkit.benchmark;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -9,14 +8,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.treeplan.cli.generate.PlanFileWriter;
-import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.fault.AgentTrafficMeter;
-import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.testkit.benchmark.BenchmarkOptions.Scenario;
 
 /**
@@ -49,7 +46,7 @@ final class WorkloadBenchmark {
     switch (scenario) {
       case SOLVE -> {
         for (int index = 0; index < options.runCount; index++) {
-          figures.addRun("solve", ColdSolve.measureFigures(workload, createSpec()));
+          figures.addRun("solve", ColdSolve.measureFigures(workload, options.createSpec(plans)));
         }
       }
       case FAILOVER -> {
@@ -65,9 +62,11 @@ final class WorkloadBenchmark {
 
   private void repeatTask(RunTask task) throws IOException, InterruptedException {
     for (int remaining = options.runCount; remaining > 0; remaining -= MAX_RUNS_PER_CLUSTER) {
-      ClusterSpec spec = createSpec().withDayCount(1 + Math.min(remaining, MAX_RUNS_PER_CLUSTER));
+      ClusterSpec spec =
+          options.createSpec(plans).withDayCount(1 + Math.min(remaining, MAX_RUNS_PER_CLUSTER));
       try (ExitCleanup cleanup = new ExitCleanup()) {
-        LocalCluster cluster = startCluster(spec, cleanup);
+        LocalCluster cluster =
+            LocalCluster.start(options.createClusterDirectory(cleanup), spec, cleanup);
         List<LocalDate> dates = spec.listDates();
         figures.addRun(
             "first",
@@ -77,23 +76,6 @@ final class WorkloadBenchmark {
         }
       }
     }
-  }
-
-  private ClusterSpec createSpec() {
-    return options.cluster.createSpec(
-        plans,
-        ClusterSpec.createNominalDay(),
-        options.createRunSettings().createTreeSettings(0),
-        true);
-  }
-
-  private LocalCluster startCluster(ClusterSpec spec, ExitCleanup cleanup)
-      throws IOException, InterruptedException {
-    Path directory =
-        options.dataDirectory == null
-            ? cleanup.createTemporaryDirectory()
-            : Files.createTempDirectory(Files.createDirectories(options.dataDirectory), "cluster-");
-    return LocalCluster.start(directory, spec, cleanup);
   }
 
   private void measureWarmRun(LocalCluster cluster, LocalDate date)
@@ -148,16 +130,6 @@ final class WorkloadBenchmark {
 
   private RunMeasurement measureRun(LocalCluster cluster, LocalDate date, FaultSchedule faults)
       throws IOException, InterruptedException {
-    if (options.roundTripMillis > 0) {
-      for (ProcessEntry process : cluster.getManifest().processes()) {
-        cluster
-            .getClient(process)
-            .sendRequest(
-                "PUT",
-                "/v1/faults/links",
-                new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
-      }
-    }
     return new RunMeasurement(cluster, workload, date, faults, options).awaitVerification();
   }
 }

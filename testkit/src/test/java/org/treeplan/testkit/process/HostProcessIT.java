@@ -140,12 +140,12 @@ class HostProcessIT {
   }
 
   @Test
-  void aFailedStartNamesTheAddressAndReleasesTheDataDirectory() throws Exception {
-    Endpoint address = hosts.get(0).transportAddress();
+  void aFailedStartNamesThePortAndReleasesTheDataDirectory() throws Exception {
+    Endpoint address = hosts.get(0).apiAddress();
     try (var occupant = new ServerSocket()) {
       occupant.bind(address.toSocketAddress());
       assertThatThrownBy(() -> startHost(0, false))
-          .hasMessageContaining("cannot listen on " + address);
+          .hasMessageContaining(Integer.toString(address.port()));
     }
     startHost(0, false);
     assertThatThrownBy(() -> startHost(0, false))

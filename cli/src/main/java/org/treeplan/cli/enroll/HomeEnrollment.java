@@ -1,0 +1,63 @@
+package org.treeplan.cli.enroll;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.Secrets;
+import org.treeplan.node.enrollment.EnrollmentBodies.JoinRequest;
+import org.treeplan.node.enrollment.EnrollmentBodies.JoinResponse;
+import org.treeplan.protocol.member.AgentIdentity;
+
+/**
+ * A home's side of the enrollment.
+ *
+ * @param restoredAgent the agent of a backup, whose secret the home keeps
+ */
+public record HomeEnrollment(
+    Endpoint apiAddress,
+    int powerLimitWatts,
+    int minMoversFloor,
+    Optional<AgentConfig> restoredAgent) {
+  /** Generates the keys, redeems the token of {@code ledger} and writes {@code configDirectory}. */
+  public HostConfig joinCluster(ApiClient ledger, X509Certificate authority, Path configDirectory)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
+    byte[] secret = restoredAgent.map(AgentConfig::secret).orElse(keys.agentSecret());
+    JoinResponse response =
+        ledger.sendJson(
+            "POST",
+            "/v1/enrollments",
+            new JoinRequest(keys.tlsPublicKey(), AgentIdentity.derivePublicKey(secret), null),
+            JoinResponse.class);
+    keys.toCredentials(authority, response.certificate()).write(configDirectory);
+    AgentConfig agent =
+        new AgentConfig(
+            response.agentId(),
+            response.agentNumber(),
+            secret,
+            Secrets.generateToken(),
+            powerLimitWatts,
+            minMoversFloor);
+    HostConfig config =
+        new HostConfig(
+            ConfigFiles.VERSION,
+            response.hostNumber(),
+            agent.id(),
+            response.cluster(),
+            null,
+            apiAddress,
+            Secrets.generateToken(),
+            List.of(agent));
+    config.write(configDirectory);
+    PendingKeys.deleteFile(configDirectory);
+    return config;
+  }
+}

@@ -1,0 +1,140 @@
+package org.treeplan.node.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.crypto.NativeCryptography;
+import org.treeplan.node.fault.AgentFaultInjector;
+import org.treeplan.node.fault.AgentTrafficMeter;
+import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.hostapi.HostApi;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.storage.DirectoryLock;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.node.transport.RegistryDirectory;
+import org.treeplan.node.transport.Transport;
+import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.host.HostEnvironment;
+import org.treeplan.protocol.host.HostNode;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.wire.Codec;
+
+/** A running host without its HTTP server: data directory, plan store, transport and agents. */
+public final class HostRuntime {
+  /** Adds plans to the store before any agent can join a run. */
+  @FunctionalInterface
+  public interface PlanImporter {
+    void importPlans(List<AgentConfig> agents, PlanStore store) throws IOException;
+  }
+
+  private final LinkFaultInjector linkFaults = new LinkFaultInjector();
+  private final AgentTrafficMeter trafficMeter = new AgentTrafficMeter();
+  private final NodeProcess process;
+  private final HostConfig config;
+  private final Credentials credentials;
+  private final AgentFaultInjector agentFaults;
+  private final Transport<Message> transport;
+  private final HostNode node;
+  private final HostApi api;
+
+  HostRuntime(
+      NodeProcess process,
+      Path configDirectory,
+      Path dataDirectory,
+      EventLoopScheduler scheduler,
+      PlanImporter importer)
+      throws IOException {
+    this.process = process;
+    process.addService(scheduler);
+    config = HostConfig.read(configDirectory);
+    credentials = Credentials.readForPeer(configDirectory, config.number());
+    agentFaults =
+        new AgentFaultInjector(
+            config.agents().stream()
+                .collect(Collectors.toMap(AgentConfig::id, AgentConfig::number)),
+            System::nanoTime);
+    process.addService(DirectoryLock.acquire(dataDirectory));
+    PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
+    importer.importPlans(config.agents(), store);
+    transport =
+        process.addService(
+            new Transport<>(
+                Codec.of(Message.class),
+                credentials,
+                scheduler,
+                new RegistryDirectory(config.cluster(), host -> Optional.empty()),
+                TransportSettings.createForHost(),
+                linkFaults));
+    HostEnvironment environment =
+        new HostEnvironment(
+            scheduler,
+            transport,
+            new KeystreamRandom(),
+            NativeCryptography.create(credentials.authority().getPublicKey()),
+            store,
+            agentFaults,
+            new DropCounter());
+    node =
+        new HostNode(
+            environment,
+            config.number(),
+            config.agents().stream().map(AgentConfig::toIdentity).toList());
+    transport.setSendObserver(trafficMeter::recordMessage);
+    transport.setDisconnectListener(node::onDisconnected);
+    transport.start(node::receive);
+    node.start();
+    api = new HostApi(config, node, store);
+  }
+
+  /** Starts a host inside this process, on {@code scheduler}, which {@link #stop} closes. */
+  public static HostRuntime start(
+      Path configDirectory, Path dataDirectory, EventLoopScheduler scheduler, PlanImporter importer)
+      throws IOException {
+    return NodeProcess.create(
+        process -> new HostRuntime(process, configDirectory, dataDirectory, scheduler, importer));
+  }
+
+  /** Closes the connection and releases the data directory. Must not be called on the scheduler. */
+  public void stop() {
+    process.close();
+  }
+
+  public HostConfig getConfig() {
+    return config;
+  }
+
+  public Credentials getCredentials() {
+    return credentials;
+  }
+
+  public HostQueries getQueries() {
+    return node;
+  }
+
+  public HostApi getApi() {
+    return api;
+  }
+
+  public AgentFaultInjector getAgentFaults() {
+    return agentFaults;
+  }
+
+  public LinkFaultInjector getLinkFaults() {
+    return linkFaults;
+  }
+
+  public AgentTrafficMeter getTrafficMeter() {
+    return trafficMeter;
+  }
+
+  public Transport<Message> getTransport() {
+    return transport;
+  }
+}

@@ -1,0 +1,130 @@
+package org.treeplan.testkit.benchmark;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.node.hostapi.HostSelections.AgentEntry;
+import org.treeplan.testkit.fleet.FleetCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "benchmark",
+    description =
+        "Measure runs of separately enrolled and connected homes. Exits with 1 on a wrong answer.")
+public final class FleetBenchmarkCommand implements Callable<Integer> {
+  enum Scenario {
+    RUNS,
+    FAULTS,
+    RECONNECT
+  }
+
+  @Option(
+      names = "--plans",
+      required = true,
+      paramLabel = "DIR",
+      description = "A directory of plan files in kW, one per home.")
+  private Path planDirectory = Path.of("");
+
+  @Option(
+      names = "--scenarios",
+      split = ",",
+      paramLabel = "NAME",
+      description = {
+        "Default: all of these.",
+        "runs: fault-free runs",
+        "faults: the standard faults, and a gateway is killed",
+        "reconnect: all homes restart at once"
+      })
+  private List<Scenario> scenarios = List.of(Scenario.values());
+
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
+    Workload workload = Workload.readFiles(plans);
+    int dayCount =
+        options.runCount
+            * (int) scenarios.stream().filter(scenario -> scenario != Scenario.RECONNECT).count();
+    ClusterSpec spec = options.createSpec(plans).withDayCount(dayCount);
+    Iterator<LocalDate> dates = spec.listDates().iterator();
+    Figures figures = new Figures();
+    Random random = new Random(options.seed);
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      long startNanos = System.nanoTime();
+      FleetCluster cluster =
+          FleetCluster.start(options.createClusterDirectory(cleanup), spec, cleanup);
+      figures.addRun(
+          "setup", Map.of("enroll_and_connect_s", (System.nanoTime() - startNanos) / 1e9));
+      for (Scenario scenario : scenarios) {
+        for (int index = 0; index < options.runCount; index++) {
+          figures.addRun(
+              scenario.name().toLowerCase(Locale.ROOT),
+              switch (scenario) {
+                case RUNS -> measureRun(cluster, workload, dates.next(), FaultSchedule.NONE);
+                case FAULTS ->
+                    measureRun(
+                        cluster, workload, dates.next(), createFaults(cluster, workload, random));
+                case RECONNECT -> measureReconnection(cluster, workload);
+              });
+        }
+      }
+    }
+    figures.printSummary();
+    return 0;
+  }
+
+  private static FaultSchedule createFaults(
+      FleetCluster cluster, Workload workload, Random random) {
+    return new GatewayKill(
+        new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()),
+        cluster.getServers(),
+        random);
+  }
+
+  private Map<String, Double> measureRun(
+      FleetCluster cluster, Workload workload, LocalDate date, FaultSchedule faults)
+      throws IOException, InterruptedException {
+    long[] bytesBefore = cluster.fetchTransferredBytes();
+    RunMeasurement run =
+        new RunMeasurement(cluster, workload, date, faults, options).awaitVerification();
+    long[] bytes = cluster.fetchTransferredBytes();
+    Arrays.setAll(bytes, home -> bytes[home] - bytesBefore[home]);
+    Arrays.sort(bytes);
+    List<AgentEntry> uncounted =
+        run.getResult().selections().stream()
+            .filter(
+                home ->
+                    home.planIndex() == null
+                        && !faults.getOfflineAgentIds().contains(home.agentId()))
+            .toList();
+    Map<String, Double> figures = run.computeConvergenceFigures();
+    figures.put(RunMeasurement.GAP_FIGURE, run.computeGapPercent(uncounted));
+    figures.put("uncounted_homes", (double) uncounted.size());
+    figures.put("iterations", (double) run.getResult().getFinalRound().iteration());
+    figures.put("median_home_kb", bytes[bytes.length / 2] / 1e3);
+    figures.put("max_home_kb", bytes[bytes.length - 1] / 1e3);
+    return figures;
+  }
+
+  private static Map<String, Double> measureReconnection(FleetCluster cluster, Workload workload) {
+    cluster.setStoppedHomes(Set.copyOf(workload.listAgentIds()));
+    long startNanos = System.nanoTime();
+    cluster.setStoppedHomes(Set.of());
+    return Map.of("all_connected_s", (System.nanoTime() - startNanos) / 1e9);
+  }
+}

@@ -1,0 +1,150 @@
+package org.treeplan.testkit.fleet;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.fault.AgentFaultInjector;
+import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.hostapi.HostSelections;
+import org.treeplan.node.http.HttpApi;
+import org.treeplan.node.http.Requests;
+import org.treeplan.node.process.HostRuntime;
+import org.treeplan.protocol.host.Selections;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * The control API of a fleet. It has the selection and fault routes of one host with all the
+ * fleet's agents.
+ */
+final class FleetApi implements HttpApi {
+  /** The homes that are stopped until the next request. */
+  record Outage(Set<String> agentIds) {}
+
+  private final Fleet fleet;
+  private final String token;
+
+  FleetApi(Fleet fleet, String token) {
+    this.fleet = fleet;
+    this.token = token;
+  }
+
+  @Override
+  public void registerRoutes(RoutesConfig routes) {
+    routes.before(
+        "/v1/*",
+        context ->
+            Requests.authenticateBearer(
+                context, bearer -> Optional.of(bearer).filter(token::equals)));
+    routes.get(
+        "/v1/runs/{id}/selections",
+        context -> Requests.sendJson(context, fetchSelections(context)));
+    routes.get(
+        "/v1/transferred-bytes",
+        context ->
+            context.json(
+                fleet.listRunningHomes().stream()
+                    .mapToLong(home -> home.getTransport().getTransferredBytes())
+                    .toArray()));
+    routes.put(
+        "/v1/faults/agents",
+        context ->
+            replaceAgentFaults(Requests.readJson(context, AgentFaultInjector.Request.class)));
+    routes.put(
+        "/v1/faults/links",
+        context -> {
+          LinkFaultInjector.Request request =
+              Requests.readJson(context, LinkFaultInjector.Request.class);
+          fleet.listRunningHomes().forEach(home -> home.getLinkFaults().replaceFaults(request));
+        });
+    routes.put(
+        "/v1/faults/outage",
+        context -> fleet.setStoppedHomes(Requests.readJson(context, Outage.class).agentIds()));
+  }
+
+  @Override
+  public String getOpenApiResource() {
+    return "/org/treeplan/node/hostapi/openapi.yaml";
+  }
+
+  /** Fails until every running home has heard from the ledger through its own connection. */
+  @Override
+  public CompletableFuture<?> checkHealth() {
+    long waitingCount =
+        fleet.listRunningHomes().stream()
+            .filter(home -> home.getQueries().getLedgerTimeMillis().isEmpty())
+            .count();
+    return waitingCount == 0
+        ? CompletableFuture.completedFuture(Map.of("status", "ok"))
+        : CompletableFuture.failedFuture(
+            new RefusedException(
+                RefusedException.Reason.UNAVAILABLE,
+                waitingCount + " homes have not reached the ledger"));
+  }
+
+  @Override
+  public void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("treeplan.fleet.homes", () -> fleet.listRunningHomes().size()).register(registry);
+  }
+
+  /** Each home queries the ledger and resolves its token with its own secret and plans. */
+  private CompletableFuture<HostSelections> fetchSelections(Context context) {
+    String runId = context.pathParam("id");
+    int round = Requests.parseNonNegativeInt("round", String.valueOf(context.queryParam("round")));
+    List<HostRuntime> homes = fleet.listRunningHomes();
+    Map<Integer, String> idsByNumber =
+        homes.stream()
+            .flatMap(home -> home.getConfig().agents().stream())
+            .collect(Collectors.toMap(AgentConfig::number, AgentConfig::id));
+    List<CompletableFuture<Selections>> queries =
+        homes.stream()
+            .map(home -> home.getQueries().getSelections(runId, OptionalInt.of(round)))
+            .toList();
+    return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            unused -> {
+              List<HostSelections> answers =
+                  queries.stream()
+                      .map(query -> HostSelections.of(query.join(), idsByNumber))
+                      .toList();
+              return new HostSelections(
+                  runId,
+                  round,
+                  answers.stream().allMatch(HostSelections::isFinal),
+                  answers.stream().flatMap(answer -> answer.selections().stream()).toList(),
+                  answers.stream()
+                      .flatMap(answer -> answer.unresolvedAgentIds().stream())
+                      .toList());
+            });
+  }
+
+  private void replaceAgentFaults(AgentFaultInjector.Request request) {
+    Set<String> offlineIds = Set.copyOf(Objects.requireNonNullElse(request.offline(), List.of()));
+    for (HostRuntime home : fleet.listRunningHomes()) {
+      String id = home.getConfig().name();
+      home.getAgentFaults()
+          .replaceFaults(
+              new AgentFaultInjector.Request(
+                  offlineIds.contains(id) ? List.of(id) : null,
+                  selectEntry(request.pausedMs(), id),
+                  selectEntry(request.delayedMs(), id),
+                  request.randomDelay()));
+    }
+  }
+
+  private static @Nullable Map<String, Integer> selectEntry(
+      @Nullable Map<String, Integer> millisById, String id) {
+    Integer millis = millisById == null ? null : millisById.get(id);
+    return millis == null ? null : Map.of(id, millis);
+  }
+}
