@@ -33,3 +33,7 @@ Reading the code found that an undated limit from 22:00 to 06:00 lost its mornin
 
 A limit file without times, with a blank line added or removed, stays refused: nothing says which end is wrong. So do
 bracketed negatives, units inside cells and month names.
+
+The new reader holds more per row. The smallest heap that parses 39,000 rows rose from 24 to 32 MB, and that for 78,000 rows
+of bare timestamps from 32 to 48 MB, in steps of 8 MB. A submission is therefore limited to 40,000 rows, which the limit of
+80,000 cells already implied for valid input.

@@ -23,6 +23,8 @@ either only second tokens have leading zeros, or most consecutive pairs alternat
 alternates in both directions, which cancels. One decimal point, as in a cost of `0.0`, settles the notation. A single file in
 another notation has another slot count, which was already refused.
 
-The parser's inner loop is unchanged, and a data set with points ends the check at its first line.
+The parser's inner loop is unchanged, and a data set with points ends the check at its first line. Validating 40,000
+`measured` files on 4 cores of a busy machine, 10 alternating runs each, took a median of 1.84 s (1.70-1.99) before and 1.83 s
+(1.69-2.04) after. An earlier series of 6 under rising load gave 1.91 s (1.75-2.66) and 1.93 s (1.78-3.03).
 
 It misses data with one decimal that does not alternate, such as a constant `1,1,1,1`.

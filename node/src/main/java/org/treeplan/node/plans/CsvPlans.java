@@ -23,6 +23,9 @@ import org.treeplan.node.series.Timeline;
  * plan and an optional {@code cost} row. The first plan is the default.
  */
 public final class CsvPlans {
+  /** Bounds the heap, of which a row needs about 600 bytes. */
+  private static final int MAX_ROW_COUNT = 40_000;
+
   /**
    * What a spreadsheet may leave unstated.
    *
@@ -50,7 +53,13 @@ public final class CsvPlans {
         new Notation(
             options.timeZone().map(CsvPlans::parseTimeZone),
             options.decimal().map(DecimalSeparator::parse));
-    List<SeriesTable> tables = TimedTableParser.parseTables(InputText.decodeText(body), notation);
+    String text = InputText.decodeText(body);
+    long rowCount = text.lines().filter(line -> !line.isBlank()).count();
+    if (rowCount > MAX_ROW_COUNT) {
+      throw InputErrors.createError(
+          "found " + rowCount + " rows, expected at most " + MAX_ROW_COUNT);
+    }
+    List<SeriesTable> tables = TimedTableParser.parseTables(text, notation);
     if (tables.isEmpty()) {
       throw InputErrors.createError(
           "found no row with a time, such as 00:15 or 2027-01-12T00:15+01:00; expected UTF-8 CSV"

@@ -189,6 +189,12 @@ class CsvPlansTest {
   }
 
   @Test
+  void limitsTheRowCount() {
+    assertThatThrownBy(() -> parseSheet(WINTER, "00:00\n".repeat(40_001), NO_OPTIONS))
+        .hasMessageContaining("found 40001 rows");
+  }
+
+  @Test
   void refusesANormalDaysSheetOnDstDays() {
     assertThatThrownBy(() -> parseSheet(SPRING, SHEET, NO_OPTIONS))
         .hasMessageContaining("has 92 slots");
