@@ -27,6 +27,7 @@
     <!-- Tests that take over a minute; run them with -Dgroups=slow -DexcludedGroups=. -->
     <excludedGroups>slow</excludedGroups>
     <bouncycastle.version>1.87</bouncycastle.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
@@ -85,6 +86,20 @@
   <build>
     <pluginManagement>
       <plugins>
+        <!-- Compiles .proto files to descriptor sets. No Java code is generated. -->
+        <plugin>
+          <groupId>io.github.ascopes</groupId>
+          <artifactId>protobuf-maven-plugin</artifactId>
+          <version>3.10.3</version>
+          <configuration>
+            <protocVersion>${protobuf.version}</protocVersion>
+            <javaEnabled>false</javaEnabled>
+            <failOnMissingTargets>false</failOnMissingTargets>
+            <ignoreProjectDependencies>true</ignoreProjectDependencies>
+            <incrementalCompilation>false</incrementalCompilation>
+            <registerAsCompilationRoot>false</registerAsCompilationRoot>
+          </configuration>
+        </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>

@@ -15,6 +15,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+      <version>${protobuf.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
       <version>${bouncycastle.version}</version>
@@ -31,4 +36,48 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>protocol</id>
+            <goals>
+              <goal>generate</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.outputDirectory}/org/treeplan/protocol/schema</outputDirectory>
+              <outputDescriptorFile>${project.build.outputDirectory}/org/treeplan/protocol/schema/protocol.binpb</outputDescriptorFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>positional</id>
+            <goals>
+              <goal>generate</goal>
+            </goals>
+            <configuration>
+              <sourceDirectories>
+                <sourceDirectory>${project.basedir}/src/main/proto-frozen</sourceDirectory>
+              </sourceDirectories>
+              <outputDirectory>${project.build.outputDirectory}/org/treeplan/protocol/schema</outputDirectory>
+              <outputDescriptorFile>${project.build.outputDirectory}/org/treeplan/protocol/schema/positional.binpb</outputDescriptorFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>test</id>
+            <goals>
+              <goal>generate-test</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.testOutputDirectory}/org/treeplan/protocol/schema</outputDirectory>
+              <outputDescriptorFile>${project.build.testOutputDirectory}/org/treeplan/protocol/schema/test.binpb</outputDescriptorFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -33,7 +33,7 @@ import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.run.TopologyCache;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /** Wires a host: plan store, transport, agents and HTTP API. */
 public final class HostProcess {

@@ -28,7 +28,7 @@ import org.treeplan.protocol.ledger.LedgerNode;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.ApiCredential;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /** Wires a ledger replica: replicated log, state machine, transport and HTTP API. */
 public final class LedgerProcess {

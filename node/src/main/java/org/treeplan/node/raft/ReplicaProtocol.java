@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /** The gRPC methods that replicas serve beside Ratis's own, on the same port. */
 public final class ReplicaProtocol {
-  static final String SERVICE_NAME = "treeplan.replica.v1";
+  static final String SERVICE_NAME = "treeplan.replica.v2";
   static final int MAX_COMMAND_BYTES = 64 << 20;
   static final int MAX_MESSAGE_BYTES = MAX_COMMAND_BYTES + (1 << 20);
 
@@ -59,7 +59,7 @@ public final class ReplicaProtocol {
   /** A replica's state during the boot that drew {@code bootNonce}. */
   public record ReplicaReport(long bootNonce, LogSummary log, ReplicaHealth health) {}
 
-  /** What a log entry does. Logs store the ordinal, so new constants go last. */
+  /** What a log entry does. */
   public enum EntryKind {
     COMMAND,
     BARRIER,

@@ -30,7 +30,7 @@ import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /** Runs a {@link ReplicatedLog.StateMachine} on Ratis's state machine thread. */
 final class StateMachineAdapter extends BaseStateMachine {

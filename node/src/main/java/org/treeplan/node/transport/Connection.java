@@ -10,18 +10,20 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.tls.Certificates;
 
 /**
  * One TLS connection. After the TLS handshake each side checks the other in its {@link
- * PeerDirectory} and then sends HELLO. Messages flow once HELLO has been both sent and received, so
- * a refused attempt loses no queued message.
+ * PeerDirectory} and then sends HELLO and its {@link PeerInfo}. Messages flow once these have been
+ * both sent and received, so a refused attempt loses no queued message.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive at exceptionCaught.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf>
@@ -43,6 +45,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private byte[] publicKey = {};
   private boolean isHelloSent;
   private boolean isHelloReceived;
+  private @Nullable PeerInfo peerInfo;
   private boolean isOutputShutDown;
   private boolean isClosed;
   private long openedNanos;
@@ -70,7 +73,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Stays true after the connection closes. */
   boolean hasOpened() {
-    return isHelloSent && isHelloReceived;
+    return isHelloSent && peerInfo != null;
+  }
+
+  PeerInfo getPeerInfo() {
+    return Objects.requireNonNull(peerInfo);
   }
 
   boolean isWritable() {
@@ -208,7 +215,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
                 .formatted(Frames.HELLO, Frames.VERSION, header));
       }
       isHelloReceived = true;
-      openIfReady();
+    } else if (peerInfo == null) {
+      throw new CorruptedFrameException(
+          "expected PeerInfo, but received control frame %08x".formatted(header));
     } else if (header == Frames.GO_AWAY) {
       closeAfterDelayedFrames();
     } else if (header != Frames.KEEPALIVE) {
@@ -217,8 +226,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void onMessageHeader() {
-    if (!hasOpened()) {
+  public void onMessageHeader(int length) {
+    boolean isPeerInfo = isHelloReceived && peerInfo == null && length <= PeerInfo.MAX_BYTES;
+    if (!hasOpened() && !isPeerInfo) {
       throw new CorruptedFrameException("received a message before the HELLO exchange");
     }
     idleIntervalCount = 0;
@@ -227,7 +237,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onMessage(ByteBuffer body) {
-    context.receiver().receive(peer, body);
+    if (peerInfo == null) {
+      peerInfo = PeerInfo.decode(body);
+      openIfReady();
+    } else {
+      context.receiver().receive(peer, body);
+    }
   }
 
   @Override
@@ -276,7 +291,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
           "peer " + peer + " is not enrolled, its key is revoked, or the ledger is still starting");
     } else if (!isHelloSent && !isClosed && channel.isActive()) {
       isHelloSent = true;
-      writeControlFrame(Frames.HELLO);
+      writeFrames(PeerInfo.LOCAL.writeHello(channel.alloc().ioBuffer()));
       openIfReady();
     }
   }

@@ -12,7 +12,7 @@ final class FrameReader {
     void onControlFrame(int header);
 
     /** Called before the body is buffered; throws to refuse the stream. */
-    void onMessageHeader();
+    void onMessageHeader(int length);
 
     /** {@code body} is valid only during the call. */
     void onMessage(ByteBuffer body);
@@ -71,7 +71,7 @@ final class FrameReader {
       throw new TooLongFrameException(
           "message length " + length + " exceeds " + Frames.MAX_MESSAGE_BYTES + " bytes");
     }
-    listener.onMessageHeader();
+    listener.onMessageHeader(length);
     if (input.isReadable(length)) {
       listener.onMessage(input.internalNioBuffer(input.readerIndex(), length).slice());
       input.skipBytes(length);

@@ -9,10 +9,13 @@ final class Frames {
   static final int HEADER_BYTES = Integer.BYTES;
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
-  /** Incremented with every incompatible change to the framing or to a message record. */
-  static final int VERSION = 2;
+  /** Incremented with every incompatible change to the framing. Messages evolve without it. */
+  static final int VERSION = 3;
 
-  /** The first frame in each direction: a 16-bit magic number and the version. */
+  /**
+   * The first frame in each direction: a 16-bit magic number and the version. A {@link PeerInfo}
+   * follows.
+   */
   static final int HELLO = 0xD450_0000 | VERSION;
 
   static final int KEEPALIVE = 0;

@@ -1,6 +1,6 @@
 package org.treeplan.node.transport;
 
-import org.treeplan.protocol.wire.WireWriter;
+import org.treeplan.protocol.schema.WireWriter;
 
 /** The output to one peer. Messages sent in one loop turn are coalesced and flushed at its end. */
 abstract class Link {

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.protocol.wire.WireWriter;
+import org.treeplan.protocol.schema.WireWriter;
 
 /**
  * The link to another peer. It sends on the newest connection, whichever side dialed it, and dials
@@ -68,15 +68,13 @@ final class RemoteLink extends Link {
       }
     }
     standby = active;
-    active = connection;
-    scheduleFlush();
+    setActiveConnection(connection);
   }
 
   void removeConnection(Connection connection) {
     if (connection == active) {
-      active = standby;
+      setActiveConnection(standby);
       standby = null;
-      scheduleFlush();
     } else if (connection == standby) {
       standby = null;
     }
@@ -104,6 +102,16 @@ final class RemoteLink extends Link {
         outbound.sendGoAway();
       }
     }
+  }
+
+  private void setActiveConnection(@Nullable Connection connection) {
+    active = connection;
+    if (connection == null) {
+      context.connectedPeers().remove(peer);
+    } else {
+      context.connectedPeers().put(peer, connection.getPeerInfo());
+    }
+    scheduleFlush();
   }
 
   private void writeBatches(int retainedBatchCount) {

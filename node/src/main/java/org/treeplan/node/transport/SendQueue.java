@@ -7,7 +7,7 @@ import io.netty.util.ResourceLeakDetector;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import org.treeplan.protocol.wire.WireWriter;
+import org.treeplan.protocol.schema.WireWriter;
 
 /** The bounded output to one peer, as batches of whole frames. */
 final class SendQueue {

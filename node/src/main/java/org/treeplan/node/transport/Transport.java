@@ -8,21 +8,24 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.runtime.Network;
-import org.treeplan.protocol.wire.Codec;
-import org.treeplan.protocol.wire.WireWriter;
+import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.schema.UnknownValueException;
+import org.treeplan.protocol.schema.WireWriter;
 
 /**
  * The {@link Network} over mutual TLS. It owns the node's event loop: {@link #send} and the
  * receiver run there, and the other methods are called from any other thread.
  *
- * @param <M> the message type
+ * @param <M> the message type. A frame cannot be empty, which a sealed interface guarantees
  */
 public final class Transport<M> implements Network<M>, AutoCloseable {
   /** Handles a message from the authenticated {@code peer}. */
@@ -61,6 +64,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             faults,
             new TransportMetrics(),
             new ThrottledLog(LOG),
+            new ConcurrentHashMap<>(),
             new ByteBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
             this::deliverMessage);
@@ -91,9 +95,15 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     return connector.listen(address);
   }
 
+  /**
+   * Returns the software version that {@code peer} reported, while it is connected. Thread-safe.
+   */
+  public Optional<String> findPeerVersion(int peer) {
+    return Optional.ofNullable(context.connectedPeers().get(peer)).map(PeerInfo::softwareVersion);
+  }
+
   @Override
   public void send(int peer, M message) {
-    writer.clear();
     codec.write(writer, message);
     sendObserver.accept(message, writer.getLength());
     if (writer.getLength() > Frames.MAX_MESSAGE_BYTES) {
@@ -135,12 +145,22 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     return link;
   }
 
-  /** A malformed body throws, which closes its connection. A receiver's failure does not. */
+  /**
+   * A malformed body throws, which closes its connection. An unknown value or a receiver's failure
+   * does not.
+   */
   private void deliverMessage(int peer, ByteBuffer body) {
     int length = body.remaining();
     byte[] bytes = length <= inputArray.length ? inputArray : new byte[length];
     body.get(bytes, 0, length);
-    M message = codec.decode(bytes, 0, length);
+    M message;
+    try {
+      message = codec.decode(bytes, 0, length);
+    } catch (UnknownValueException e) {
+      context.metrics().countUnknownMessage(e.getKind());
+      context.log().logWarning("Dropped a message from peer {}: {}", peer, e.toString());
+      return;
+    }
     context.metrics().receivedMessages++;
     try {
       Objects.requireNonNull(receiver).receive(peer, message);

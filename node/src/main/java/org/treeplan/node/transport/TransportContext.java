@@ -1,6 +1,7 @@
 package org.treeplan.node.transport;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /** What the links and connections of one transport share. */
 record TransportContext(
@@ -11,6 +12,7 @@ record TransportContext(
     LinkFaults faults,
     TransportMetrics metrics,
     ThrottledLog log,
+    Map<Integer, PeerInfo> connectedPeers,
     ByteBudget inputBudget,
     ByteBudget outputBudget,
     Transport.Receiver<ByteBuffer> receiver) {}

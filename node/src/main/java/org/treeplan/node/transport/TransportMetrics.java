@@ -2,8 +2,11 @@ package org.treeplan.node.transport;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
+import org.treeplan.protocol.schema.UnknownValueException;
 
 /**
  * The transport's counters, written only by the event loop. Byte counts include framing, and
@@ -22,7 +25,21 @@ final class TransportMetrics {
   long silentConnections;
   long readPauses;
 
+  private final Map<UnknownValueException.Kind, Long> unknownMessages = new ConcurrentHashMap<>();
+
+  void countUnknownMessage(UnknownValueException.Kind reason) {
+    unknownMessages.merge(reason, 1L, Long::sum);
+  }
+
   void registerCounters(MeterRegistry registry) {
+    for (UnknownValueException.Kind reason : UnknownValueException.Kind.values()) {
+      FunctionCounter.builder(
+              PREFIX + "unknown.messages",
+              unknownMessages,
+              counts -> counts.getOrDefault(reason, 0L).doubleValue())
+          .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
     Map<String, ToDoubleFunction<TransportMetrics>> counters =
         Map.of(
             "sent.bytes", metrics -> metrics.sentBytes,

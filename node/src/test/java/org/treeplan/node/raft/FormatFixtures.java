@@ -52,9 +52,9 @@ import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
-import org.treeplan.protocol.wire.Codec;
 
 /** Writes one sample of each stored format, for {@link StoredFormatTest}. */
 final class FormatFixtures {
@@ -201,7 +201,7 @@ final class FormatFixtures {
             tokens.getUpdatesAfter(8),
             tokens.computeChecksum(),
             Optional.of(new Certificate(50, 1)),
-            checkpoint));
+            checkpoint.encode()));
     return run;
   }
 

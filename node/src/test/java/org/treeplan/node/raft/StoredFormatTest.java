@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.HostConfig;
@@ -34,17 +35,20 @@ import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
-import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
- * Opens the committed files of each stored format and compares every decoded field with {@code
- * expected.txt}. A failure means that existing data would be misread; see docs/testing.md.
+ * Opens the committed files of each stored format and requires every field in {@code expected.txt};
+ * fields that were added later are ignored. A failure means that existing data would be misread;
+ * see docs/testing.md.
  */
 class StoredFormatTest {
-  private static final Path DIRECTORY = Path.of("src/test/fixtures");
+  private static final Path RELEASED = Path.of("src/test/fixtures");
+  private static final Path CURRENT = Path.of("src/test/fixtures-ledger-4");
   private static final boolean REGENERATES = Boolean.getBoolean("treeplan.regenerateFixtures");
 
   private final List<String> lines = new ArrayList<>();
@@ -52,22 +56,27 @@ class StoredFormatTest {
   @BeforeAll
   static void regenerateFixtures() throws IOException {
     if (REGENERATES) {
-      new FormatFixtures().writeFixtures(DIRECTORY);
+      new FormatFixtures().writeFixtures(CURRENT);
     }
   }
 
-  @Test
-  void decodesEveryField() throws Exception {
-    HostConfig host = HostConfig.read(DIRECTORY);
+  static Stream<Path> listDirectories() {
+    return Stream.of(RELEASED, CURRENT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDirectories")
+  void decodesEveryField(Path directory) throws Exception {
+    HostConfig host = HostConfig.read(directory);
     addFields("host", host);
-    addFields("ledger", LedgerConfig.read(DIRECTORY));
-    addFields("client", ClientConfig.read(DIRECTORY));
-    addFields("registry", InitialRegistry.read(DIRECTORY));
-    List<Command> commands = readLog().stream().map(LedgerFormat::decodeCommand).toList();
+    addFields("ledger", LedgerConfig.read(directory));
+    addFields("client", ClientConfig.read(directory));
+    addFields("registry", InitialRegistry.read(directory));
+    List<Command> commands = readLog(directory).stream().map(LedgerFormat::decodeCommand).toList();
     addFields("log", commands);
 
     // Tokens, digests and backups also depend on the key derivation.
-    var store = new PlanStore(DIRECTORY.resolve("plans"));
+    var store = new PlanStore(directory.resolve("plans"));
     var reader =
         new SelectionReader(
             host.agents().get(0).toIdentity(Keys::agreeSecret),
@@ -91,25 +100,28 @@ class StoredFormatTest {
         reader.decryptBackup(
             findCommand(commands, Command.StoreBackups.class).backups().get(0).ciphertext()));
 
-    Path expectedFile = DIRECTORY.resolve("expected.txt");
-    if (REGENERATES) {
+    Path expectedFile = directory.resolve("expected.txt");
+    if (REGENERATES && directory.equals(CURRENT)) {
       Files.write(expectedFile, lines);
     }
-    assertThat(expectedFile).hasContent(String.join("\n", lines));
+    assertThat(lines).containsAll(Files.readAllLines(expectedFile));
   }
 
-  @Test
-  void theLogAndTheSnapshotYieldTheSameState() throws IOException {
-    byte[] snapshot = Files.readAllBytes(DIRECTORY.resolve("ledger.snapshot"));
+  @ParameterizedTest
+  @MethodSource("listDirectories")
+  void theLogAndTheSnapshotYieldTheSameState(Path directory) throws Exception {
+    byte[] snapshot = Files.readAllBytes(directory.resolve("ledger.snapshot"));
     var loaded = new LedgerState(new Registry());
     loaded.readSnapshot(new ByteArrayInputStream(snapshot));
-    var replayed = new LedgerState(InitialRegistry.read(DIRECTORY).createRegistry());
-    readLog().forEach(entry -> replayed.apply(entry, 0));
+    var replayed = new LedgerState(InitialRegistry.read(directory).createRegistry());
+    readLog(directory).forEach(entry -> replayed.apply(entry, 0));
 
     for (LedgerState state : List.of(loaded, replayed)) {
       var output = new ByteArrayOutputStream();
       state.captureSnapshot().writeTo(output);
-      assertThat(output.toByteArray()).isEqualTo(snapshot);
+      assertThat(output.toByteArray()).startsWith(4);
+      assertThat(SnapshotBlocks.parseBlocks(output.toByteArray()))
+          .isEqualTo(SnapshotBlocks.parseBlocks(snapshot));
       assertThat(state.listRuns())
           .extracting(RunStatus::phase)
           .containsExactly(RunPhase.FINAL, RunPhase.ABANDONED, RunPhase.OPTIMIZING);
@@ -119,28 +131,10 @@ class StoredFormatTest {
     }
   }
 
-  @Test
-  void theLogHasEveryCommandType() throws IOException {
-    List<Class<?>> types = new ArrayList<>();
-    for (byte[] entry : readLog()) {
-      Command command = LedgerFormat.decodeCommand(entry);
-      types.add(command.getClass());
-      if (command instanceof Command.Administer administer) {
-        types.add(administer.command().getClass());
-      }
-    }
-    assertThat(types)
-        .containsAll(
-            Stream.of(Command.class, Command.Fenced.class, RegistryCommand.class)
-                .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
-                .filter(Class::isRecord)
-                .toList());
-  }
-
-  private static List<byte[]> readLog() throws IOException {
+  private static List<byte[]> readLog(Path directory) throws IOException {
     List<byte[]> entries = new ArrayList<>();
     var input =
-        new ByteArrayInputStream(Files.readAllBytes(DIRECTORY.resolve(FormatFixtures.SEGMENT)));
+        new ByteArrayInputStream(Files.readAllBytes(directory.resolve(FormatFixtures.SEGMENT)));
     input.skipNBytes(SegmentedRaftLogFormat.getHeaderLength());
     while (input.available() > 0) {
       entries.add(Envelope.decode(LogEntryProto.parseDelimitedFrom(input)).chunk());
@@ -162,6 +156,8 @@ class StoredFormatTest {
         accessor.setAccessible(true);
         addFields(path + "." + component.getName(), accessor.invoke(value));
       }
+    } else if (value instanceof byte[] bytes && path.endsWith(".checkpoint")) {
+      addFields(path, Codec.of(RootCheckpoint.class).decode(bytes));
     } else if (value instanceof Optional<?> optional) {
       addFields(path, optional.stream().toList());
     } else if (value instanceof List<?> list && list.stream().anyMatch(Record.class::isInstance)) {

@@ -39,7 +39,7 @@ class FrameReaderTest {
               }
 
               @Override
-              public void onMessageHeader() {}
+              public void onMessageHeader(int length) {}
 
               @Override
               public void onMessage(ByteBuffer body) {

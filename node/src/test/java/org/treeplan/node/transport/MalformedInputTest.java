@@ -13,11 +13,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.treeplan.node.tls.Certificates;
-import org.treeplan.node.tls.Tls;
 
 /** Writes invalid streams to a transport over an authenticated TLS socket. */
 class MalformedInputTest {
+  /** The encoding of software version "10". */
+  private static final int PEER_INFO = 0x0a02_3130;
+
   private final TestNetwork network = new TestNetwork();
   private TestNetwork.Peer recipient;
 
@@ -39,6 +40,10 @@ class MalformedInputTest {
         new int[] {Frames.HELLO + 1},
         new int[] {Integer.BYTES, 0},
         new int[] {Frames.HELLO, Frames.HELLO},
+        new int[] {Frames.HELLO, Frames.GO_AWAY},
+        new int[] {Frames.HELLO, PeerInfo.MAX_BYTES + 1},
+        new int[] {Frames.HELLO, Integer.BYTES, PEER_INFO, Frames.HELLO},
+        new int[] {Frames.HELLO, Integer.BYTES, PEER_INFO, 2 * Integer.BYTES, -1, -1},
         new int[] {Frames.HELLO, Frames.MAX_MESSAGE_BYTES + 1},
         new int[] {Frames.HELLO, 2 * Integer.BYTES, -1, -1});
   }
@@ -54,9 +59,11 @@ class MalformedInputTest {
   void closesTheConnectionOnRandomBodies() throws IOException {
     Random random = new Random(1);
     for (int i = 0; i < 20; i++) {
-      int[] words = random.ints(random.nextInt(3, 100)).toArray();
+      int[] words = random.ints(random.nextInt(5, 100)).toArray();
       words[0] = Frames.HELLO;
-      words[1] = (words.length - 2) * Integer.BYTES;
+      words[1] = Integer.BYTES;
+      words[2] = PEER_INFO;
+      words[3] = (words.length - 4) * Integer.BYTES;
       writeAndAwaitClose(words);
     }
     assertThat(recipient.getMetric("refused.connections")).isEqualTo(20);
@@ -65,14 +72,10 @@ class MalformedInputTest {
   private void writeAndAwaitClose(int[] words) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(words.length * Integer.BYTES);
     bytes.asIntBuffer().put(words);
-    try (Socket socket =
-        Tls.createContext(network.issueCredentials(0), Certificates.ANY_PEER)
-            .getSocketFactory()
-            .createSocket()) {
-      socket.setSoTimeout(TestNetwork.TIMEOUT_SECONDS * 1000);
-      socket.connect(network.addresses.get(1));
+    try (Socket socket = network.connectSocket(0, 1)) {
       DataInputStream input = new DataInputStream(socket.getInputStream());
       assertThat(input.readInt()).isEqualTo(Frames.HELLO);
+      input.skipNBytes(input.readInt());
       socket.getOutputStream().write(bytes.array());
       assertThat(input.readAllBytes()).as("keepalive frames").hasSizeLessThan(16);
     }

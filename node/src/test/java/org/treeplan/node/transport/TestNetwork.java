@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +21,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.node.tls.Tls;
+import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.schema.Schema;
 
 /** Transports on loopback that share a CA and an in-memory directory. */
 final class TestNetwork implements PeerDirectory, AutoCloseable {
   static final int TIMEOUT_SECONDS = 30;
-  static final Codec<Packet> CODEC = Codec.of(Packet.class);
+  static final Schema SCHEMA = Schema.readResource("test.binpb");
+  static final Codec<Packet> CODEC = Codec.of(Packet.class, SCHEMA);
 
   record Delivery(int sender, Packet packet) {}
 
@@ -94,6 +99,17 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
     addresses.put(
         number, peer.transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
     return peer;
+  }
+
+  /** Opens a TLS socket that is authenticated as {@code sender}. */
+  Socket connectSocket(int sender, int recipient) throws IOException {
+    Socket socket =
+        Tls.createContext(issueCredentials(sender), Certificates.ANY_PEER)
+            .getSocketFactory()
+            .createSocket();
+    socket.setSoTimeout(TIMEOUT_SECONDS * 1000);
+    socket.connect(addresses.get(recipient));
+    return socket;
   }
 
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * The encrypted backups of one run, about 400 bytes per agent. They are kept in an {@link
@@ -104,9 +104,9 @@ final class BackupTable {
     };
   }
 
-  void readBlocks(DataInputStream input) throws IOException {
+  void readBlocks(DataInputStream input, byte version) throws IOException {
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      addBackups(BLOCK.decode(input.readNBytes(input.readInt())).backups());
+      addBackups(LedgerFormat.readBlock(input, version, BLOCK, "ReplyBackups").backups());
     }
   }
 

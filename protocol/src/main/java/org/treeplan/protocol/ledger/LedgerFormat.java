@@ -12,12 +12,14 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.wire.Codec;
-import org.treeplan.protocol.wire.MalformedDataException;
+import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.schema.MalformedDataException;
+import org.treeplan.protocol.schema.PositionalTranscoder;
 
 /**
  * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
- * Codec}.
+ * Codec}. Version 3 has the same layout with positional blocks, which are converted as they are
+ * read.
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
@@ -26,13 +28,20 @@ import org.treeplan.protocol.wire.MalformedDataException;
  * </pre>
  */
 public final class LedgerFormat {
+  /**
+   * A log entry. Replay must repeat its original outcome, so a check that a format {@code version}
+   * introduced does not apply to the entries of earlier versions.
+   */
+  record Entry(byte version, Command command) {}
+
   record Head(Registry.Snapshot registry, List<Command.PutSetting> settings, boolean isRestored) {}
 
   record Content(Head head, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  private static final byte VERSION = 3;
+  static final byte VERSION = 4;
+  static final byte POSITIONAL_VERSION = 3;
 
   private static final Codec<Command> COMMAND = Codec.of(Command.class);
   private static final Codec<Head> HEAD = Codec.of(Head.class);
@@ -46,8 +55,12 @@ public final class LedgerFormat {
   }
 
   public static Command decodeCommand(byte[] entry) {
-    requireVersion(entry[0]);
-    return COMMAND.decode(entry, 1, entry.length);
+    return decodeEntry(entry).command();
+  }
+
+  static Entry decodeEntry(byte[] entry) {
+    byte version = requireVersion(entry[0]);
+    return new Entry(version, decodeBlock(entry, 1, version, COMMAND, "Command"));
   }
 
   static ReplicatedLog.Snapshot captureSnapshot(Content state) {
@@ -70,16 +83,36 @@ public final class LedgerFormat {
   static Content readSnapshot(InputStream stream, Supplier<AppendBuffer> bufferFactory)
       throws IOException {
     DataInputStream input = new DataInputStream(stream);
-    requireVersion(input.readByte());
-    Head head = HEAD.decode(input.readNBytes(input.readInt()));
+    byte version = requireVersion(input.readByte());
+    Head head = readBlock(input, version, HEAD, "LedgerFormatHead");
     List<RunRecord> runs = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      RunRecord.Snapshot run = RUN.decode(input.readNBytes(input.readInt()));
+      RunRecord.Snapshot run = readBlock(input, version, RUN, "RunRecordSnapshot");
       BackupTable backups = new BackupTable(bufferFactory);
-      backups.readBlocks(input);
+      backups.readBlocks(input, version);
       runs.add(new RunRecord(run, backups));
     }
     return new Content(head, runs);
+  }
+
+  /** Reads a length and a block, whose message in version 3 is {@code frozenName}. */
+  static <T> T readBlock(DataInputStream input, byte version, Codec<T> codec, String frozenName)
+      throws IOException {
+    int length = input.readInt();
+    byte[] block = input.readNBytes(length);
+    // A message that is truncated between two fields would decode without an error.
+    if (block.length < length) {
+      throw new MalformedDataException(
+          "snapshot block has " + block.length + " bytes, expected " + length);
+    }
+    return decodeBlock(block, 0, version, codec, frozenName);
+  }
+
+  private static <T> T decodeBlock(
+      byte[] bytes, int start, byte version, Codec<T> codec, String frozenName) {
+    return version == POSITIONAL_VERSION
+        ? codec.decode(PositionalTranscoder.transcodeMessage(frozenName, bytes, start))
+        : codec.decode(bytes, start, bytes.length);
   }
 
   private static void writeBlock(DataOutputStream output, byte[] block) throws IOException {
@@ -87,10 +120,16 @@ public final class LedgerFormat {
     output.write(block);
   }
 
-  private static void requireVersion(byte version) {
-    if (version != VERSION) {
+  private static byte requireVersion(byte version) {
+    if (version < POSITIONAL_VERSION || version > VERSION) {
       throw new MalformedDataException(
-          "ledger format version is " + version + "; this release reads version " + VERSION);
+          "ledger format version is "
+              + version
+              + "; this release reads versions "
+              + POSITIONAL_VERSION
+              + " to "
+              + VERSION);
     }
+    return version;
   }
 }

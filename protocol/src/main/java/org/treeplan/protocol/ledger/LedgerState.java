@@ -49,10 +49,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   @Override
   public byte[] apply(byte[] command, long leaderTimeMillis) {
-    Command decoded = LedgerFormat.decodeCommand(command);
+    LedgerFormat.Entry entry = LedgerFormat.decodeEntry(command);
     Reply reply;
     try {
-      reply = applyCommand(decoded, leaderTimeMillis);
+      reply = applyEntry(entry, leaderTimeMillis);
     } catch (RefusedException e) {
       reply = new Reply.Refused(e.getReason(), e.getMessage());
     }
@@ -138,7 +138,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         findHeartbeat(run).map(Message.Heartbeat::health).orElse(TreeHealth.UNKNOWN));
   }
 
-  private synchronized Reply applyCommand(Command command, long nowMillis) {
+  private synchronized Reply applyEntry(LedgerFormat.Entry entry, long nowMillis) {
+    Command command = entry.command();
     if (command instanceof Command.Fenced fenced) {
       applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {

@@ -12,7 +12,6 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -42,7 +41,7 @@ final class RunRecord {
       RunHistory history,
       TokenTable tokens,
       Claim claim,
-      Optional<RootCheckpoint> checkpoint,
+      Optional<byte[]> checkpoint,
       long startedAtMillis,
       long finalizedAtMillis,
       List<Command.Backup> backups,
@@ -57,7 +56,7 @@ final class RunRecord {
   private TokenTable tokens;
 
   private Claim claim;
-  private Optional<RootCheckpoint> checkpoint;
+  private Optional<byte[]> checkpoint;
   private long startedAtMillis;
   private long finalizedAtMillis;
   private boolean isAbandoned;

@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.TokenUpdate;
 
@@ -51,6 +50,7 @@ public sealed interface Command extends Request {
    * @param admittedBatchCount how many of the recorded join batches {@code total} includes
    * @param updates the tokens that changed since the base
    * @param tableChecksum of the whole token table after this round
+   * @param checkpoint the state of the root, opaque to the ledger
    */
   record CommitRound(
       long run,
@@ -63,7 +63,7 @@ public sealed interface Command extends Request {
       List<TokenUpdate> updates,
       long tableChecksum,
       Optional<Certificate> certificate,
-      RootCheckpoint checkpoint)
+      byte[] checkpoint)
       implements Fenced {}
 
   /** Finalizes a converged run before its cutoff. */

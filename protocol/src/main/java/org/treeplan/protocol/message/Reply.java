@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.RootCheckpoint;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -49,7 +48,7 @@ public sealed interface Reply {
       long[] total,
       TokenTable tokens,
       List<JoinBatch> joinBatches,
-      Optional<RootCheckpoint> checkpoint,
+      Optional<byte[]> checkpoint,
       TreeHealth lastHealth)
       implements Reply {}
 

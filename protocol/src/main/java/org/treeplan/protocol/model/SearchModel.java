@@ -22,9 +22,9 @@ import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.topology.CohortTree;
 import org.treeplan.protocol.topology.Topology;
-import org.treeplan.protocol.wire.Codec;
 
 /**
  * Runs the real controller, approver and plan choosers in one thread, with cohorts, pooling and

@@ -82,7 +82,7 @@ final class Committer {
             tokens.getUpdatesAfter(baseId),
             tokens.computeChecksum(),
             certificate,
-            checkpoint.get());
+            checkpoint.get().encode());
     sendQueued();
   }
 

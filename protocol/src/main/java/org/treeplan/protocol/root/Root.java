@@ -88,9 +88,11 @@ final class Root {
     standardTotal = saved.standardTotal();
     epoch = new Epoch(context, saved.epoch(), saved.progress());
     state = new WorkingState(saved.total(), saved.tokens(), saved.progress().admittedBatchCount());
-    tree =
-        new TreeDriver(
-            epoch, rootCollectors, state.getTokens(), saved.checkpoint(), saved.lastHealth());
+    Optional<RootCheckpoint> checkpoint =
+        saved
+            .checkpoint()
+            .flatMap(bytes -> RootCheckpoint.tryDecode(bytes, request.getSlotCount()));
+    tree = new TreeDriver(epoch, rootCollectors, state.getTokens(), checkpoint, saved.lastHealth());
     timingPolicy = new MoveTimingPolicy(epoch, tree.getLatency());
     warmUp = new WarmUp(epoch, tree);
     joins =
@@ -102,7 +104,7 @@ final class Root {
             this::advance);
     absences = new AbsenceMonitor(epoch, tree, this::finishProbe);
     absences.recordIteration(state.copyJoinedAgents(), new BitSet());
-    controller = createController(saved.checkpoint());
+    controller = createController(checkpoint);
   }
 
   void start(Reply.Progress progress) {

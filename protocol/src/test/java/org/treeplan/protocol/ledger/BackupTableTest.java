@@ -22,7 +22,8 @@ class BackupTableTest {
     table.addBackups(createBackups(7, 8, 9));
     table.addBackups(createBackups(0, 1));
     BackupTable loaded = new BackupTable(HeapBuffer::new);
-    loaded.readBlocks(new DataInputStream(new ByteArrayInputStream(writeBlocks())));
+    loaded.readBlocks(
+        new DataInputStream(new ByteArrayInputStream(writeBlocks())), LedgerFormat.VERSION);
     assertThat(loaded.getBackups(new int[] {0, 2, 7, 9, 1000}))
         .usingRecursiveFieldByFieldElementComparator()
         .containsExactlyInAnyOrderElementsOf(createBackups(0, 7, 9));

@@ -296,8 +296,8 @@ class LedgerStateTest {
   private Command createCommit(int epoch, long id, long baseId, long[] total, int batchCount) {
     tokens.set(2, id - 1, (byte) id);
     Controller controller = new Controller(createSearchSettings(), 2, 32, total, Optional.empty());
-    RootCheckpoint checkpoint =
-        new RootCheckpoint(controller.getCheckpoint(), 0, 0, new byte[2], new byte[2], 1);
+    byte[] checkpoint =
+        new RootCheckpoint(controller.getCheckpoint(), 0, 0, new byte[2], new byte[2], 1).encode();
     return new Command.CommitRound(
         run,
         epoch,

@@ -23,8 +23,8 @@ import org.treeplan.protocol.registry.RegistryCommand.RevokeCredential;
 import org.treeplan.protocol.registry.RegistryCommand.RevokeKey;
 import org.treeplan.protocol.registry.RegistryCommand.RotateKey;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.topology.Roster.Range;
-import org.treeplan.protocol.wire.Codec;
 
 class RegistryTest {
   private static final long EXPIRY_MILLIS = 1000;

@@ -13,8 +13,8 @@ import org.treeplan.protocol.message.AgentMessage;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.token.Token;
-import org.treeplan.protocol.wire.Codec;
 
 /**
  * Checks that the members of one run reuse no keystream, and that movers and non-movers send

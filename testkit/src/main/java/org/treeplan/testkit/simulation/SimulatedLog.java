@@ -18,13 +18,14 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.runtime.Scheduler;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * A model of all that the {@link ReplicatedLog} contract permits: lag, elections, stale leaders,
  * unknown outcomes and duplicate entries. It is not an implementation of Raft.
  */
 public final class SimulatedLog {
+  private static final Codec<Reply> REPLY_CODEC = Codec.of(Reply.class);
   private static final long MAX_STEP_NANOS = 4 * MILLISECOND;
   private static final long MIN_ELECTION_NANOS = 300 * MILLISECOND;
   private static final long MAX_ELECTION_NANOS = 1_500 * MILLISECOND;
@@ -203,7 +204,7 @@ public final class SimulatedLog {
     byte[] result = committedState.apply(command, leaderTimeMillis);
     entries.add(new Entry(command, leaderTimeMillis, result));
     Command decoded = LedgerFormat.decodeCommand(command);
-    Reply reply = Codec.of(Reply.class).decode(result);
+    Reply reply = REPLY_CODEC.decode(result);
     simulation.notifyObservers(observer -> observer.onCommit(decoded, reply, command));
     replicateEntries();
     return result;

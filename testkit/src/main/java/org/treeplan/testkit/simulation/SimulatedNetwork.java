@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Network;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * Carries encoded messages between machines, with the delays of a {@link LinkModel} and injected

@@ -13,7 +13,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.testkit.simulation.Violation.Invariant;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.scenario.NamedScenarios;

@@ -1,4 +1,4 @@
-package org.treeplan.protocol.wire;
+package org.treeplan.protocol.schema;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;

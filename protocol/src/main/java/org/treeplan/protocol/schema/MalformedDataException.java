@@ -1,7 +1,7 @@
-package org.treeplan.protocol.wire;
+package org.treeplan.protocol.schema;
 
 /** Bytes that are not a valid encoding of the expected type. */
-public final class MalformedDataException extends RuntimeException {
+public class MalformedDataException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

@@ -1,0 +1,103 @@
+package org.treeplan.protocol.schema;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.WireFormat;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/** An array of fixed-width numbers. It is written packed, and read in either form. */
+final class ArrayField extends FieldEncoding {
+  private final FieldDescriptorProto.Type type;
+  private final int elementTag;
+  private final int elementBytes;
+  private final Object emptyArray;
+
+  ArrayField(int number, FieldDescriptorProto.Type type, Class<?> elementType) {
+    super(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    this.type = type;
+    int wireType = new NumberEncoding(type).getWireType();
+    elementTag = ValueEncoding.createTag(number, wireType);
+    elementBytes = wireType == WireFormat.WIRETYPE_FIXED32 ? Integer.BYTES : Long.BYTES;
+    emptyArray = Array.newInstance(elementType, 0);
+  }
+
+  @Override
+  int measureField(Field field, Object record, WireWriter writer) throws IllegalAccessException {
+    int byteCount = countBytes(field.get(record));
+    return byteCount == 0 ? 0 : tagBytes + ValueEncoding.measureDelimited(byteCount);
+  }
+
+  @Override
+  void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+      throws IOException, IllegalAccessException {
+    Object array = field.get(record);
+    int byteCount = countBytes(array);
+    if (byteCount == 0) {
+      return;
+    }
+    byte[] bytes = writer.getScratchArray(byteCount);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    switch (type) {
+      case TYPE_SFIXED32 -> buffer.asIntBuffer().put((int[]) array);
+      case TYPE_FLOAT -> buffer.asFloatBuffer().put((float[]) array);
+      case TYPE_DOUBLE -> buffer.asDoubleBuffer().put((double[]) array);
+      default -> buffer.asLongBuffer().put((long[]) array);
+    }
+    output.writeByteArray(number, bytes, 0, byteCount);
+  }
+
+  /** The state is the bytes of the only occurrence, or a stream that joins several. */
+  @Override
+  Object readField(CodedInputStream input, int actualTag, @Nullable Object state)
+      throws IOException {
+    if (actualTag != elementTag) {
+      requireTag(actualTag, tag);
+    }
+    byte[] bytes = actualTag == tag ? input.readByteArray() : input.readRawBytes(elementBytes);
+    if (bytes.length % elementBytes != 0) {
+      throw new MalformedDataException(
+          "field %d has %d bytes, expected a multiple of %d"
+              .formatted(number, bytes.length, elementBytes));
+    }
+    if (state == null) {
+      return bytes;
+    }
+    ByteArrayOutputStream joined =
+        state instanceof ByteArrayOutputStream stream ? stream : new ByteArrayOutputStream();
+    if (state instanceof byte[] first) {
+      joined.writeBytes(first);
+    }
+    joined.writeBytes(bytes);
+    return joined;
+  }
+
+  @Override
+  Object toComponent(@Nullable Object state) {
+    if (state == null) {
+      return emptyArray;
+    }
+    byte[] bytes =
+        state instanceof ByteArrayOutputStream joined ? joined.toByteArray() : (byte[]) state;
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    Object array =
+        Array.newInstance(emptyArray.getClass().getComponentType(), bytes.length / elementBytes);
+    switch (type) {
+      case TYPE_SFIXED32 -> buffer.asIntBuffer().get((int[]) array);
+      case TYPE_FLOAT -> buffer.asFloatBuffer().get((float[]) array);
+      case TYPE_DOUBLE -> buffer.asDoubleBuffer().get((double[]) array);
+      default -> buffer.asLongBuffer().get((long[]) array);
+    }
+    return array;
+  }
+
+  private int countBytes(Object array) {
+    return Math.multiplyExact(Array.getLength(array), elementBytes);
+  }
+}

@@ -1,0 +1,97 @@
+package org.treeplan.protocol.schema;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of a record as a message with one field per component. */
+final class RecordEncoding extends MessageEncoding {
+  /** The component at {@code index} of the canonical constructor. */
+  record Component(int index, Field field, FieldEncoding encoding) {}
+
+  private final Constructor<?> constructor;
+
+  /** In ascending order of field number. */
+  private final Component[] components;
+
+  RecordEncoding(Constructor<?> constructor, List<Component> components) {
+    this.constructor = constructor;
+    this.components = components.toArray(new Component[0]);
+    Arrays.sort(this.components, Comparator.comparingInt(component -> component.encoding().number));
+  }
+
+  @Override
+  int measureFields(Object value, WireWriter writer) {
+    int byteCount = 0;
+    try {
+      for (Component component : components) {
+        byteCount += component.encoding().measureField(component.field(), value, writer);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+    return byteCount;
+  }
+
+  @Override
+  void writeFields(CodedOutputStream output, Object value, WireWriter writer) throws IOException {
+    try {
+      for (Component component : components) {
+        component.encoding().writeField(output, component.field(), value, writer);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  Object readFields(CodedInputStream input) throws IOException {
+    Object[] states = new Object[components.length];
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      Component component = findComponent(WireFormat.getTagFieldNumber(tag));
+      if (component == null) {
+        skipField(input, tag);
+      } else {
+        states[component.index()] =
+            component.encoding().readField(input, tag, states[component.index()]);
+      }
+    }
+    return createRecord(states);
+  }
+
+  @Override
+  Object createDefault() {
+    return createRecord(new Object[components.length]);
+  }
+
+  private @Nullable Component findComponent(int number) {
+    // Numbers start at 1, so without gaps the first candidate matches.
+    for (int index = Math.min(number, components.length) - 1; index >= 0; index--) {
+      if (components[index].encoding().number == number) {
+        return components[index];
+      }
+    }
+    return null;
+  }
+
+  private Object createRecord(Object[] states) {
+    for (Component component : components) {
+      states[component.index()] = component.encoding().toComponent(states[component.index()]);
+    }
+    try {
+      return constructor.newInstance(states);
+    } catch (InvocationTargetException e) {
+      throw new MalformedDataException("invalid " + constructor.getName() + ": " + e.getCause(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.treeplan.protocol.schema;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A component with one value, or an {@link Optional} one. */
+final class SingularField extends FieldEncoding {
+  private final ValueEncoding encoding;
+  private final boolean isOptional;
+
+  SingularField(int number, ValueEncoding encoding, boolean isOptional) {
+    super(number, encoding.getWireType());
+    this.encoding = encoding;
+    this.isOptional = isOptional;
+  }
+
+  @Override
+  int measureField(Field field, Object record, WireWriter writer) throws IllegalAccessException {
+    Object value = findPresentValue(field.get(record));
+    return value == null ? 0 : tagBytes + encoding.measureValue(value, writer);
+  }
+
+  @Override
+  void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+      throws IOException, IllegalAccessException {
+    Object value = findPresentValue(field.get(record));
+    if (value != null) {
+      output.writeUInt32NoTag(tag);
+      encoding.writeValue(output, value, writer);
+    }
+  }
+
+  @Override
+  Object readField(CodedInputStream input, int actualTag, @Nullable Object state)
+      throws IOException {
+    requireTag(actualTag, tag);
+    if (state != null) {
+      throw new MalformedDataException("singular field " + number + " occurs more than once");
+    }
+    return encoding.readValue(input);
+  }
+
+  @Override
+  Object toComponent(@Nullable Object state) {
+    if (isOptional) {
+      return Optional.ofNullable(state);
+    }
+    return state == null ? encoding.createDefault() : state;
+  }
+
+  private @Nullable Object findPresentValue(Object component) {
+    if (isOptional) {
+      return ((Optional<?>) component).orElse(null);
+    }
+    return encoding.isDefault(component) ? null : component;
+  }
+}

@@ -1,0 +1,37 @@
+package org.treeplan.protocol.schema;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+
+/** Writes and reads the values of one type, without their field tags. */
+abstract class ValueEncoding {
+  int getWireType() {
+    return WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  }
+
+  /**
+   * Returns the byte count of {@link #writeValue}, and records nested lengths in {@code writer}.
+   */
+  abstract int measureValue(Object value, WireWriter writer);
+
+  abstract void writeValue(CodedOutputStream output, Object value, WireWriter writer)
+      throws IOException;
+
+  abstract Object readValue(CodedInputStream input) throws IOException;
+
+  /** Returns whether a field without presence omits {@code value}. */
+  abstract boolean isDefault(Object value);
+
+  /** Returns the value of an absent field. */
+  abstract Object createDefault();
+
+  static int createTag(int fieldNumber, int wireType) {
+    return fieldNumber << 3 | wireType;
+  }
+
+  static int measureDelimited(int contentBytes) {
+    return CodedOutputStream.computeUInt32SizeNoTag(contentBytes) + contentBytes;
+  }
+}
