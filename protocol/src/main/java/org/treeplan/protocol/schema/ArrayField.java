@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.WireFormat;
 import java.io.ByteArrayOutputStream;
@@ -29,20 +28,14 @@ final class ArrayField extends FieldEncoding {
   }
 
   @Override
-  int measureField(Field field, Object record, WireWriter writer) throws IllegalAccessException {
-    int byteCount = countBytes(field.get(record));
-    return byteCount == 0 ? 0 : tagBytes + ValueEncoding.measureDelimited(byteCount);
-  }
-
-  @Override
-  void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+  void writeField(WireWriter output, Field field, Object record)
       throws IOException, IllegalAccessException {
     Object array = field.get(record);
     int byteCount = countBytes(array);
     if (byteCount == 0) {
       return;
     }
-    byte[] bytes = writer.getScratchArray(byteCount);
+    byte[] bytes = output.getScratchArray(byteCount);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     switch (type) {
       case TYPE_SFIXED32 -> buffer.asIntBuffer().put((int[]) array);
@@ -50,7 +43,7 @@ final class ArrayField extends FieldEncoding {
       case TYPE_DOUBLE -> buffer.asDoubleBuffer().put((double[]) array);
       default -> buffer.asLongBuffer().put((long[]) array);
     }
-    output.writeByteArray(number, bytes, 0, byteCount);
+    output.getStream(byteCount).writeByteArray(number, bytes, 0, byteCount);
   }
 
   /** The state is the bytes of the only occurrence, or a stream that joins several. */
@@ -60,21 +53,24 @@ final class ArrayField extends FieldEncoding {
     if (actualTag != elementTag) {
       requireTag(actualTag, tag);
     }
-    byte[] bytes = actualTag == tag ? input.readByteArray() : input.readRawBytes(elementBytes);
-    if (bytes.length % elementBytes != 0) {
+    ByteBuffer bytes =
+        actualTag == tag
+            ? input.readByteBuffer()
+            : ByteBuffer.wrap(input.readRawBytes(elementBytes));
+    if (bytes.remaining() % elementBytes != 0) {
       throw new MalformedDataException(
           "field %d has %d bytes, expected a multiple of %d"
-              .formatted(number, bytes.length, elementBytes));
+              .formatted(number, bytes.remaining(), elementBytes));
     }
     if (state == null) {
       return bytes;
     }
     ByteArrayOutputStream joined =
         state instanceof ByteArrayOutputStream stream ? stream : new ByteArrayOutputStream();
-    if (state instanceof byte[] first) {
-      joined.writeBytes(first);
+    if (state instanceof ByteBuffer first) {
+      joined.write(first.array(), first.arrayOffset(), first.remaining());
     }
-    joined.writeBytes(bytes);
+    joined.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
     return joined;
   }
 
@@ -83,11 +79,14 @@ final class ArrayField extends FieldEncoding {
     if (state == null) {
       return emptyArray;
     }
-    byte[] bytes =
-        state instanceof ByteArrayOutputStream joined ? joined.toByteArray() : (byte[]) state;
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer buffer =
+        state instanceof ByteArrayOutputStream joined
+            ? ByteBuffer.wrap(joined.toByteArray())
+            : (ByteBuffer) state;
+    buffer.order(ByteOrder.LITTLE_ENDIAN);
     Object array =
-        Array.newInstance(emptyArray.getClass().getComponentType(), bytes.length / elementBytes);
+        Array.newInstance(
+            emptyArray.getClass().getComponentType(), buffer.remaining() / elementBytes);
     switch (type) {
       case TYPE_SFIXED32 -> buffer.asIntBuffer().get((int[]) array);
       case TYPE_FLOAT -> buffer.asFloatBuffer().get((float[]) array);

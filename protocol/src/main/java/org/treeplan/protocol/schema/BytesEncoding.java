@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -25,13 +24,9 @@ final class BytesEncoding extends ValueEncoding {
   }
 
   @Override
-  int measureValue(Object value, WireWriter writer) {
-    return measureDelimited(countBytes(value));
-  }
-
-  @Override
-  void writeValue(CodedOutputStream output, Object value, WireWriter writer) throws IOException {
-    output.writeByteArrayNoTag(toBytes(value));
+  void writeValue(WireWriter output, Object value) throws IOException {
+    byte[] bytes = toBytes(value);
+    output.getStream(bytes.length).writeByteArrayNoTag(bytes);
   }
 
   @Override

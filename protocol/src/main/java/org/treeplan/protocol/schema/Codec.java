@@ -2,6 +2,7 @@ package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * Encodes a record or sealed interface as the Protocol Buffers message of the same name in {@code
@@ -58,7 +59,7 @@ public final class Codec<T> {
   public byte[] encode(T value) {
     WireWriter output = new WireWriter();
     write(output, value);
-    return output.getArray();
+    return Arrays.copyOf(output.getArray(), output.getLength());
   }
 
   /** Decodes one value, or throws {@link MalformedDataException}. */
@@ -69,6 +70,8 @@ public final class Codec<T> {
   /** Decodes the indexes [{@code start}, {@code end}) like {@link #decode(byte[])}. */
   public T decode(byte[] bytes, int start, int end) {
     CodedInputStream input = CodedInputStream.newInstance(bytes, start, end - start);
+    // Saves a copy of each packed array. No decoded value refers to bytes.
+    input.enableAliasing(true);
     try {
       return type.cast(encoding.readFields(input));
     } catch (IOException e) {

@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 
@@ -24,13 +23,8 @@ final class EnumEncoding extends ValueEncoding {
   }
 
   @Override
-  int measureValue(Object value, WireWriter writer) {
-    return CodedOutputStream.computeEnumSizeNoTag(getNumber(value));
-  }
-
-  @Override
-  void writeValue(CodedOutputStream output, Object value, WireWriter writer) throws IOException {
-    output.writeEnumNoTag(getNumber(value));
+  void writeValue(WireWriter output, Object value) throws IOException {
+    output.getStream(0).writeEnumNoTag(getNumber(value));
   }
 
   @Override

@@ -19,10 +19,7 @@ abstract class FieldEncoding {
     tagBytes = CodedOutputStream.computeTagSize(number);
   }
 
-  abstract int measureField(Field field, Object record, WireWriter writer)
-      throws IllegalAccessException;
-
-  abstract void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+  abstract void writeField(WireWriter output, Field field, Object record)
       throws IOException, IllegalAccessException;
 
   /** Reads one occurrence and returns the next state. {@code state} is null before the first. */

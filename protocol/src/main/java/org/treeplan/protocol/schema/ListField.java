@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -23,27 +22,21 @@ final class ListField extends FieldEncoding {
   }
 
   @Override
-  int measureField(Field field, Object record, WireWriter writer) throws IllegalAccessException {
-    List<?> values = (List<?>) field.get(record);
-    if (!isPacked || values.isEmpty()) {
-      return values.size() * tagBytes + measureElements(values, writer);
-    }
-    return tagBytes + ValueEncoding.measureDelimited(measureElements(values, writer));
-  }
-
-  @Override
-  void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+  void writeField(WireWriter output, Field field, Object record)
       throws IOException, IllegalAccessException {
     List<?> values = (List<?>) field.get(record);
-    if (isPacked && !values.isEmpty()) {
-      output.writeUInt32NoTag(tag);
-      output.writeUInt32NoTag(measureElements(values, writer));
-    }
-    for (Object value : values) {
-      if (!isPacked) {
-        output.writeUInt32NoTag(tag);
+    if (!isPacked) {
+      for (Object value : values) {
+        output.getStream(0).writeUInt32NoTag(tag);
+        encoding.writeValue(output, value);
       }
-      encoding.writeValue(output, value, writer);
+    } else if (!values.isEmpty()) {
+      output.getStream(0).writeUInt32NoTag(tag);
+      int start = output.startDelimited();
+      for (Object value : values) {
+        encoding.writeValue(output, value);
+      }
+      output.finishDelimited(start);
     }
   }
 
@@ -67,13 +60,5 @@ final class ListField extends FieldEncoding {
   @Override
   Object toComponent(@Nullable Object state) {
     return state == null ? List.of() : List.copyOf(((Elements) state).values());
-  }
-
-  private int measureElements(List<?> values, WireWriter writer) {
-    int byteCount = 0;
-    for (Object value : values) {
-      byteCount = Math.addExact(byteCount, encoding.measureValue(value, writer));
-    }
-    return byteCount;
   }
 }

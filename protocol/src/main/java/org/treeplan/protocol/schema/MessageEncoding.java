@@ -1,32 +1,21 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 
 /** The encoding of a message: its fields, preceded by their length unless it is the root. */
 abstract class MessageEncoding extends ValueEncoding {
-  abstract int measureFields(Object value, WireWriter writer);
 
-  abstract void writeFields(CodedOutputStream output, Object value, WireWriter writer)
-      throws IOException;
+  abstract void writeFields(WireWriter output, Object value) throws IOException;
 
   /** Reads up to the current limit of {@code input}. */
   abstract Object readFields(CodedInputStream input) throws IOException;
 
   @Override
-  final int measureValue(Object value, WireWriter writer) {
-    int index = writer.reserveNestedLength();
-    int byteCount = measureFields(value, writer);
-    writer.setNestedLength(index, byteCount);
-    return measureDelimited(byteCount);
-  }
-
-  @Override
-  final void writeValue(CodedOutputStream output, Object value, WireWriter writer)
-      throws IOException {
-    output.writeUInt32NoTag(writer.takeNestedLength());
-    writeFields(output, value, writer);
+  final void writeValue(WireWriter output, Object value) throws IOException {
+    int start = output.startDelimited();
+    writeFields(output, value);
+    output.finishDelimited(start);
   }
 
   @Override

@@ -35,14 +35,6 @@ final class NumberEncoding extends ValueEncoding {
     };
   }
 
-  int measureBits(long bits) {
-    return switch (type) {
-      case TYPE_SFIXED32, TYPE_FLOAT -> Integer.BYTES;
-      case TYPE_SFIXED64, TYPE_DOUBLE -> Long.BYTES;
-      default -> CodedOutputStream.computeSInt64SizeNoTag(bits);
-    };
-  }
-
   void writeBits(CodedOutputStream output, long bits) throws IOException {
     switch (type) {
       case TYPE_BOOL -> output.writeBoolNoTag(bits != 0);
@@ -53,13 +45,8 @@ final class NumberEncoding extends ValueEncoding {
   }
 
   @Override
-  int measureValue(Object value, WireWriter writer) {
-    return measureBits(toBits(value));
-  }
-
-  @Override
-  void writeValue(CodedOutputStream output, Object value, WireWriter writer) throws IOException {
-    writeBits(output, toBits(value));
+  void writeValue(WireWriter output, Object value) throws IOException {
+    writeBits(output.getStream(0), toBits(value));
   }
 
   @Override

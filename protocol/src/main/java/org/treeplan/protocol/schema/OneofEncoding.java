@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.List;
@@ -20,17 +19,10 @@ final class OneofEncoding extends MessageEncoding {
   }
 
   @Override
-  int measureFields(Object value, WireWriter writer) {
+  void writeFields(WireWriter output, Object value) throws IOException {
     Variant variant = getVariant(value);
-    return CodedOutputStream.computeUInt32SizeNoTag(variant.tag())
-        + variant.encoding().measureValue(value, writer);
-  }
-
-  @Override
-  void writeFields(CodedOutputStream output, Object value, WireWriter writer) throws IOException {
-    Variant variant = getVariant(value);
-    output.writeUInt32NoTag(variant.tag());
-    variant.encoding().writeValue(output, value, writer);
+    output.getStream(0).writeUInt32NoTag(variant.tag());
+    variant.encoding().writeValue(output, value);
   }
 
   @Override

@@ -16,18 +16,13 @@ final class PrimitiveField extends FieldEncoding {
   }
 
   @Override
-  int measureField(Field field, Object record, WireWriter writer) throws IllegalAccessException {
-    long bits = encoding.getBits(field, record);
-    return bits == 0 ? 0 : tagBytes + encoding.measureBits(bits);
-  }
-
-  @Override
-  void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+  void writeField(WireWriter output, Field field, Object record)
       throws IOException, IllegalAccessException {
     long bits = encoding.getBits(field, record);
     if (bits != 0) {
-      output.writeUInt32NoTag(tag);
-      encoding.writeBits(output, bits);
+      CodedOutputStream stream = output.getStream(0);
+      stream.writeUInt32NoTag(tag);
+      encoding.writeBits(stream, bits);
     }
   }
 

@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
@@ -29,23 +28,10 @@ final class RecordEncoding extends MessageEncoding {
   }
 
   @Override
-  int measureFields(Object value, WireWriter writer) {
-    int byteCount = 0;
+  void writeFields(WireWriter output, Object value) throws IOException {
     try {
       for (Component component : components) {
-        byteCount += component.encoding().measureField(component.field(), value, writer);
-      }
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(e);
-    }
-    return byteCount;
-  }
-
-  @Override
-  void writeFields(CodedOutputStream output, Object value, WireWriter writer) throws IOException {
-    try {
-      for (Component component : components) {
-        component.encoding().writeField(output, component.field(), value, writer);
+        component.encoding().writeField(output, component.field(), value);
       }
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);

@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Optional;
@@ -19,18 +18,12 @@ final class SingularField extends FieldEncoding {
   }
 
   @Override
-  int measureField(Field field, Object record, WireWriter writer) throws IllegalAccessException {
-    Object value = findPresentValue(field.get(record));
-    return value == null ? 0 : tagBytes + encoding.measureValue(value, writer);
-  }
-
-  @Override
-  void writeField(CodedOutputStream output, Field field, Object record, WireWriter writer)
+  void writeField(WireWriter output, Field field, Object record)
       throws IOException, IllegalAccessException {
     Object value = findPresentValue(field.get(record));
     if (value != null) {
-      output.writeUInt32NoTag(tag);
-      encoding.writeValue(output, value, writer);
+      output.getStream(0).writeUInt32NoTag(tag);
+      encoding.writeValue(output, value);
     }
   }
 

@@ -1,7 +1,6 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 
@@ -11,13 +10,7 @@ abstract class ValueEncoding {
     return WireFormat.WIRETYPE_LENGTH_DELIMITED;
   }
 
-  /**
-   * Returns the byte count of {@link #writeValue}, and records nested lengths in {@code writer}.
-   */
-  abstract int measureValue(Object value, WireWriter writer);
-
-  abstract void writeValue(CodedOutputStream output, Object value, WireWriter writer)
-      throws IOException;
+  abstract void writeValue(WireWriter output, Object value) throws IOException;
 
   abstract Object readValue(CodedInputStream input) throws IOException;
 
@@ -29,9 +22,5 @@ abstract class ValueEncoding {
 
   static int createTag(int fieldNumber, int wireType) {
     return fieldNumber << 3 | wireType;
-  }
-
-  static int measureDelimited(int contentBytes) {
-    return CodedOutputStream.computeUInt32SizeNoTag(contentBytes) + contentBytes;
   }
 }

@@ -5,55 +5,73 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 
-/**
- * A reusable output buffer. A nested message follows its length, so a first pass over the value
- * records those lengths and a second pass takes them in the same order. Not thread-safe.
- */
+/** A reusable, growable output buffer. Not thread-safe. */
 public final class WireWriter {
-  private byte[] array = {};
-  private int length;
-  private byte[] scratchArray = {};
-  private int[] nestedLengths = new int[8];
-  private int nestedIndex;
+  private static final int MAX_TAG_AND_VARINT_BYTES = 15;
 
-  /**
-   * Returns the backing array, whose first {@link #getLength} bytes are the output. The first
-   * message fills it.
-   */
+  private byte[] array = new byte[256];
+  private byte[] scratchArray = {};
+
+  /** Writes to {@link #array} from index {@link #streamStart}. */
+  private CodedOutputStream stream = CodedOutputStream.newInstance(array);
+
+  private int streamStart;
+
+  /** Returns the backing array, whose first {@link #getLength} bytes are the output. */
   public byte[] getArray() {
     return array;
   }
 
   public int getLength() {
-    return length;
+    return streamStart + stream.getTotalBytesWritten();
   }
 
   void writeMessage(MessageEncoding encoding, Object value) {
-    nestedIndex = 0;
-    length = encoding.measureFields(value, this);
-    if (length > array.length) {
-      array = new byte[length];
-    }
-    nestedIndex = 0;
-    CodedOutputStream output = CodedOutputStream.newInstance(array, 0, length);
+    setPosition(0);
     try {
-      encoding.writeFields(output, value, this);
+      encoding.writeFields(this, value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    output.checkNoSpaceLeft();
   }
 
-  /** Returns the index for {@link #setNestedLength}. Call it before measuring the content. */
-  int reserveNestedLength() {
-    if (nestedIndex == nestedLengths.length) {
-      nestedLengths = Arrays.copyOf(nestedLengths, 2 * nestedIndex);
+  /**
+   * Returns a stream with space for a tag, a number and {@code byteCount} bytes. It is valid until
+   * the next call.
+   */
+  CodedOutputStream getStream(int byteCount) {
+    if (stream.spaceLeft() - MAX_TAG_AND_VARINT_BYTES < byteCount) {
+      array =
+          Arrays.copyOf(
+              array,
+              Math.addExact(
+                  array.length, Math.max(array.length, byteCount + MAX_TAG_AND_VARINT_BYTES)));
+      setPosition(getLength());
     }
-    return nestedIndex++;
+    return stream;
   }
 
-  void setNestedLength(int index, int byteCount) {
-    nestedLengths[index] = byteCount;
+  /** Reserves one byte for a length, and returns the index at which the content starts. */
+  int startDelimited() throws IOException {
+    getStream(0).writeRawByte(0);
+    return getLength();
+  }
+
+  /**
+   * Fills in the length before {@code start}. A length of several bytes moves the content, which is
+   * faster than measuring it first; see journal/0130-protocol-buffers.md.
+   */
+  void finishDelimited(int start) throws IOException {
+    int byteCount = getLength() - start;
+    int shift = CodedOutputStream.computeUInt32SizeNoTag(byteCount) - 1;
+    if (shift == 0) {
+      array[start - 1] = (byte) byteCount;
+      return;
+    }
+    getStream(shift);
+    System.arraycopy(array, start, array, start + shift, byteCount);
+    CodedOutputStream.newInstance(array, start - 1, shift + 1).writeUInt32NoTag(byteCount);
+    setPosition(start + shift + byteCount);
   }
 
   /** Returns an array of at least {@code byteCount} bytes that is valid until the next call. */
@@ -64,7 +82,8 @@ public final class WireWriter {
     return scratchArray;
   }
 
-  int takeNestedLength() {
-    return nestedLengths[nestedIndex++];
+  private void setPosition(int index) {
+    streamStart = index;
+    stream = CodedOutputStream.newInstance(array, index, array.length - index);
   }
 }
