@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.solve.ProgressLog;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.validation.Arguments;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,7 +34,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Arguments.requireRange("--agents", agentCount, 1, PopulationOptions.MAX_AGENT_COUNT);
+    Arguments.requireRange("--agents", agentCount, 1, Aggregate.MAX_AGENT_COUNT);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       ProgressLog.printStep("Generating " + agentCount + " homes");
       Path planDirectory = cleanup.createTemporaryDirectory();

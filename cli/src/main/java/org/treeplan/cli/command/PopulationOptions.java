@@ -1,11 +1,11 @@
 package org.treeplan.cli.command;
 
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.validation.Arguments;
 import picocli.CommandLine.Option;
 
 /** The options that name a population of synthetic homes. */
 public final class PopulationOptions {
-  static final int MAX_AGENT_COUNT = 2_000_000;
 
   @Option(
       names = "--agents",
@@ -21,7 +21,7 @@ public final class PopulationOptions {
 
   /** Throws if {@code --agents} is out of range. */
   public int getAgentCount() {
-    Arguments.requireRange("--agents", agentCount, 1, MAX_AGENT_COUNT);
+    Arguments.requireRange("--agents", agentCount, 1, Aggregate.MAX_AGENT_COUNT);
     return agentCount;
   }
 

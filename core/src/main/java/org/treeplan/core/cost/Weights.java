@@ -44,7 +44,7 @@ public record Weights(double alpha, double beta, double unitWatts, int agentCoun
   }
 
   /** Returns the alpha and beta terms, divided by the weight of the global cost. */
-  public double computeLocalTerms(long localCost, long squaredLocalCost) {
+  public double computeLocalTerms(long localCost, double squaredLocalCost) {
     double divisor = (double) agentCount * Aggregate.LOCAL_COST_SCALE;
     double mean = localCost / divisor;
     double unfairness = Math.sqrt(Math.max(0, squaredLocalCost / divisor - mean * mean));
@@ -57,7 +57,7 @@ public record Weights(double alpha, double beta, double unitWatts, int agentCoun
     BigInteger divisor = BigInteger.valueOf(agentCount * Aggregate.LOCAL_COST_SCALE);
     BigInteger sum = BigInteger.valueOf(Aggregate.getLocalCost(aggregate));
     BigInteger variance =
-        BigInteger.valueOf(Aggregate.getSquaredLocalCost(aggregate))
+        Aggregate.getExactSquaredLocalCost(aggregate)
             .multiply(divisor)
             .subtract(sum.pow(2))
             .max(BigInteger.ZERO);

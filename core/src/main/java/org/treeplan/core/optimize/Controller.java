@@ -229,7 +229,7 @@ public final class Controller {
     if (!settings.isClassic()
         && settings.objective().weights().alpha() > 0
         && progress.getState().iteration() < ITERATIONS_WITHOUT_UNFAIRNESS) {
-      Aggregate.addSquaredLocalCost(announced, Long.MAX_VALUE / 8);
+      Aggregate.addSquaredLocalCost(announced, Long.MAX_VALUE / 8, 1);
     }
     return announced;
   }

@@ -159,10 +159,10 @@ public final class PlanChooser {
 
   private double computeLocalTermChange(long[] total, int workingIndex, int plan) {
     long sum = total.length == 0 ? 0 : Aggregate.getLocalCost(total);
-    long squareSum = total.length == 0 ? 0 : Aggregate.getSquaredLocalCost(total);
+    double squareSum = total.length == 0 ? 0 : Aggregate.getSquaredLocalCost(total);
     return ownWeights.computeLocalTerms(
             sum + plans.getLocalCost(plan) - plans.getLocalCost(workingIndex),
-            squareSum + plans.getSquaredLocalCost(plan) - plans.getSquaredLocalCost(workingIndex))
+            squareSum + (plans.getSquaredLocalCost(plan) - plans.getSquaredLocalCost(workingIndex)))
         - ownWeights.computeLocalTerms(sum, squareSum);
   }
 

@@ -32,7 +32,7 @@ final class SubsetSearch {
   private final double localCostPrice;
   private final double localTermPrice;
   private long localCost;
-  private long squaredLocalCost;
+  private double squaredLocalCost;
   private final BitSet selected = new BitSet();
   private double value;
 
@@ -111,7 +111,7 @@ final class SubsetSearch {
   private double computeGain(int... indexes) {
     System.arraycopy(point, 0, trialPoint, 0, point.length);
     long trialCost = localCost;
-    long trialSquaredCost = squaredLocalCost;
+    double trialSquaredCost = squaredLocalCost;
     for (int index : indexes) {
       Vectors.addScaled(trialPoint, 1, changes[index]);
       trialCost += getFlipSign(index) * Aggregate.getLocalCost(deltas.get(index));

@@ -79,6 +79,7 @@ public final class PlanSet {
     return localCosts[planIndex];
   }
 
+  /** Returns the square in millionths. Stored totals depend on this exact rounding. */
   public long getSquaredLocalCost(int planIndex) {
     double cost = (double) localCosts[planIndex];
     return Math.round(cost * cost / Aggregate.LOCAL_COST_SCALE);
@@ -93,7 +94,7 @@ public final class PlanSet {
       sum[slot] += (long) sign * plan[slot];
     }
     sum[plan.length] += sign * localCosts[planIndex];
-    sum[plan.length + 1] += sign * getSquaredLocalCost(planIndex);
+    Aggregate.addSquare(sum, plan.length, getSquaredLocalCost(planIndex), sign);
     sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
   }
 }

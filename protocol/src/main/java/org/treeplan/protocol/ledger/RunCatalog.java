@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -180,6 +181,8 @@ final class RunCatalog {
               + " runs are unfinished, which is the limit; wait until one is final");
     }
     try {
+      Arguments.requireRange(
+          "agent count", roster.streamAgents().count(), 0, Aggregate.MAX_AGENT_COUNT);
       request.search().objective().validate(request.getSlotCount());
     } catch (IllegalArgumentException e) {
       throw new RefusedException(INVALID, String.valueOf(e.getMessage()));
