@@ -24,7 +24,7 @@ import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /** A running host without its HTTP server: data directory, plan store, transport and agents. */
 public final class HostRuntime {

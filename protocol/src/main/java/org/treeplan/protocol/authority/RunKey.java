@@ -10,8 +10,8 @@ import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.message.Sealed;
 import org.treeplan.protocol.message.SealedContent;
-import org.treeplan.protocol.wire.Codec;
-import org.treeplan.protocol.wire.MalformedDataException;
+import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.schema.MalformedDataException;
 
 /**
  * An agent's X25519 key pair for one run. It is random and never stored, so nothing that is stolen

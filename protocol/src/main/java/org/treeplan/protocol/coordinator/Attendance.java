@@ -159,7 +159,7 @@ final class Attendance {
                   || status == MemberStatus.UNKNOWN);
       presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
       waitingCount +=
-          isReachable && (status == MemberStatus.READY || status == MemberStatus.JOINING) ? 1 : 0;
+          isReachable && (status == MemberStatus.READY || status == MemberStatus.JOIN_SENT) ? 1 : 0;
       if (tokens.isJoined(agent) && isActive) {
         activeCount++;
         if (absentAgents.get(agent) && settledAgents.get(agent)) {

@@ -13,6 +13,11 @@ final class Format3Replay {
   private Format3Replay() {}
 
   static void apply(RunRecord run, Command.Format3 command, long nowMillis) {
+    if (command instanceof Command.Format3Claim claim) {
+      run.replaceClaim(
+          new RunRecord.Claim(claim.previousEpoch() + 1, claim.agent(), claim.nonce()));
+      return;
+    }
     if (nowMillis >= run.getSpec().getStartAtMillis()) {
       run.startWithoutRoot(nowMillis);
     }

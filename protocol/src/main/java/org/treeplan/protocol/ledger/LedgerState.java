@@ -95,8 +95,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
-    LedgerFormat.Content snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
-    registry = new Registry(snapshot.head().registry());
+    LedgerFormat.Loaded snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
+    registry = snapshot.registry();
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
@@ -181,6 +181,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {
+
     if (command instanceof Command.Fenced fenced) {
       applyFenced(fenced, nowMillis);
     } else if (command instanceof Command.OpenRun open) {

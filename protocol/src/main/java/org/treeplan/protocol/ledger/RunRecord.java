@@ -112,7 +112,7 @@ final class RunRecord {
     return new Snapshot(
         spec,
         history.copy(),
-        tokens,
+        limitWatts == 0 ? tokens.withoutTags() : tokens,
         claim,
         checkpoint,
         startedAtMillis,
@@ -146,11 +146,14 @@ final class RunRecord {
   }
 
   void claimEpoch(Command.ClaimEpoch command) {
-    Claim next = new Claim(command.previousEpoch() + 1, command.agent(), command.nonce());
+    replaceClaim(new Claim(command.previousEpoch() + 1, command.agent(), command.nonce()));
+    homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
+  }
+
+  void replaceClaim(Claim next) {
     if (!next.equals(claim)) {
-      requireEpoch(command.previousEpoch());
+      requireEpoch(next.epoch() - 1);
       claim = next;
-      homeSeedShare = homeSeedShare == 0 ? command.nonce() : homeSeedShare;
     }
   }
 

@@ -88,7 +88,7 @@ public final class Member {
         poll.poll().kind() != IterationKind.DRY_RUN
             && reply.isPresent()
             && reply.get().token().hasOtherPlansThan(token);
-    return Optional.of(createAnswer(iteration, isJoin ? MemberStatus.JOINING : status, reply));
+    return Optional.of(createAnswer(iteration, isJoin ? MemberStatus.JOIN_SENT : status, reply));
   }
 
   /** Returns the answer of an agent whose secret is not the enrolled one. */

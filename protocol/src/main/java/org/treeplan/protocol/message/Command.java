@@ -92,6 +92,8 @@ public sealed interface Command extends Request {
 
   record Format3Deadlines(long run) implements Format3 {}
 
+  record Format3Claim(long run, int previousEpoch, int agent, long nonce) implements Format3 {}
+
   record Format3Joins(long run, int epoch, JoinBatch batch) implements Format3 {}
 
   record Format3Start(long run, int epoch) implements Format3 {}

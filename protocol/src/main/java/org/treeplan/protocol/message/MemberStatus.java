@@ -8,7 +8,7 @@ public enum MemberStatus {
   /** It has plans that the run does not count yet: its first ones, or a revision. */
   READY,
   /** It has sent a join or a revision, which its relay keeps until joins are opened. */
-  JOINING,
+  JOIN_SENT,
   /** It is counted at one of its latest plans. */
   ACTIVE,
   /** It is counted at a plan set that it no longer has. */

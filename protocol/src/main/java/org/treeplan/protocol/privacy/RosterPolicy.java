@@ -1,5 +1,6 @@
 package org.treeplan.protocol.privacy;
 
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.topology.RoleDraw;
@@ -43,6 +44,11 @@ public record RosterPolicy(RosterIndex roster, TreeSettings settings) {
 
   /** Throws {@link RefusedException} if no run can have this roster and these settings. */
   public void validate() {
+    if (roster.getSize() > Aggregate.MAX_AGENT_COUNT) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "agent count is " + roster.getSize() + ", expected at most " + Aggregate.MAX_AGENT_COUNT);
+    }
     Topology.computeCohortCount(roster.getSize(), settings);
     int requiredHostCount = Math.max(MIN_HOST_COUNT, getHolderCount());
     if (countRoleHosts() < requiredHostCount) {

@@ -21,9 +21,9 @@ import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.protocol.tree.Collector;
-import org.treeplan.protocol.wire.Codec;
 
 /**
  * The root's working total, the controller that improves it, and the rounds that follow from both.

@@ -312,6 +312,7 @@ class LedgerStateTest {
   /** Creates a round in which agent 2 has a new token. */
   private Command.CommitRound createCommit(int epoch, long id, long baseId, long[] total) {
     joinAgents(id - 1, 2, 3);
+
     return new Command.CommitRound(
         run, epoch, id, baseId, createContent(total, 0), 1, Optional.empty(), new byte[0]);
   }

@@ -15,7 +15,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.wire.Codec;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * A machine that runs the real {@link ReplicaNode} on its own {@link LedgerState}, which lags
