@@ -72,6 +72,9 @@ final class StatusPrinter {
               .formatted(
                   tree.cohortCount(), tree.failedCohortCount(), tree.rootAgentId(), tree.epoch()));
     }
+    if (!tree.faultyAgentIds().isEmpty()) {
+      printRow("Faulty devices", String.join(", ", tree.faultyAgentIds()));
+    }
     if (run.latestRound() != null) {
       printRow("Round", run.latestRound() + (tree.converged() ? ", converged" : ""));
       printRow(

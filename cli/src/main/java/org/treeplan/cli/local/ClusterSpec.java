@@ -29,9 +29,13 @@ public record ClusterSpec(
   }
 
   public ClusterSpec withDayCount(int count) {
+    return withDays(day.date(), count);
+  }
+
+  public ClusterSpec withDays(LocalDate firstDate, int count) {
     return new ClusterSpec(
         plans,
-        day,
+        new DeliveryDay(firstDate, day.timeZone(), day.slotSeconds()),
         count,
         hostCount,
         replicaCount,

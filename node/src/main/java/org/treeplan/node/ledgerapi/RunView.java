@@ -52,6 +52,7 @@ public record RunView(
    * @param rootAgentId null before the first report
    * @param offlineCount joined agents whose reply was missing from the last reported iteration
    * @param maskedJoinerCount joiners whose sum stays masked until there are {@code min_movers}
+   * @param faultyAgentIds devices that are excluded because their messages failed a check
    */
   public record Tree(
       int epoch,
@@ -64,7 +65,8 @@ public record RunView(
       int maskedJoinerCount,
       long latencyMicros,
       int iterationCount,
-      boolean converged) {}
+      boolean converged,
+      List<String> faultyAgentIds) {}
 
   @JsonIgnore
   public boolean isFinal() {

@@ -94,9 +94,7 @@ final class RunViews {
     return new RunView.Tree(
         run.epoch(),
         health.rootAgent() < 0 ? null : registry.getAgent(health.rootAgent()).id(),
-        Arrays.stream(health.rootChildAgents())
-            .mapToObj(agent -> registry.getAgent(agent).id())
-            .toList(),
+        listAgentIds(health.rootChildAgents(), registry),
         health.cohortCount(),
         health.failedCohortCount(),
         health.replyCount(),
@@ -104,7 +102,12 @@ final class RunViews {
         health.maskedJoinerCount(),
         health.latencyMicros(),
         health.iterationCount(),
-        health.converged());
+        health.converged(),
+        listAgentIds(health.faultyAgents(), registry));
+  }
+
+  private static List<String> listAgentIds(int[] agentNumbers, Registry registry) {
+    return Arrays.stream(agentNumbers).mapToObj(agent -> registry.getAgent(agent).id()).toList();
   }
 
   private static @Nullable Double computeGap(

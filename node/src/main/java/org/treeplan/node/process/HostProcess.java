@@ -61,6 +61,7 @@ public final class HostProcess {
         host.getCredentials(),
         api,
         host.getTransport(),
+        host.getDrops(),
         routes -> {
           if (settings.enablesFaultInjection()) {
             FaultRoutes faultRoutes = new FaultRoutes(routes, this::isHostToken);

@@ -3,7 +3,6 @@ package org.treeplan.node.process;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
@@ -16,7 +15,7 @@ import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.storage.DirectoryLock;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.EventLoopScheduler;
-import org.treeplan.node.transport.RegistryDirectory;
+import org.treeplan.node.transport.HostDirectory;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.protocol.authority.DropCounter;
@@ -36,6 +35,7 @@ public final class HostRuntime {
 
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
   private final AgentTrafficMeter trafficMeter = new AgentTrafficMeter();
+  private final DropCounter drops = new DropCounter();
   private final NodeProcess process;
   private final HostConfig config;
   private final Credentials credentials;
@@ -69,8 +69,8 @@ public final class HostRuntime {
                 Codec.of(Message.class),
                 credentials,
                 scheduler,
-                new RegistryDirectory(config.cluster(), host -> Optional.empty()),
-                TransportSettings.createForHost(),
+                new HostDirectory(config.cluster()),
+                TransportSettings.createDefault(),
                 linkFaults));
     HostEnvironment environment =
         new HostEnvironment(
@@ -80,7 +80,7 @@ public final class HostRuntime {
             NativeCryptography.create(credentials.authority().getPublicKey()),
             store,
             agentFaults,
-            new DropCounter());
+            drops);
     node =
         new HostNode(
             environment,
@@ -136,5 +136,9 @@ public final class HostRuntime {
 
   public Transport<Message> getTransport() {
     return transport;
+  }
+
+  public DropCounter getDrops() {
+    return drops;
   }
 }

@@ -38,6 +38,7 @@ public final class LedgerProcess {
 
   private final InstantSource clock = InstantSource.system();
   private final LinkFaultInjector linkFaults = new LinkFaultInjector();
+  private final DropCounter drops = new DropCounter();
   private final ProcessSettings settings;
   private final LedgerConfig config;
   private final Credentials credentials;
@@ -71,9 +72,7 @@ public final class LedgerProcess {
     Ledger ledger = new Ledger(log, state);
 
     EventLoopScheduler scheduler = new EventLoopScheduler();
-    PeerDirectory directory =
-        new RegistryDirectory(
-            config.cluster(), host -> state.readRegistry(registry -> registry.findHost(host)));
+    PeerDirectory directory = new RegistryDirectory(config.cluster(), state);
     Transport<Message> transport =
         process.addService(
             new Transport<>(
@@ -81,17 +80,12 @@ public final class LedgerProcess {
                 credentials,
                 scheduler,
                 directory,
-                TransportSettings.createForReplica(),
+                TransportSettings.createForGateway(),
                 linkFaults));
     ReplicaNode node =
         new ReplicaNode(
             new ReplicaEnvironment(
-                ledger,
-                authority.toLedgerKey(),
-                scheduler,
-                transport,
-                clock::millis,
-                new DropCounter()));
+                ledger, authority.toLedgerKey(), scheduler, transport, clock::millis, drops));
     ClusterConfig.Replica replica = config.getReplica();
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
@@ -113,6 +107,7 @@ public final class LedgerProcess {
         credentials,
         api,
         transport,
+        drops,
         routes -> {
           if (settings.enablesFaultInjection()) {
             new FaultRoutes(routes, this::isOperatorToken).registerLinkRoute(linkFaults);

@@ -1,12 +1,14 @@
 package org.treeplan.node.process;
 
 import io.javalin.config.RoutesConfig;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,6 +21,8 @@ import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
 import org.treeplan.node.transport.Transport;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
 
 /** A running host or ledger replica: the services that it has started, closed in reverse order. */
 public final class NodeProcess implements AutoCloseable {
@@ -88,12 +92,16 @@ public final class NodeProcess implements AutoCloseable {
     termination.complete(Optional.of(failure));
   }
 
-  /** Serves {@code api} together with {@code extraRoutes} and the metrics of {@code transport}. */
+  /**
+   * Serves {@code api} together with {@code extraRoutes} and the metrics of {@code transport} and
+   * {@code drops}.
+   */
   void startHttpServer(
       InetSocketAddress address,
       Credentials credentials,
       HttpApi api,
       Transport<?> transport,
+      DropCounter drops,
       Consumer<RoutesConfig> extraRoutes) {
     HttpApi extendedApi =
         new HttpApi() {
@@ -122,6 +130,15 @@ public final class NodeProcess implements AutoCloseable {
           public void registerMetrics(MeterRegistry registry) {
             api.registerMetrics(registry);
             transport.registerMetrics(registry);
+            for (DropReason reason : DropReason.values()) {
+              FunctionCounter.builder(
+                      "treeplan.protocol.dropped.messages",
+                      drops,
+                      counter -> counter.getCount(reason))
+                  .description("Messages that the protocol dropped or refused")
+                  .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+                  .register(registry);
+            }
           }
         };
     addService(

@@ -12,10 +12,11 @@ import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.security.auth.x500.X500Principal;
+import org.treeplan.protocol.runtime.Peers;
 
 /** The key type of cluster certificates, and how their subject encodes a peer number. */
 public final class Certificates {
-  public static final IntPredicate REPLICAS = peer -> peer < 0;
+  public static final IntPredicate REPLICAS = Peers::isReplica;
   public static final IntPredicate ANY_PEER = peer -> true;
 
   private static final String SUBJECT_PREFIX = "CN=Treeplan peer ";

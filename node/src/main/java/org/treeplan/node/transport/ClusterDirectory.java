@@ -1,6 +1,5 @@
 package org.treeplan.node.transport;
 
-import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.protocol.registry.HostRecord;
 
-/** Finds replicas in the configuration and hosts in the ledger's registry. */
+/** Finds the replicas in the configuration. Subclasses decide on the other peers. */
 public abstract class ClusterDirectory implements PeerDirectory {
   private final Map<Integer, Endpoint> replicaAddresses = new LinkedHashMap<>();
   private final List<Integer> replicas;
@@ -24,9 +23,9 @@ public abstract class ClusterDirectory implements PeerDirectory {
     replicas = List.copyOf(replicaAddresses.keySet());
   }
 
-  abstract CompletableFuture<Optional<HostRecord>> findHost(int host);
-
-  abstract CompletableFuture<Boolean> isHostAuthorized(int host, byte[] publicKey);
+  /** Implements {@link #authorizePeer} for a peer that is not a replica of this cluster. */
+  abstract CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(
+      int peer, String keyFingerprint);
 
   @Override
   public final List<Integer> getReplicas() {
@@ -34,26 +33,21 @@ public abstract class ClusterDirectory implements PeerDirectory {
   }
 
   @Override
-  public final CompletableFuture<Optional<InetSocketAddress>> findAddress(int peer) {
-    CompletableFuture<Optional<Endpoint>> lookup =
-        Certificates.REPLICAS.test(peer)
-            ? CompletableFuture.completedFuture(Optional.ofNullable(replicaAddresses.get(peer)))
-            : findHost(peer)
-                .thenApply(host -> host.flatMap(HostRecord::address).map(Endpoint::parse));
-    return lookup.thenApply(
-        result ->
-            result.map(
-                address -> InetSocketAddress.createUnresolved(address.host(), address.port())));
+  public Optional<Endpoint> findAddress(int peer) {
+    return Optional.ofNullable(replicaAddresses.get(peer));
   }
 
   @Override
-  public final CompletableFuture<Boolean> isAuthorized(int peer, byte[] publicKey) {
-    return Certificates.REPLICAS.test(peer)
-        ? CompletableFuture.completedFuture(replicaAddresses.containsKey(peer))
-        : isHostAuthorized(peer, publicKey);
+  public final CompletableFuture<Optional<PeerKind>> authorizePeer(
+      int peer, String keyFingerprint) {
+    return replicaAddresses.containsKey(peer)
+        ? CompletableFuture.completedFuture(Optional.of(PeerKind.OPERATOR))
+        : authorizeOtherPeer(peer, keyFingerprint);
   }
 
-  static boolean acceptsKey(Optional<HostRecord> host, byte[] publicKey) {
-    return host.isPresent() && host.get().acceptsKey(publicKey);
+  static Optional<PeerKind> authorizeHost(
+      Optional<HostRecord> host, String keyFingerprint, int firstEnrolledHost) {
+    return host.filter(entry -> entry.keyFingerprint().equals(Optional.of(keyFingerprint)))
+        .map(entry -> entry.number() < firstEnrolledHost ? PeerKind.OPERATOR : PeerKind.HOME);
   }
 }

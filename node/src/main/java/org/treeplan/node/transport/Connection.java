@@ -5,11 +5,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
@@ -17,6 +19,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.tls.Certificates;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.runtime.Peers;
 
 /**
  * One TLS connection. After the TLS handshake each side checks the other in its {@link
@@ -29,9 +33,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_SILENT_INTERVALS = 3;
 
-  /** Six hours at the default interval. Each run has other peers, so connections must expire. */
-  private static final int MAX_IDLE_INTERVALS = 4320;
-
   private final TransportContext context;
   private final Channel channel;
   private final IntFunction<RemoteLink> links;
@@ -40,7 +41,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final ReadRateLimiter rateLimiter;
 
   private int peer;
-  private byte[] publicKey = {};
+  private String keyFingerprint = "";
+
+  /** An unauthorized peer has the stricter limits. */
+  private PeerKind kind = PeerKind.HOME;
+
+  /** The {@link PeerDirectory#getKeyVersion} of the last lookup of the peer's key. */
+  private long keyVersion;
+
+  private boolean hasLookupFailed;
   private boolean isHelloSent;
   private boolean isHelloReceived;
   private boolean isOutputShutDown;
@@ -61,7 +70,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     this.links = links;
     this.dialedPeer = dialedPeer;
     rateLimiter = new ReadRateLimiter(context, channel.config());
-    reader = new FrameReader(context.inputBudget(), this);
+    reader = new FrameReader(() -> context.getInputBudget(kind), this);
   }
 
   boolean isOutbound() {
@@ -83,12 +92,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Writes and releases {@code frames}. */
   void writeFrames(ByteBuf frames) {
-    if (frames.readableBytes() > Frames.HEADER_BYTES) {
-      idleIntervalCount = 0;
-    }
+    idleIntervalCount = 0;
     context.metrics().sentBytes += frames.readableBytes();
     // A follower may apply a revocation only at the read barrier of the query that it now answers.
-    long delayNanos = isPeerRevoked() ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
+    reauthorizeIfStale();
+    long delayNanos = isClosed ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
     if (delayNanos == 0) {
       channel.writeAndFlush(frames);
     } else if (delayNanos == LinkFaults.DROP) {
@@ -112,22 +120,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Called once per keepalive interval. */
   void checkLiveness() {
-    if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
+    int intervalCount =
+        hasOpened() && (Peers.isHost(peer) || Peers.isHost(context.localPeer()))
+            ? TransportSettings.HOST_INTERVAL_FACTOR
+            : 1;
+    if (++silentIntervalCount > MAX_SILENT_INTERVALS * intervalCount) {
       context.metrics().silentConnections++;
       close();
     } else if (hasOpened() && !isOutputShutDown) {
-      if (++idleIntervalCount > MAX_IDLE_INTERVALS) {
-        sendGoAway();
-      } else {
-        // On one core, 1,000 keepalives in one loop turn would block the agents for too long.
+      if (++idleIntervalCount >= intervalCount) {
+        // Thousands of keepalives in one loop turn would delay a poll.
         context
             .scheduler()
             .schedule(
                 ThreadLocalRandom.current()
                     .nextLong(context.settings().keepaliveInterval().toNanos()),
                 this::sendKeepalive);
+      }
+      if (hasLookupFailed) {
         checkAuthorization();
       }
+      reauthorizeIfStale();
+    }
+  }
+
+  /** Checks the peer's key again if a key has been revoked since the last check. */
+  void reauthorizeIfStale() {
+    if (isHelloSent && !isClosed && keyVersion != context.directory().getKeyVersion()) {
+      checkAuthorization();
     }
   }
 
@@ -144,7 +164,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
                   .getSession()
                   .getPeerCertificates()[0];
       peer = Certificates.getPeer(certificate);
-      publicKey = certificate.getPublicKey().getEncoded();
+      keyFingerprint = Fingerprints.hashBytes(certificate.getPublicKey().getEncoded());
       if (dialedPeer.orElse(peer) == peer) {
         checkAuthorization();
       } else {
@@ -155,16 +175,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf input) {
-    if (isPeerRevoked()) {
-      onAuthorizationResult(false);
-    }
+    reauthorizeIfStale();
     if (!isClosed) {
       int byteCount = input.readableBytes();
       silentIntervalCount = 0;
       lastInputNanos = System.nanoTime();
       context.metrics().receivedBytes += byteCount;
       reader.readFrames(input);
-      rateLimiter.recordRead(byteCount, lastInputNanos);
+      rateLimiter.recordRead(
+          byteCount, lastInputNanos, context.settings().getLimits(kind).framesPerSecond());
     }
   }
 
@@ -181,7 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       context
           .log()
           .logWarning(
-              "Peer {} did not admit this node; if this persists, this node's key is revoked or not enrolled",
+              "Peer {} did not admit this node; if this persists, this node's key is revoked or not enrolled, or the peer is full",
               peer);
     }
     close();
@@ -217,17 +236,23 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void onMessageHeader() {
+  public void onMessageHeader(int length) {
     if (!hasOpened()) {
       throw new CorruptedFrameException("received a message before the HELLO exchange");
     }
-    idleIntervalCount = 0;
+    int maxLength = context.settings().getLimits(kind).maxMessageBytes();
+    if (length > maxLength) {
+      throw new TooLongFrameException(
+          "message length " + length + " exceeds " + maxLength + " bytes");
+    }
     rateLimiter.recordFrame();
   }
 
   @Override
   public void onMessage(ByteBuffer body) {
-    context.receiver().receive(peer, body);
+    if (!isClosed) {
+      context.receiver().receive(peer, body);
+    }
   }
 
   @Override
@@ -239,7 +264,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             "Dropped a message of {} bytes from peer {}: the input buffer has {} bytes free; raise -Xmx",
             length,
             peer,
-            context.inputBudget().getFreeBytes());
+            context.getInputBudget(kind).getFreeBytes());
   }
 
   /** Frames under an injected delay count as in flight, so the close must not overtake them. */
@@ -259,22 +284,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  private boolean isPeerRevoked() {
-    return isHelloSent && context.directory().isRevokedLocally(peer, publicKey);
-  }
-
   private void checkAuthorization() {
+    keyVersion = context.directory().getKeyVersion();
+    hasLookupFailed = false;
     context
         .directory()
-        .isAuthorized(peer, publicKey)
-        .thenAcceptAsync(this::onAuthorizationResult, context.scheduler());
+        .authorizePeer(peer, keyFingerprint)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                onAuthorizationResult(result);
+              } else if (isHelloSent) {
+                hasLookupFailed = true;
+              } else {
+                refusePeer("the ledger did not confirm the key of peer " + peer);
+              }
+            });
   }
 
-  private void onAuthorizationResult(boolean isAuthorized) {
-    if (!isAuthorized) {
+  private void onAuthorizationResult(Optional<PeerKind> result) {
+    if (result.isEmpty()) {
       refusePeer(
           "peer " + peer + " is not enrolled, its key is revoked, or the ledger is still starting");
+    } else if (!isHelloSent
+        && Peers.isHost(peer)
+        && context.metrics().connectedHosts >= context.settings().maxHostCount()) {
+      refusePeer(
+          "this process has its maximum of "
+              + context.settings().maxHostCount()
+              + " hosts; raise its file descriptor limit or add a gateway");
     } else if (!isHelloSent && !isClosed && channel.isActive()) {
+      kind = result.get();
+      if (Peers.isHost(peer)) {
+        context.metrics().connectedHosts++;
+        channel.closeFuture().addListener(closed -> context.metrics().connectedHosts--);
+      }
       isHelloSent = true;
       writeControlFrame(Frames.HELLO);
       openIfReady();
@@ -282,7 +326,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void openIfReady() {
-    if (hasOpened()) {
+    if (hasOpened() && !isClosed) {
       openedNanos = System.nanoTime();
       context.metrics().openedConnections++;
       links.apply(peer).addConnection(this);

@@ -22,12 +22,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
+import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
 
@@ -44,10 +46,16 @@ final class Connector {
   private static final Executor RESOLVER =
       Executors.newFixedThreadPool(4, new DefaultThreadFactory("treeplan-resolver", true));
 
+  /** Signs and verifies for inbound handshakes, so that a burst of them does not stall the loop. */
+  private static final Executor HANDSHAKE_EXECUTOR =
+      Executors.newFixedThreadPool(
+          Runtime.getRuntime().availableProcessors(),
+          new DefaultThreadFactory("treeplan-handshake", true));
+
   private final TransportContext context;
   private final IntFunction<RemoteLink> links;
   private final SslContext clientTls;
-  private final SslContext serverTls;
+  private final Credentials credentials;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private int inboundHandshakeCount;
 
@@ -60,11 +68,7 @@ final class Connector {
             SslContextBuilder.forClient()
                 .keyManager(credentials.privateKey(), credentials.certificate()),
             credentials);
-    serverTls =
-        buildTlsContext(
-            SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate())
-                .clientAuth(ClientAuth.REQUIRE),
-            credentials);
+    this.credentials = credentials;
   }
 
   /** Returns a live view that includes connections in their handshake. */
@@ -73,13 +77,18 @@ final class Connector {
   }
 
   InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    SslContext serverTls =
+        buildTlsContext(
+            SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate())
+                .clientAuth(ClientAuth.REQUIRE),
+            credentials);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(context.scheduler().getEventLoop())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(this::initializeInbound))
+            .childHandler(createInitializer(channel -> initializeInbound(channel, serverTls)))
             .bind(resolveAddress(address))
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -91,24 +100,21 @@ final class Connector {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Ends in a call to {@code link.addConnection} or to {@code link.onDialFailed}. */
-  void dialPeer(RemoteLink link) {
-    context
-        .directory()
-        .findAddress(link.getPeer())
-        .thenApplyAsync(address -> address.map(Connector::resolveAddress), RESOLVER)
+  /** Ends in a call to {@link RemoteLink#addConnection} or to {@link Dial#reportFailure}. */
+  void dialPeer(Dial dial, Endpoint endpoint) {
+    CompletableFuture.supplyAsync(endpoint::toSocketAddress, RESOLVER)
         .whenCompleteAsync(
             (address, failure) -> {
-              if (failure != null || address.isEmpty() || address.get().isUnresolved()) {
-                link.onDialFailed();
+              if (failure != null || address.isUnresolved()) {
+                dial.reportFailure(Dial.Failure.UNREACHABLE);
               } else {
-                connectChannel(link, address.get());
+                connectChannel(dial, address);
               }
             },
             context.scheduler());
   }
 
-  private void connectChannel(RemoteLink link, InetSocketAddress address) {
+  private void connectChannel(Dial dial, InetSocketAddress address) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(context.scheduler().getEventLoop())
@@ -116,41 +122,40 @@ final class Connector {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(address);
+    dial.setChannel(connecting.channel());
     // TLS is added after the TCP handshake, so dialing a stopped peer allocates no TLS engine.
     connecting.addListener(
         result -> {
-          if (context.scheduler().isClosed()) {
-            connecting.channel().close();
-          } else if (result.isSuccess()) {
-            initializeOutbound(connecting.channel(), link);
+          if (result.isSuccess()) {
+            initializeOutbound(connecting.channel(), dial);
           } else {
-            link.onDialFailed();
+            dial.reportFailure(Dial.Failure.UNREACHABLE);
           }
         });
   }
 
-  private void initializeOutbound(Channel channel, RemoteLink link) {
+  private void initializeOutbound(Channel channel, Dial dial) {
     Connection connection =
         addConnection(
-            channel, clientTls.newHandler(channel.alloc()), OptionalInt.of(link.getPeer()));
+            channel, clientTls.newHandler(channel.alloc()), OptionalInt.of(dial.getPeer()));
     channel
         .closeFuture()
         .addListener(
             closed -> {
               if (!connection.hasOpened()) {
                 connection.close();
-                link.onDialFailed();
+                dial.reportFailure(Dial.Failure.REJECTED);
               }
             });
   }
 
-  private void initializeInbound(Channel channel) {
+  private void initializeInbound(Channel channel, SslContext serverTls) {
     if (inboundHandshakeCount >= MAX_INBOUND_HANDSHAKES) {
       context.metrics().refusedConnections++;
       channel.close();
       return;
     }
-    SslHandler tls = serverTls.newHandler(channel.alloc());
+    SslHandler tls = serverTls.newHandler(channel.alloc(), HANDSHAKE_EXECUTOR);
     inboundHandshakeCount++;
     tls.handshakeFuture().addListener(completed -> inboundHandshakeCount--);
     addConnection(channel, tls, OptionalInt.empty());

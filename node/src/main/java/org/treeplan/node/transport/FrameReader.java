@@ -1,8 +1,8 @@
 package org.treeplan.node.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.TooLongFrameException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into {@link Frames}. Only a frame that spans input buffers is copied. */
@@ -12,7 +12,7 @@ final class FrameReader {
     void onControlFrame(int header);
 
     /** Called before the body is buffered; throws to refuse the stream. */
-    void onMessageHeader();
+    void onMessageHeader(int length);
 
     /** {@code body} is valid only during the call. */
     void onMessage(ByteBuffer body);
@@ -23,7 +23,7 @@ final class FrameReader {
   /** Messages up to this length are buffered even when large ones have exhausted the budget. */
   private static final int SMALL_MESSAGE_BYTES = 16 << 10;
 
-  private final ByteBudget budget;
+  private final Supplier<ByteBudget> budget;
   private final Listener listener;
   private int header;
   private int headerByteCount;
@@ -32,7 +32,8 @@ final class FrameReader {
   /** Null between frames, and while a body is being skipped. */
   private @Nullable ByteBuf partialBody;
 
-  FrameReader(ByteBudget budget, Listener listener) {
+  /** The result of {@code budget} must not change after the first message header. */
+  FrameReader(Supplier<ByteBudget> budget, Listener listener) {
     this.budget = budget;
     this.listener = listener;
   }
@@ -56,7 +57,7 @@ final class FrameReader {
 
   void releaseBuffer() {
     if (partialBody != null) {
-      budget.release(partialBody.maxCapacity());
+      budget.get().release(partialBody.maxCapacity());
       partialBody.release();
       partialBody = null;
     }
@@ -67,20 +68,17 @@ final class FrameReader {
       listener.onControlFrame(length);
       return;
     }
-    if (length > Frames.MAX_MESSAGE_BYTES) {
-      throw new TooLongFrameException(
-          "message length " + length + " exceeds " + Frames.MAX_MESSAGE_BYTES + " bytes");
-    }
-    listener.onMessageHeader();
+
+    listener.onMessageHeader(length);
     if (input.isReadable(length)) {
       listener.onMessage(input.internalNioBuffer(input.readerIndex(), length).slice());
       input.skipBytes(length);
       return;
     }
     missingBodyBytes = length;
-    if (length <= Math.max(SMALL_MESSAGE_BYTES, budget.getFreeBytes())) {
+    if (length <= Math.max(SMALL_MESSAGE_BYTES, budget.get().getFreeBytes())) {
       partialBody = input.alloc().ioBuffer(length, length);
-      budget.reserve(length);
+      budget.get().reserve(length);
     } else {
       listener.onMessageSkipped(length);
     }

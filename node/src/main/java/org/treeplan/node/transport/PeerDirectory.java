@@ -1,26 +1,27 @@
 package org.treeplan.node.transport;
 
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.treeplan.node.config.Endpoint;
 
-/** Addresses and certificate status of peers. Called on the event loop; futures never fail. */
+/** Addresses and key status of peers. Called on the event loop. */
 public interface PeerDirectory {
   /** Returns the peer numbers of the ledger replicas. */
   List<Integer> getReplicas();
 
-  /** Completes with the possibly unresolved address of {@code peer}, if it can be dialed. */
-  CompletableFuture<Optional<InetSocketAddress>> findAddress(int peer);
-
-  /** Completes with false if {@code peer} is removed or its X.509-encoded TLS key is revoked. */
-  CompletableFuture<Boolean> isAuthorized(int peer, byte[] publicKey);
+  /** Returns the address of {@code peer}, if this node dials it. */
+  Optional<Endpoint> findAddress(int peer);
 
   /**
-   * Returns whether local state shows the key as revoked. Called for each read and write, so it
-   * must be fast.
+   * Completes, on the event loop, with the kind of {@code peer}, or with none if its TLS key is not
+   * valid here. Fails if that is unknown for now.
    */
-  default boolean isRevokedLocally(int peer, byte[] publicKey) {
-    return false;
-  }
+  CompletableFuture<Optional<PeerKind>> authorizePeer(int peer, String keyFingerprint);
+
+  /**
+   * Returns a value that changes whenever an authorized key may have become invalid. Called for
+   * each read and write, so it must be fast.
+   */
+  long getKeyVersion();
 }

@@ -25,14 +25,14 @@ final class ReadRateLimiter {
     frameCount++;
   }
 
-  void recordRead(int readByteCount, long nowNanos) {
+  void recordRead(int readByteCount, long nowNanos, int framesPerSecond) {
     byteCount += readByteCount;
     long remainingNanos = windowEndNanos - nowNanos;
     if (remainingNanos <= 0) {
       windowEndNanos = nowNanos + WINDOW_NANOS;
       frameCount = 0;
       byteCount = 0;
-    } else if (frameCount + byteCount / BYTES_PER_FRAME > context.settings().framesPerSecond()
+    } else if (frameCount + byteCount / BYTES_PER_FRAME > framesPerSecond
         && channelConfig.isAutoRead()) {
       context.metrics().readPauses++;
       channelConfig.setAutoRead(false);

@@ -2,32 +2,29 @@ package org.treeplan.node.transport;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.tls.Certificates;
-import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.ledger.LedgerState;
 
 /** The directory of a replica, which reads its own copy of the registry. */
 public final class RegistryDirectory extends ClusterDirectory {
-  private final IntFunction<Optional<HostRecord>> registry;
+  private final LedgerState state;
 
-  public RegistryDirectory(ClusterConfig cluster, IntFunction<Optional<HostRecord>> registry) {
+  public RegistryDirectory(ClusterConfig cluster, LedgerState state) {
     super(cluster);
-    this.registry = registry;
+    this.state = state;
   }
 
   @Override
-  public boolean isRevokedLocally(int peer, byte[] publicKey) {
-    return !Certificates.REPLICAS.test(peer) && !acceptsKey(registry.apply(peer), publicKey);
+  public long getKeyVersion() {
+    return state.getRevocationCount();
   }
 
   @Override
-  CompletableFuture<Optional<HostRecord>> findHost(int host) {
-    return CompletableFuture.completedFuture(registry.apply(host));
-  }
-
-  @Override
-  CompletableFuture<Boolean> isHostAuthorized(int host, byte[] publicKey) {
-    return CompletableFuture.completedFuture(acceptsKey(registry.apply(host), publicKey));
+  CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
+    return CompletableFuture.completedFuture(
+        authorizeHost(
+            state.readRegistry(registry -> registry.findHost(peer)),
+            keyFingerprint,
+            state.getFirstEnrolledHost()));
   }
 }

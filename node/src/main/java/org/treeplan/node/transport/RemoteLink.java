@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.wire.WireWriter;
 
 /**
@@ -14,6 +15,13 @@ final class RemoteLink extends Link {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A rejected attempt costs the gateway a handshake, and thousands of hosts may be making them.
+   */
+  private static final long MIN_HOST_REJECTION_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MAX_HOST_REJECTION_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final int peer;
   private final Connector connector;
   private final Runnable onDisconnected;
@@ -22,8 +30,8 @@ final class RemoteLink extends Link {
   /** The older connection, in the opposite direction, after both sides have dialed. */
   private @Nullable Connection standby;
 
-  /** True from the address lookup until the dial succeeds or its backoff ends. */
-  private boolean isDialing;
+  private @Nullable Dial dial;
+  private boolean isBackingOff;
 
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
@@ -38,8 +46,12 @@ final class RemoteLink extends Link {
     return peer;
   }
 
+  /** The link to a peer with an address is kept for its backoff. */
   boolean isUnused() {
-    return active == null && !isDialing && queue.getBatchCount() == 0;
+    return active == null
+        && dial == null
+        && queue.getBatchCount() == 0
+        && context.directory().findAddress(peer).isEmpty();
   }
 
   @Override
@@ -52,15 +64,21 @@ final class RemoteLink extends Link {
   void flushQueue() {
     queue.dropStaleBatches();
     writeBatches(0);
-    if (active == null && !isDialing && queue.getBatchCount() > 0) {
-      isDialing = true;
-      connector.dialPeer(this);
+    if (active == null && dial == null && !isBackingOff && queue.getBatchCount() > 0) {
+      context
+          .directory()
+          .findAddress(peer)
+          .ifPresent(
+              address -> {
+                dial = new Dial(peer, this::onDialFailed);
+                connector.dialPeer(dial, address);
+              });
     }
   }
 
   void addConnection(Connection connection) {
     if (connection.isOutbound()) {
-      isDialing = false;
+      dial = null;
     }
     backoffNanos = MIN_BACKOFF_NANOS;
     // A peer dials again only after it has lost its previous connection, as in a restart.
@@ -87,6 +105,10 @@ final class RemoteLink extends Link {
 
   void disconnect() {
     queue.clear();
+    if (dial != null) {
+      dial.cancel();
+      dial = null;
+    }
     while (active != null) {
       active.close();
     }
@@ -103,16 +125,23 @@ final class RemoteLink extends Link {
             });
   }
 
-  void onDialFailed() {
+  private void onDialFailed(Dial.Failure failure) {
+    dial = null;
+    isBackingOff = true;
     reportDisconnection();
+    backoffNanos =
+        failure == Dial.Failure.REJECTED && Peers.isHost(context.localPeer())
+            ? Math.min(
+                MAX_HOST_REJECTION_BACKOFF_NANOS,
+                Math.max(MIN_HOST_REJECTION_BACKOFF_NANOS, 2 * backoffNanos))
+            : Math.min(MAX_BACKOFF_NANOS, backoffNanos * 5 / 4);
     long delayNanos = ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos);
-    backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 5 / 4);
     context
         .scheduler()
         .schedule(
             delayNanos,
             () -> {
-              isDialing = false;
+              isBackingOff = false;
               flushQueue();
             });
   }

@@ -66,6 +66,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             new ThrottledLog(LOG),
             new ByteBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
+            new ByteBudget(settings.bufferBytes()),
             this::deliverMessage);
     connector = new Connector(context, credentials, this::getLink);
     localLink = new LocalLink(context);
@@ -101,13 +102,21 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     Optional.ofNullable(links.get(peer)).ifPresent(RemoteLink::disconnect);
   }
 
+  /**
+   * Checks the keys of all connected peers, if the directory's key version has changed. Call it on
+   * the loop.
+   */
+  public void reauthorizePeers() {
+    connector.getConnections().forEach(Connection::reauthorizeIfStale);
+  }
+
   /** Sets the receiver and starts keepalives. Call it once, before sending or listening. */
   public void start(Receiver<M> receiver) {
     this.receiver = receiver;
     context.scheduler().execute(this::maintainLinks);
   }
 
-  /** Accepts connections and returns the bound address. A host behind NAT does not call this. */
+  /** Accepts connections and returns the bound address. A host does not call this. */
   public InetSocketAddress listen(InetSocketAddress address) throws IOException {
     return connector.listen(address);
   }
@@ -146,7 +155,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             () -> {
               connector.getConnections().forEach(Connection::close);
               localLink.queue.clear();
-              links.values().forEach(link -> link.queue.clear());
+              links.values().forEach(RemoteLink::disconnect);
             });
   }
 
@@ -179,7 +188,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
         .schedule(context.settings().keepaliveInterval().toNanos(), this::maintainLinks);
     connector.getConnections().forEach(Connection::checkLiveness);
     for (RemoteLink link : List.copyOf(links.values())) {
-      link.queue.dropStaleBatches();
+      link.flushQueue();
       link.removeDuplicateConnection();
       if (link.isUnused()) {
         links.remove(link.getPeer());

@@ -11,6 +11,12 @@ record TransportContext(
     LinkFaults faults,
     TransportMetrics metrics,
     ThrottledLog log,
-    ByteBudget inputBudget,
+    ByteBudget homeInputBudget,
+    ByteBudget operatorInputBudget,
     ByteBudget outputBudget,
-    Transport.Receiver<ByteBuffer> receiver) {}
+    Transport.Receiver<ByteBuffer> receiver) {
+  /** Homes have their own budget, so that their incomplete frames cannot displace a replica's. */
+  ByteBudget getInputBudget(PeerKind kind) {
+    return kind == PeerKind.HOME ? homeInputBudget : operatorInputBudget;
+  }
+}

@@ -21,6 +21,7 @@ final class TransportMetrics {
   long refusedConnections;
   long silentConnections;
   long readPauses;
+  int connectedHosts;
 
   void registerCounters(MeterRegistry registry) {
     Map<String, ToDoubleFunction<TransportMetrics>> counters =
@@ -34,6 +35,7 @@ final class TransportMetrics {
             "refused.connections", metrics -> metrics.refusedConnections,
             "silent.connections", metrics -> metrics.silentConnections,
             "read.pauses", metrics -> metrics.readPauses);
+    registry.gauge(PREFIX + "hosts", this, metrics -> metrics.connectedHosts);
     counters.forEach(
         (name, value) -> FunctionCounter.builder(PREFIX + name, this, value).register(registry));
   }

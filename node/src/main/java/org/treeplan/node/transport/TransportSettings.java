@@ -1,25 +1,62 @@
 package org.treeplan.node.transport;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
  * The limits of a {@link Transport}.
  *
- * @param keepaliveInterval a connection is closed after three intervals without input
- * @param bufferBytes the bound on queued output, and separately on incomplete large input frames
- * @param framesPerSecond input rate of one connection above which reading pauses
+ * @param keepaliveInterval a connection is closed after three intervals without input. That of a
+ *     host has {@link #HOST_INTERVAL_FACTOR} times the interval
+ * @param bufferBytes the bound on queued output, and separately on the incomplete large input
+ *     frames of each {@link PeerKind}
+ * @param maxHostCount further hosts are refused
  */
-public record TransportSettings(Duration keepaliveInterval, long bufferBytes, int framesPerSecond) {
-  public static TransportSettings createForHost() {
-    return create(2_000_000);
-  }
+public record TransportSettings(
+    Duration keepaliveInterval,
+    long bufferBytes,
+    int maxHostCount,
+    InputLimits homeLimits,
+    InputLimits operatorLimits) {
+  /**
+   * A host probes its gateway when it needs to, and keepalives every 5 s would cost it 4 MB a day.
+   */
+  static final int HOST_INTERVAL_FACTOR = 12;
 
-  public static TransportSettings createForReplica() {
-    return create(2_000_000);
-  }
+  /**
+   * The limits on the input of one connection.
+   *
+   * @param maxMessageBytes a longer message closes the connection
+   * @param framesPerSecond the rate above which reading pauses
+   */
+  public record InputLimits(int maxMessageBytes, int framesPerSecond) {}
 
-  private static TransportSettings create(int framesPerSecond) {
+  public static TransportSettings createDefault() {
     long bufferBytes = Math.min(Runtime.getRuntime().maxMemory() / 4, 512L << 20);
-    return new TransportSettings(Duration.ofSeconds(5), bufferBytes, framesPerSecond);
+    return new TransportSettings(
+        Duration.ofSeconds(5),
+        bufferBytes,
+        Integer.MAX_VALUE,
+        new InputLimits(1 << 20, 1000),
+        new InputLimits(Frames.MAX_MESSAGE_BYTES, 2_000_000));
+  }
+
+  /** Leaves a quarter of the file descriptors to handshakes, storage, replication and HTTP. */
+  public static TransportSettings createForGateway() {
+    TransportSettings base = createDefault();
+    long descriptorLimit =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    return new TransportSettings(
+        base.keepaliveInterval,
+        base.bufferBytes,
+        (int) Math.min(Integer.MAX_VALUE, descriptorLimit / 4 * 3),
+        base.homeLimits,
+        base.operatorLimits);
+  }
+
+  InputLimits getLimits(PeerKind kind) {
+    return kind == PeerKind.HOME ? homeLimits : operatorLimits;
   }
 }

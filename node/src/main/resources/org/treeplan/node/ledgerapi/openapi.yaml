@@ -535,6 +535,10 @@ components:
         latency_micros: {type: integer, format: int64, description: Typical reply time of members.}
         iteration_count: {type: integer}
         converged: {type: boolean}
+        faulty_agent_ids:
+          type: array
+          items: {type: string}
+          description: Devices that are excluded because their messages failed a check.
     Replica:
       type: object
       properties:

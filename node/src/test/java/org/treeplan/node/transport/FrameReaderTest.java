@@ -31,7 +31,7 @@ class FrameReaderTest {
     ByteBudget budget = new ByteBudget(BUDGET_BYTES);
     FrameReader reader =
         new FrameReader(
-            budget,
+            () -> budget,
             new FrameReader.Listener() {
               @Override
               public void onControlFrame(int header) {
@@ -39,7 +39,7 @@ class FrameReaderTest {
               }
 
               @Override
-              public void onMessageHeader() {}
+              public void onMessageHeader(int length) {}
 
               @Override
               public void onMessage(ByteBuffer body) {

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Credentials;
@@ -33,7 +34,8 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
   final CertificateAuthority authority = CertificateAuthority.create();
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   final Set<Integer> revokedPeers = ConcurrentHashMap.newKeySet();
-  TransportSettings settings = TransportSettings.createForHost();
+  final Set<Integer> homes = ConcurrentHashMap.newKeySet();
+  TransportSettings settings = TransportSettings.createDefault();
   private final List<Peer> peers = new ArrayList<>();
 
   final class Peer {
@@ -110,13 +112,22 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Optional<InetSocketAddress>> findAddress(int peer) {
-    return CompletableFuture.completedFuture(Optional.ofNullable(addresses.get(peer)));
+  public Optional<Endpoint> findAddress(int peer) {
+    return Optional.ofNullable(addresses.get(peer))
+        .map(address -> Endpoint.createLoopback(address.getPort()));
   }
 
   @Override
-  public CompletableFuture<Boolean> isAuthorized(int peer, byte[] publicKey) {
-    return CompletableFuture.completedFuture(!revokedPeers.contains(peer));
+  public CompletableFuture<Optional<PeerKind>> authorizePeer(int peer, String keyFingerprint) {
+    return CompletableFuture.completedFuture(
+        revokedPeers.contains(peer)
+            ? Optional.empty()
+            : Optional.of(homes.contains(peer) ? PeerKind.HOME : PeerKind.OPERATOR));
+  }
+
+  @Override
+  public long getKeyVersion() {
+    return revokedPeers.size();
   }
 
   @Override

@@ -19,8 +19,7 @@ import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.TestNetwork.Peer;
 
 class TransportTest {
-  private static final TransportSettings SHORT_KEEPALIVE =
-      new TransportSettings(Duration.ofMillis(500), 1 << 20, 100_000);
+  private static final TransportSettings SHORT_KEEPALIVE = createSettings(500, 10, 100_000);
 
   private final TestNetwork network = new TestNetwork();
 
@@ -53,8 +52,15 @@ class TransportTest {
   @Test
   void deliversToAPeerThatStartsLater() throws Exception {
     Peer sender = network.startPeer(0);
+    network.startPeer(1).transport.close();
+    CompletableFuture<Integer> unreachablePeer = new CompletableFuture<>();
+    sender.transport.setDisconnectListener(unreachablePeer::complete);
     sender.sendPacket(1, 7);
-    network.startPeer(1).expectPacket(0, 7);
+    assertThat(unreachablePeer.get(TestNetwork.TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo(1);
+
+    Peer recipient = network.startDialOnlyPeer(network.issueCredentials(1));
+    recipient.transport.listen(network.addresses.get(1));
+    recipient.expectPacket(0, 7);
   }
 
   @Test
@@ -90,20 +96,74 @@ class TransportTest {
   @Test
   void closesASilentLinkAndReconnects() throws Exception {
     network.settings = SHORT_KEEPALIVE;
-    Peer sender = network.startPeer(0);
-    Peer recipient = network.startPeer(1);
-    sender.sendPacket(1, 1);
-    recipient.expectPacket(0, 1);
+    verifyReconnectionAfterSilence(-2);
+  }
 
-    sender.faults.replaceFaults(new LinkFaultInjector.Request(List.of(1), 0, null));
-    sender.sendPacket(1, 2);
+  @Test
+  void closesTheSilentLinkOfAHost() throws Exception {
+    network.settings = createSettings(100, 10, 100_000);
+    verifyReconnectionAfterSilence(0);
+  }
+
+  private void verifyReconnectionAfterSilence(int senderNumber) throws Exception {
+    Peer sender = network.startPeer(senderNumber);
+    Peer recipient = network.startPeer(-1);
+    sender.sendPacket(-1, 1);
+    recipient.expectPacket(senderNumber, 1);
+
+    sender.faults.replaceFaults(new LinkFaultInjector.Request(List.of(-1), 0, null));
+    sender.sendPacket(-1, 2);
     waitUntil(
         () ->
             recipient.getMetric("silent.connections") > 0 && sender.getMetric("connections") == 0);
 
     sender.faults.replaceFaults(new LinkFaultInjector.Request(null, 0, null));
-    sender.sendPacket(1, 3);
-    recipient.expectPacket(0, 3);
+    sender.sendPacket(-1, 3);
+    recipient.expectPacket(senderNumber, 3);
+  }
+
+  @Test
+  void refusesHostsButNotReplicasAtTheHostLimit() throws Exception {
+    network.settings = createSettings(5000, 1, 100_000);
+    Peer gateway = network.startPeer(-1);
+    Peer first = network.startDialOnlyPeer(network.issueCredentials(0));
+    first.sendPacket(-1, 1);
+    gateway.expectPacket(0, 1);
+
+    Peer second = network.startDialOnlyPeer(network.issueCredentials(1));
+    second.sendPacket(-1, 2);
+    waitUntil(() -> gateway.getMetric("refused.connections") > 0);
+    network.startPeer(-2).sendPacket(-1, 3);
+    gateway.expectPacket(-2, 3);
+
+    first.transport.close();
+    second.sendPacket(-1, 2);
+    gateway.expectPacket(1, 2);
+  }
+
+  @Test
+  void disconnectsAHomeThatExceedsItsMessageLimit() throws Exception {
+    network.homes.add(0);
+    Peer gateway = network.startPeer(-1);
+    Peer home = network.startDialOnlyPeer(network.issueCredentials(0));
+    byte[] payload = new byte[network.settings.homeLimits().maxMessageBytes()];
+    home.scheduler.execute(() -> home.transport.send(-1, new Packet(1, payload)));
+
+    waitUntil(() -> gateway.getMetric("refused.connections") > 0);
+    assertThat(gateway.deliveries).isEmpty();
+  }
+
+  @Test
+  void disconnectCancelsAPendingDial() throws Exception {
+    network.settings = createSettings(600_000, 10, 100_000);
+    Peer gateway = network.startPeer(-1);
+    gateway.faults.replaceFaults(new LinkFaultInjector.Request(List.of(0), 0, null));
+    Peer home = network.startDialOnlyPeer(network.issueCredentials(0));
+    home.sendPacket(-1, 1);
+    waitUntil(() -> gateway.getMetric("hosts") == 1);
+
+    home.scheduler.execute(() -> home.transport.disconnect(-1));
+    waitUntil(() -> gateway.getMetric("connections") == 0);
   }
 
   @Test
@@ -177,7 +237,8 @@ class TransportTest {
 
   @Test
   void pausesReadingAboveTheFrameRateWithoutLoss() throws Exception {
-    network.settings = new TransportSettings(Duration.ofSeconds(5), 1 << 20, 10);
+    network.settings = createSettings(5000, 10, 10);
+    network.homes.add(0);
     Peer sender = network.startPeer(0);
     Peer recipient = network.startPeer(1);
     for (int i = 0; i < 1000 && recipient.getMetric("read.pauses") < 2; i++) {
@@ -200,5 +261,15 @@ class TransportTest {
         });
     assertThat(deliveryCounts.get(TestNetwork.TIMEOUT_SECONDS, TimeUnit.SECONDS))
         .containsExactly(0, 1);
+  }
+
+  private static TransportSettings createSettings(
+      int keepaliveMillis, int maxHostCount, int homeFramesPerSecond) {
+    return new TransportSettings(
+        Duration.ofMillis(keepaliveMillis),
+        1 << 20,
+        maxHostCount,
+        new TransportSettings.InputLimits(1 << 20, homeFramesPerSecond),
+        TransportSettings.createDefault().operatorLimits());
   }
 }

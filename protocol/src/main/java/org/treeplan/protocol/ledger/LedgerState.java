@@ -43,6 +43,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private Registry registry;
   private RunCatalog runs;
+  private volatile int revocationCount;
 
   /** Creates the state before the first command. All replicas start from equal registries. */
   public LedgerState(Registry initialRegistry, Supplier<AppendBuffer> bufferFactory) {
@@ -97,6 +98,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   public synchronized void readSnapshot(InputStream input) throws IOException {
     LedgerFormat.Content snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
     registry = new Registry(snapshot.head().registry());
+    revocationCount = registry.getRevocationCount();
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
@@ -133,7 +135,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new RosterIndex(roster, firstEnrolledHost);
   }
 
-  int getFirstEnrolledHost() {
+  /** Returns {@link Registry#getRevocationCount} without taking this object's lock. */
+  public int getRevocationCount() {
+    return revocationCount;
+  }
+
+  /** Returns the number of stand-in hosts, which precede all enrolled homes. */
+  public int getFirstEnrolledHost() {
     return firstEnrolledHost;
   }
 
@@ -192,6 +200,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
           nowMillis);
     } else if (command instanceof Command.Administer administer) {
       registry.apply(administer.command(), nowMillis);
+      revocationCount = registry.getRevocationCount();
     } else if (command instanceof Command.PutSetting setting) {
       settings.compute(
           setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());

@@ -10,10 +10,6 @@ import java.util.Optional;
  */
 public record HostRecord(
     int number, String name, Optional<String> address, Optional<String> keyFingerprint) {
-  /** Returns whether a certificate for the X.509-encoded {@code tlsPublicKey} is still valid. */
-  public boolean acceptsKey(byte[] tlsPublicKey) {
-    return keyFingerprint.equals(Optional.of(Fingerprints.hashBytes(tlsPublicKey)));
-  }
 
   public boolean isRevoked() {
     return keyFingerprint.isEmpty();

@@ -156,6 +156,11 @@ public final class Registry {
     return IntStream.range(entry.firstAgent(), entry.getEndAgent());
   }
 
+  /** Returns the number of TLS keys that have been revoked. */
+  public int getRevocationCount() {
+    return revokedKeys.size();
+  }
+
   public int getAgentCount() {
     return agentsById.size();
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
@@ -51,6 +52,18 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
       })
   private List<Scenario> scenarios = List.of(Scenario.values());
 
+  @Option(
+      names = "--reuse",
+      paramLabel = "DIR",
+      description = "Restart this cluster, which --data-dir has kept, instead of enrolling again.")
+  private @Nullable Path reusedDirectory;
+
+  @Option(
+      names = "--first-date",
+      paramLabel = "YYYY-MM-DD",
+      description = "Date of the first run; each run needs a new date (default: tomorrow).")
+  private LocalDate firstDate = ClusterSpec.createNominalDay().date();
+
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
   @Override
@@ -60,14 +73,17 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     int dayCount =
         options.runCount
             * (int) scenarios.stream().filter(scenario -> scenario != Scenario.RECONNECT).count();
-    ClusterSpec spec = options.createSpec(plans).withDayCount(dayCount);
+    ClusterSpec spec = options.createSpec(plans).withDays(firstDate, dayCount);
     Iterator<LocalDate> dates = spec.listDates().iterator();
     Figures figures = new Figures();
     Random random = new Random(options.seed);
     try (ExitCleanup cleanup = new ExitCleanup()) {
       long startNanos = System.nanoTime();
       FleetCluster cluster =
-          FleetCluster.start(options.createClusterDirectory(cleanup), spec, cleanup);
+          FleetCluster.start(
+              reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory,
+              spec,
+              cleanup);
       figures.addRun(
           "setup", Map.of("enroll_and_connect_s", (System.nanoTime() - startNanos) / 1e9));
       for (Scenario scenario : scenarios) {
