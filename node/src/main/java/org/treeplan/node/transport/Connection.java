@@ -5,12 +5,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.tls.Certificates;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.runtime.Peers;
 
 /**
  * One TLS connection. After the TLS handshake each side checks the other in its {@link
@@ -31,9 +35,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_SILENT_INTERVALS = 3;
 
-  /** Six hours at the default interval. Each run has other peers, so connections must expire. */
-  private static final int MAX_IDLE_INTERVALS = 4320;
-
   private final TransportContext context;
   private final Channel channel;
   private final IntFunction<RemoteLink> links;
@@ -42,7 +43,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final ReadRateLimiter rateLimiter;
 
   private int peer;
-  private byte[] publicKey = {};
+  private String keyFingerprint = "";
+
+  /** An unauthorized peer has the stricter limits. */
+  private PeerKind kind = PeerKind.HOME;
+
+  /** The {@link PeerDirectory#getKeyVersion} of the last lookup of the peer's key. */
+  private long keyVersion;
+
+  private boolean hasLookupFailed;
   private boolean isHelloSent;
   private boolean isHelloReceived;
   private @Nullable PeerInfo peerInfo;
@@ -64,7 +73,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     this.links = links;
     this.dialedPeer = dialedPeer;
     rateLimiter = new ReadRateLimiter(context, channel.config());
-    reader = new FrameReader(context.inputBudget(), this);
+    reader = new FrameReader(() -> context.getInputBudget(kind), this);
   }
 
   boolean isOutbound() {
@@ -90,12 +99,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Writes and releases {@code frames}. */
   void writeFrames(ByteBuf frames) {
-    if (frames.readableBytes() > Frames.HEADER_BYTES) {
-      idleIntervalCount = 0;
-    }
+    idleIntervalCount = 0;
     context.metrics().sentBytes += frames.readableBytes();
     // A follower may apply a revocation only at the read barrier of the query that it now answers.
-    long delayNanos = isPeerRevoked() ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
+    reauthorizeIfStale();
+    long delayNanos = isClosed ? LinkFaults.DROP : context.faults().getDelayNanos(peer);
     if (delayNanos == 0) {
       channel.writeAndFlush(frames);
     } else if (delayNanos == LinkFaults.DROP) {
@@ -119,22 +127,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Called once per keepalive interval. */
   void checkLiveness() {
-    if (++silentIntervalCount > MAX_SILENT_INTERVALS) {
+    int intervalCount =
+        hasOpened() && (Peers.isHost(peer) || Peers.isHost(context.localPeer()))
+            ? TransportSettings.HOST_INTERVAL_FACTOR
+            : 1;
+    if (++silentIntervalCount > MAX_SILENT_INTERVALS * intervalCount) {
       context.metrics().silentConnections++;
       close();
     } else if (hasOpened() && !isOutputShutDown) {
-      if (++idleIntervalCount > MAX_IDLE_INTERVALS) {
-        sendGoAway();
-      } else {
-        // On one core, 1,000 keepalives in one loop turn would block the agents for too long.
+      if (++idleIntervalCount >= intervalCount) {
+        // Thousands of keepalives in one loop turn would delay a poll.
         context
             .scheduler()
             .schedule(
                 ThreadLocalRandom.current()
                     .nextLong(context.settings().keepaliveInterval().toNanos()),
                 this::sendKeepalive);
+      }
+      if (hasLookupFailed) {
         checkAuthorization();
       }
+      reauthorizeIfStale();
+    }
+  }
+
+  /** Checks the peer's key again if a key has been revoked since the last check. */
+  void reauthorizeIfStale() {
+    if (isHelloSent && !isClosed && keyVersion != context.directory().getKeyVersion()) {
+      checkAuthorization();
     }
   }
 
@@ -151,7 +171,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
                   .getSession()
                   .getPeerCertificates()[0];
       peer = Certificates.getPeer(certificate);
-      publicKey = certificate.getPublicKey().getEncoded();
+      keyFingerprint = Fingerprints.hashBytes(certificate.getPublicKey().getEncoded());
       if (dialedPeer.orElse(peer) == peer) {
         checkAuthorization();
       } else {
@@ -162,16 +182,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf input) {
-    if (isPeerRevoked()) {
-      onAuthorizationResult(false);
-    }
+    reauthorizeIfStale();
     if (!isClosed) {
       int byteCount = input.readableBytes();
       silentIntervalCount = 0;
       lastInputNanos = System.nanoTime();
       context.metrics().receivedBytes += byteCount;
       reader.readFrames(input);
-      rateLimiter.recordRead(byteCount, lastInputNanos);
+      rateLimiter.recordRead(
+          byteCount, lastInputNanos, context.settings().getLimits(kind).framesPerSecond());
     }
   }
 
@@ -188,7 +207,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
       context
           .log()
           .logWarning(
-              "Peer {} did not admit this node; if this persists, this node's key is revoked or not enrolled",
+              "Peer {} did not admit this node; if this persists, this node's key is revoked or not enrolled, or the peer is full",
               peer);
     }
     close();
@@ -227,20 +246,28 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void onMessageHeader(int length) {
+
     boolean isPeerInfo = isHelloReceived && peerInfo == null && length <= PeerInfo.MAX_BYTES;
     if (!hasOpened() && !isPeerInfo) {
+
       throw new CorruptedFrameException("received a message before the HELLO exchange");
     }
-    idleIntervalCount = 0;
+    int maxLength = context.settings().getLimits(kind).maxMessageBytes();
+    if (length > maxLength) {
+      throw new TooLongFrameException(
+          "message length " + length + " exceeds " + maxLength + " bytes");
+    }
     rateLimiter.recordFrame();
   }
 
   @Override
   public void onMessage(ByteBuffer body) {
+
     if (peerInfo == null) {
       peerInfo = PeerInfo.decode(body);
       openIfReady();
-    } else {
+    } else if (!isClosed) {
+
       context.receiver().receive(peer, body);
     }
   }
@@ -254,7 +281,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             "Dropped a message of {} bytes from peer {}: the input buffer has {} bytes free; raise -Xmx",
             length,
             peer,
-            context.inputBudget().getFreeBytes());
+            context.getInputBudget(kind).getFreeBytes());
   }
 
   /** Frames under an injected delay count as in flight, so the close must not overtake them. */
@@ -274,22 +301,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  private boolean isPeerRevoked() {
-    return isHelloSent && context.directory().isRevokedLocally(peer, publicKey);
-  }
-
   private void checkAuthorization() {
+    keyVersion = context.directory().getKeyVersion();
+    hasLookupFailed = false;
     context
         .directory()
-        .isAuthorized(peer, publicKey)
-        .thenAcceptAsync(this::onAuthorizationResult, context.scheduler());
+        .authorizePeer(peer, keyFingerprint)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                onAuthorizationResult(result);
+              } else if (isHelloSent) {
+                hasLookupFailed = true;
+              } else {
+                refusePeer("the ledger did not confirm the key of peer " + peer);
+              }
+            });
   }
 
-  private void onAuthorizationResult(boolean isAuthorized) {
-    if (!isAuthorized) {
+  private void onAuthorizationResult(Optional<PeerKind> result) {
+    if (result.isEmpty()) {
       refusePeer(
           "peer " + peer + " is not enrolled, its key is revoked, or the ledger is still starting");
+    } else if (!isHelloSent
+        && Peers.isHost(peer)
+        && context.metrics().connectedHosts >= context.settings().maxHostCount()) {
+      refusePeer(
+          "this process has its maximum of "
+              + context.settings().maxHostCount()
+              + " hosts; raise its file descriptor limit or add a gateway");
     } else if (!isHelloSent && !isClosed && channel.isActive()) {
+      kind = result.get();
+      if (Peers.isHost(peer)) {
+        context.metrics().connectedHosts++;
+        channel.closeFuture().addListener(closed -> context.metrics().connectedHosts--);
+      }
       isHelloSent = true;
       writeFrames(PeerInfo.LOCAL.writeHello(channel.alloc().ioBuffer()));
       openIfReady();
@@ -297,7 +343,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void openIfReady() {
-    if (hasOpened()) {
+    if (hasOpened() && !isClosed) {
       openedNanos = System.nanoTime();
       context.metrics().openedConnections++;
       links.apply(peer).addConnection(this);

@@ -13,6 +13,12 @@ record TransportContext(
     TransportMetrics metrics,
     ThrottledLog log,
     Map<Integer, PeerInfo> connectedPeers,
-    ByteBudget inputBudget,
+    ByteBudget homeInputBudget,
+    ByteBudget operatorInputBudget,
     ByteBudget outputBudget,
-    Transport.Receiver<ByteBuffer> receiver) {}
+    Transport.Receiver<ByteBuffer> receiver) {
+  /** Homes have their own budget, so that their incomplete frames cannot displace a replica's. */
+  ByteBudget getInputBudget(PeerKind kind) {
+    return kind == PeerKind.HOME ? homeInputBudget : operatorInputBudget;
+  }
+}

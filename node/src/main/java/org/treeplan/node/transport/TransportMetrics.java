@@ -24,6 +24,7 @@ final class TransportMetrics {
   long refusedConnections;
   long silentConnections;
   long readPauses;
+  int connectedHosts;
 
   private final Map<UnknownValueException.Kind, Long> unknownMessages = new ConcurrentHashMap<>();
 
@@ -51,6 +52,7 @@ final class TransportMetrics {
             "refused.connections", metrics -> metrics.refusedConnections,
             "silent.connections", metrics -> metrics.silentConnections,
             "read.pauses", metrics -> metrics.readPauses);
+    registry.gauge(PREFIX + "hosts", this, metrics -> metrics.connectedHosts);
     counters.forEach(
         (name, value) -> FunctionCounter.builder(PREFIX + name, this, value).register(registry));
   }

@@ -428,7 +428,8 @@ components:
         seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
         comfort_phase: {type: boolean, description: Lower the local costs after convergence.}
         subtree_feedback: {type: boolean, description: Members decide after their subtree.}
-        relays: {type: boolean, description: Members reach their collector through relays.}
+        holder_count: {type: integer, maximum: 8, description: "Mask holders per cohort, at least 3 with enrolled homes. 0 selects 3, or 2 on up to four stand-in hosts."}
+        relays: {type: boolean, deprecated: true, description: "Has no effect, because every gateway is a relay."}
         close_fraction: {type: number, maximum: 1, description: Share of replies that ends a step.}
         slot_count:
           type: integer
@@ -535,6 +536,10 @@ components:
         latency_micros: {type: integer, format: int64, description: Typical reply time of members.}
         iteration_count: {type: integer}
         converged: {type: boolean}
+        faulty_agent_ids:
+          type: array
+          items: {type: string}
+          description: Devices that are excluded because their messages failed a check.
     Replica:
       type: object
       properties:

@@ -36,9 +36,13 @@ class LedgerApiTest {
     assertProblem(replica.sendRequest("GET", RUN + "/rounds/latest", ""), 404, "not committed");
 
     replica.advanceClock("2027-01-11T14:30:00+01:00");
-    assertThat(replica.getJson(RUN).get("state").asText()).isEqualTo("optimizing");
+    assertThat(replica.getJson(RUN).get("state").asText())
+        .as("nobody has joined")
+        .isEqualTo("joining");
+
+    replica.advanceClock(CUTOFF);
     JsonNode round = replica.getJson(RUN + "/rounds/latest");
-    assertThat(round.get("final").asBoolean()).isFalse();
+    assertThat(round.get("final").asBoolean()).isTrue();
     assertThat(round.get("total_watts")).hasSize(96);
     assertThat(round.at("/cost/0").textValue()).isEqualTo(round.get("peak_watts").asText());
     assertThat(round.get("standard_profile_count").asInt())
@@ -47,8 +51,6 @@ class LedgerApiTest {
     assertThat(replica.getJson(RUN + "/rounds?from=1").get("rounds")).isEmpty();
     assertProblem(replica.sendRequest("GET", RUN + "/rounds/1", ""), 404, "not committed");
     assertProblem(replica.sendRequest("GET", RUN + "/rounds/-1", ""), 400, "non-negative");
-
-    replica.advanceClock(CUTOFF);
     assertThat(replica.getJson(RUN + "/rounds/0").get("final").asBoolean()).isTrue();
   }
 
@@ -137,7 +139,7 @@ class LedgerApiTest {
   @Test
   void appliesOptionalSettings() throws IOException {
     String tree =
-        "'fanout': 3, 'cohort_size': 64, 'min_movers': 8, 'seed': 5, 'subtree_feedback': true, 'relays': false, 'close_fraction': 0.9";
+        "'fanout': 3, 'cohort_size': 64, 'min_movers': 8, 'seed': 5, 'subtree_feedback': true, 'holder_count': 3, 'close_fraction': 0.9";
     JsonNode run = openRun(REQUIRED + ", 'cost': 'variance', 'slot_count': 144, " + tree);
     assertThat(run.get("settings"))
         .isEqualTo(Json.MAPPER.readTree("{" + tree.replace('\'', '"') + "}"));

@@ -31,7 +31,7 @@ class FrameReaderTest {
     ByteBudget budget = new ByteBudget(BUDGET_BYTES);
     FrameReader reader =
         new FrameReader(
-            budget,
+            () -> budget,
             new FrameReader.Listener() {
               @Override
               public void onControlFrame(int header) {

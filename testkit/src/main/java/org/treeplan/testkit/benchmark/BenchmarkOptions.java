@@ -49,7 +49,7 @@ final class BenchmarkOptions {
       names = "--run-options",
       paramLabel = "JSON",
       description =
-          "Fields of POST /v1/runs, such as '{\"relays\": false}'. Not for the solve scenario.")
+          "Fields of POST /v1/runs, such as '{\"holder_count\": 4}'. Not for the solve scenario.")
   String runOptionsJson = "{}";
 
   @Option(
