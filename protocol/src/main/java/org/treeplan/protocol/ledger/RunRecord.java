@@ -285,9 +285,12 @@ final class RunRecord {
   RunStatus getStatus(TreeHealth health) {
     Optional<Round> latest = findLatestRound();
     int joinedCount =
-        latest.map(round -> round.agentCount() - round.standardProfileCount()).orElse(0);
+        latest
+            .map(round -> round.agentCount() - round.standardProfileCount())
+            .orElse(isAbandoned ? 0 : health.maskedJoinerCount());
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
-    int waitingCount = Math.min(agentCount - joinedCount, health.maskedJoinerCount());
+    int waitingCount =
+        latest.isEmpty() ? 0 : Math.min(agentCount - joinedCount, health.maskedJoinerCount());
     return new RunStatus(
         spec.number(),
         spec.id(),

@@ -5,8 +5,9 @@ import java.util.Optional;
 /**
  * A run as the operator sees it.
  *
- * @param joinedCount agents whose join is recorded and, once round 0 exists, admitted
- * @param waitingCount agents that sent a join but are still counted at their standard profile
+ * @param joinedCount agents that are counted at one of their plans; before round 0, those that are
+ *     ready to be
+ * @param waitingCount agents whose late or revised plans are not admitted yet
  * @param startedAtMillis the time of round 0, or 0
  * @param finalizedAtMillis the time of the final entry, or 0
  */

@@ -73,7 +73,15 @@ class EnrollmentIT {
         "old", deployment.runAsOperator("enroll invite home --daily-kwh 24"), " --min-movers 2");
     deployment.runCommand(0, "enroll renew --config ~/old/config");
     deployment.startProcess("host", "old");
-    for (String host : List.of("host-0", "host-1", "host-2", "old")) {
+    // Stand-ins hide no enrolled home, so it needs neighbors.
+    for (String neighbor : List.of("home-a", "home-b", "home-c")) {
+      joinHome(
+          neighbor,
+          deployment.runAsOperator("enroll invite " + neighbor + " --daily-kwh 24"),
+          " --min-movers 2");
+      deployment.startProcess("host", neighbor);
+    }
+    for (String host : List.of("home-a", "home-b", "home-c", "host-0", "host-1", "host-2", "old")) {
       submitPlans(host);
     }
     completeRun();

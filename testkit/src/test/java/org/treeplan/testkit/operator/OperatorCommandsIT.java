@@ -90,7 +90,7 @@ class OperatorCommandsIT {
       OpenRunBody classic = new OpenRunBody();
       classic.date = LocalDate.parse(DATE);
       classic.startAt = OffsetDateTime.now(ZoneId.of("UTC")).plusSeconds(5);
-      classic.cutoff = classic.startAt.plusMinutes(4);
+      classic.cutoff = classic.startAt.plusSeconds(10);
       classic.classic = true;
       RunClient runs = new RunClient(homes.ledger);
       String id = runs.openRun(classic);
