@@ -59,7 +59,7 @@ public final class RunAuthority {
 
   /** Returns whether {@code agent} may take a role in a cohort. The root collects for cohort 0. */
   public boolean permitsRole(Role role, int layout, int cohort, int agent) {
-    return role == Role.ROOT || (role == Role.COLLECTOR && cohort == 0)
+    return (role == Role.ROOT || (role == Role.COLLECTOR && cohort == 0))
         ? agent == getGrant().root()
         : getTopology(layout).isCandidate(role, cohort, agent);
   }

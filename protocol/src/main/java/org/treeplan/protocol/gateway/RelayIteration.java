@@ -249,7 +249,7 @@ final class RelayIteration {
     int[] indexes = new int[hostRows.size()];
     for (int start = 0, end = 0; start < indexes.length; start = end) {
       SumBuilder sum = hostRows.get(start).sum;
-      for (; end < indexes.length && hostRows.get(end).sum.equals(sum); end++) {
+      for (; end < indexes.length && hostRows.get(end).sum == sum; end++) {
         indexes[end] = hostRows.get(end).index;
       }
       cohorts.add(sum.getPoll().select(Arrays.copyOfRange(indexes, start, end)));

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -42,9 +43,8 @@ public final class SearchModel {
   }
 
   /** What a collector sends up: opened batches, and one that has too few movers to open. */
-  private record Report(List<Batch> proposals, Batch pool) {}
-
   private final List<PlanSet> plans;
+
   private final List<PlanChooser> choosers;
   private final SearchSettings search;
   private final TreeSettings settings;
@@ -196,7 +196,7 @@ public final class SearchModel {
               .toOpeningPolicy()
               .formPools(
                   List.copyOf(batches.keySet()),
-                  cohort -> batches.get(cohort).movers().size(),
+                  cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
                   offered.size())) {
         Batch sum = sumBatches(pool.stream().map(batches::get));
         if (sum.movers().size() >= settings.minMovers() && random.nextDouble() >= dropRate) {
