@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.process.NodeProcess;
 import org.treeplan.node.process.ProcessSettings;
+import org.treeplan.node.runtime.FatalErrors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -41,6 +42,7 @@ final class ProcessOptions {
 
   /** Blocks until a signal stops the JVM, or throws if {@code process} fails. */
   static int serveUntilStopped(NodeProcess process) throws IOException {
+    FatalErrors.installHandler();
     Runtime.getRuntime().addShutdownHook(new Thread(process::close, "shutdown"));
     process.awaitTermination();
     return 0;

@@ -124,6 +124,13 @@ public final class InitCommand implements Callable<Integer> {
     List<ClusterConfig.Replica> replicas = new ArrayList<>();
     for (String address : replicaAddresses) {
       List<Endpoint> endpoints = reservePorts(address, DEFAULT_REPLICA_PORT, 3);
+      endpoints.get(0).requireUrlHost();
+      if (endpoints.get(0).host().contains(":")) {
+        throw new IllegalArgumentException(
+            "--replicas has the IPv6 address "
+                + address
+                + ", expected a DNS name or an IPv4 address");
+      }
       replicas.add(new ClusterConfig.Replica(endpoints.get(0), endpoints.get(1), endpoints.get(2)));
     }
     List<HostSpec> hosts = createHosts();
@@ -181,6 +188,7 @@ public final class InitCommand implements Callable<Integer> {
                       new HostSpec.Agent(agent.agentId(), agent.dailyWattHours(), powerLimitWatts))
               .toList();
       Endpoint apiAddress = new Endpoint(hostApiInterface, endpoints.get(host).get(1).port());
+      apiAddress.requireUrlHost();
       hosts.add(
           new HostSpec(
               "host-" + host, endpoints.get(host).get(0), apiAddress, minMoversFloor, hostAgents));

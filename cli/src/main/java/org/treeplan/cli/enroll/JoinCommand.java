@@ -21,6 +21,7 @@ import org.treeplan.node.config.Secrets;
 import org.treeplan.node.enrollment.EnrollmentBodies.JoinRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.JoinResponse;
 import org.treeplan.node.enrollment.EnrollmentToken;
+import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
@@ -91,6 +92,7 @@ final class JoinCommand implements Callable<Integer> {
           configDirectory
               + " is already configured, and its keys are never overwritten; use a new directory");
     }
+    checkApiAddress();
     EnrollmentToken token =
         EnrollmentToken.parse(
             tokenText.equals("-")
@@ -150,6 +152,15 @@ final class JoinCommand implements Callable<Integer> {
             apiAddress.toHttpsUrl(),
             configDirectory.resolve(HostConfig.FILE_NAME));
     return 0;
+  }
+
+  private void checkApiAddress() {
+    if (!CertificateAuthority.LOOPBACK_NAMES.contains(apiAddress.host())
+        && !List.of("0.0.0.0", "::").contains(apiAddress.host())) {
+      throw new IllegalArgumentException(
+          "--api-address is %s, but a home's certificate names only %s; to serve other machines, use 0.0.0.0:%d and have clients verify the name localhost"
+              .formatted(apiAddress, CertificateAuthority.LOOPBACK_NAMES, apiAddress.port()));
+    }
   }
 
   private static AgentConfig readBackup(Path directory) throws IOException {

@@ -3,6 +3,8 @@ package org.treeplan.node.config;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,6 +51,19 @@ public record Endpoint(String host, int port) {
     return host.matches("localhost|127(\\.\\d+){3}|::1")
         ? toSocketAddress()
         : new InetSocketAddress(port);
+  }
+
+  /** Throws unless {@code host} is valid in a URL, which HTTPS and gRPC clients require. */
+  public void requireUrlHost() {
+    try {
+      var unused = new URI(toHttpsUrl()).parseServerAuthority();
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(
+          "host is '"
+              + host
+              + "', expected an IP address or a DNS name of letters, digits, hyphens and dots",
+          e);
+    }
   }
 
   public String toHttpsUrl() {

@@ -36,7 +36,7 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** Accepts an agent's candidate plans. A refused request leaves the earlier plans in place. */
 final class PlanRoutes {
-  static final int MAX_BODY_BYTES = 2 << 20;
+  static final int MAX_BODY_BYTES = Requests.MAX_BODY_BYTES;
 
   /** Bounds the parse tree, which needs up to 200 bytes of heap per value or cell. */
   static final int MAX_VALUE_COUNT = 80_000;

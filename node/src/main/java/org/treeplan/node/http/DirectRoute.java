@@ -2,6 +2,7 @@ package org.treeplan.node.http;
 
 import io.javalin.http.ContentType;
 import io.javalin.http.MethodNotAllowedResponse;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +14,7 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
 
 /**
  * A GET route with a bearer token that Jetty serves without the servlet layer, for a request that
@@ -36,10 +38,13 @@ public final class DirectRoute extends Handler.Abstract {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
-    Map<String, String> parameters = template.getPathParams(request.getHttpURI().getDecodedPath());
-    if (parameters == null) {
+    // The template would read a decoded "?" as the start of the query.
+    Map<String, String> encoded = template.getPathParams(request.getHttpURI().getPath());
+    if (encoded == null) {
       return false;
     }
+    Map<String, String> parameters = new HashMap<>(encoded);
+    parameters.replaceAll((name, value) -> URIUtil.decodePath(value));
     HttpServer.COMMON_HEADERS.forEach(response.getHeaders()::put);
     var unused =
         CompletableFuture.completedFuture(parameters)

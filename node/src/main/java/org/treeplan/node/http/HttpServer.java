@@ -15,7 +15,6 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -54,12 +53,14 @@ public final class HttpServer implements Closeable {
               config.http.prefer405over404 = true;
               JavalinJackson jsonMapper = new JavalinJackson(Json.MAPPER, false);
               config.jsonMapper(jsonMapper);
-              configureJetty(config, address, sslContext, new LazyFieldInitializer(jsonMapper));
+              BufferingHandler handler = new BufferingHandler(MAX_CONNECTIONS);
               // Javalin appends its own handler to a sequence.
-              config.jetty.modifyServer(
-                  server ->
-                      server.setHandler(
-                          new Handler.Sequence(api.createDirectRoutes().toArray(Handler[]::new))));
+              handler.setHandler(
+                  new Handler.Sequence(api.createDirectRoutes().toArray(Handler[]::new)));
+              configureJetty(
+                  config, address, sslContext, handler, new LazyFieldInitializer(jsonMapper));
+              config.router.javaLangErrorHandler(
+                  (response, error) -> response.setStatus(Problem.of(error, "A request").status()));
               registerRoutes(config.routes, api);
             }));
   }
@@ -82,22 +83,22 @@ public final class HttpServer implements Closeable {
       JavalinConfig config,
       InetSocketAddress address,
       SSLContext sslContext,
+      BufferingHandler handler,
       LazyFieldInitializer initializer) {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
     threads.setName("http");
     threads.setReservedThreads(0);
     config.jetty.threadPool = threads;
     config.appData(EXECUTOR, threads);
-    config.jetty.modifyServer(
-        server -> server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, server)));
+    config.jetty.modifyServer(server -> server.setHandler(handler));
     config.jetty.addConnector(
         (server, http) -> {
           SslContextFactory.Server tls = new SslContextFactory.Server();
           tls.setSslContext(sslContext);
           // There is one certificate and no virtual host; clients verify the host name.
           http.addCustomizer(new SecureRequestCustomizer(false));
-          // By default a connection reuses a cached token that differs only in case.
-          http.setHeaderCacheCaseSensitive(true);
+          // The header cache is allocated per connection and would dominate its memory.
+          http.setHeaderCacheSize(0);
           ServerConnector connector =
               new ServerConnector(
                   server,
@@ -111,6 +112,7 @@ public final class HttpServer implements Closeable {
           // Nagle's algorithm would hold a response's last segment for a delayed ACK, 40 ms.
           connector.setAcceptedTcpNoDelay(true);
           connector.addEventListener(initializer);
+          connector.addEventListener(handler.createConnectionListener());
           return connector;
         });
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.runtime.FatalErrors;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** An RFC 9457 error response. */
@@ -35,6 +36,7 @@ public record Problem(String type, String title, int status, String detail) {
     if (error instanceof HttpResponseException response) {
       return of(HttpStatus.forStatus(response.getStatus()), String.valueOf(response.getMessage()));
     }
+    FatalErrors.haltIfFatal(error);
     LOG.error("{} failed; report this stack trace as a bug", route, error);
     return of(HttpStatus.INTERNAL_SERVER_ERROR, "internal error; see the server's log");
   }

@@ -5,7 +5,6 @@ import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.UnauthorizedResponse;
-import java.io.IOException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
@@ -20,6 +19,9 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 public final class Requests {
   /** The body limit of a route that states no other. */
   public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
+
+  /** The upper bound of every route's body limit. */
+  public static final int MAX_BODY_BYTES = 2 << 20;
 
   private static final String BEARER_PREFIX = "Bearer ";
 
@@ -54,16 +56,13 @@ public final class Requests {
 
   /** Returns the body, or responds 413 if it exceeds {@code maxBytes}, whether chunked or not. */
   public static byte[] readBody(Context context, int maxBytes) {
-    try {
-      if (context.req().getContentLengthLong() <= maxBytes) {
-        byte[] body = context.req().getInputStream().readNBytes(maxBytes + 1);
-        if (body.length <= maxBytes) {
-          return body;
-        }
-      }
-    } catch (IOException e) {
+    Object received = context.req().getAttribute(BufferedExchange.BODY_ATTRIBUTE);
+    if (received instanceof byte[] body && body.length <= maxBytes) {
+      return body;
+    }
+    if (received instanceof Throwable failure) {
       throw new RefusedException(
-          Reason.INVALID, "the request body is incomplete: " + e.getMessage());
+          Reason.INVALID, "the request body is incomplete: " + failure.getMessage());
     }
     throw new HttpResponseException(
         HttpStatus.CONTENT_TOO_LARGE.getCode(),

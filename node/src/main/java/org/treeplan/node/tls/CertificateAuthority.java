@@ -33,6 +33,9 @@ import org.bouncycastle.util.IPAddress;
 public final class CertificateAuthority {
   public static final String KEY_FILE = "ca-key.pem";
 
+  /** The names that every certificate has. */
+  public static final List<String> LOOPBACK_NAMES = List.of("localhost", "127.0.0.1", "::1");
+
   // Validity does not depend on the verifier's clock, because a device without a real-time clock
   // boots with any date. The ledger revokes host certificates instead. NOT_AFTER is the value that
   // RFC 5280 section 4.1.2.5 reserves for "no expiration".
@@ -40,7 +43,6 @@ public final class CertificateAuthority {
   private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
 
   private static final X500Principal ISSUER = new X500Principal("CN=Treeplan cluster CA");
-  private static final List<String> LOOPBACK_NAMES = List.of("localhost", "127.0.0.1", "::1");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final X509Certificate certificate;

@@ -18,6 +18,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.runtime.FatalErrors;
 import org.treeplan.node.tls.Certificates;
 
 /**
@@ -197,6 +198,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+    FatalErrors.haltIfFatal(cause);
     if (cause instanceof IOException) {
       LOG.debug("Lost the connection with {}", channel.remoteAddress(), cause);
       close();

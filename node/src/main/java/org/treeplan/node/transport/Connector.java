@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
+import org.treeplan.node.runtime.ConnectionBudget;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
 
@@ -37,6 +39,10 @@ import org.treeplan.node.tls.Tls;
 final class Connector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int MAX_INBOUND_HANDSHAKES = 1024;
+
+  /** Lets admitted handshakes finish when more hosts connect at once than the budget holds. */
+  private static final Duration HANDSHAKE_GRACE_PERIOD = Duration.ofSeconds(5);
+
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
@@ -49,7 +55,9 @@ final class Connector {
   private final SslContext clientTls;
   private final SslContext serverTls;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-  private int inboundHandshakeCount;
+  private final ConnectionBudget handshakes =
+      new ConnectionBudget(
+          Runtime.getRuntime().maxMemory() / 4, MAX_INBOUND_HANDSHAKES, HANDSHAKE_GRACE_PERIOD);
 
   Connector(TransportContext context, Credentials credentials, IntFunction<RemoteLink> links)
       throws SSLException {
@@ -143,14 +151,18 @@ final class Connector {
   }
 
   private void initializeInbound(Channel channel) {
-    if (inboundHandshakeCount >= MAX_INBOUND_HANDSHAKES) {
-      context.metrics().refusedConnections++;
-      channel.close();
+    ConnectionBudget.Lease lease =
+        handshakes.admitConnection(
+            channel.remoteAddress(),
+            () -> {
+              context.metrics().refusedConnections++;
+              channel.close();
+            });
+    if (lease.isReleased()) {
       return;
     }
     SslHandler tls = serverTls.newHandler(channel.alloc());
-    inboundHandshakeCount++;
-    tls.handshakeFuture().addListener(completed -> inboundHandshakeCount--);
+    tls.handshakeFuture().addListener(completed -> lease.release());
     addConnection(channel, tls, OptionalInt.empty());
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.runtime.FatalErrors;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
@@ -47,7 +48,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(task);
+      loop.execute(() -> runTask(task));
     } catch (RejectedExecutionException e) {
       LOG.debug("Dropped a task because the event loop is closed", e);
     }
@@ -73,11 +74,16 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   private static void runTasks(Queue<Runnable> tasks, int count) {
     for (int i = 0; i < count; i++) {
-      try {
-        tasks.remove().run();
-      } catch (RuntimeException | Error e) {
-        LOG.error("A task failed", e);
-      }
+      runTask(tasks.remove());
+    }
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      FatalErrors.haltIfFatal(e);
+      LOG.error("A task failed", e);
     }
   }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
@@ -125,6 +129,17 @@ class HostApiTest {
   @AfterEach
   void stopServer() {
     server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a?b", "a#b", "a;b", "a b", "a+b", "50%", "a%20b", "Zoë", "{a}", "..;a"})
+  void passesEncodedAgentIdToBothRoutes(String id) {
+    String path = "/v1/agents/" + URLEncoder.encode(id, StandardCharsets.UTF_8).replace("+", "%20");
+    String expected = "agent " + id + " is not on this host";
+    TestServer.assertProblem(
+        server.sendRequest("PUT", path + "/plans/" + DATE, "host-token", ""), 404, expected);
+    TestServer.assertProblem(
+        server.sendRequest("GET", path + "/selection/" + DATE, "host-token", ""), 404, expected);
   }
 
   @Test

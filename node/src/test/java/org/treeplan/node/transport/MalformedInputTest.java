@@ -6,11 +6,14 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -67,6 +70,24 @@ class MalformedInputTest {
       writeAndAwaitClose(words);
     }
     assertThat(recipient.getMetric("refused.connections")).isEqualTo(20);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void acceptsAPeerBesideStalledHandshakes() throws IOException {
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 1100; i++) {
+        sockets.add(network.connectFromOtherAddress(1));
+      }
+      try (Socket socket = network.connectSocket(0, 1)) {
+        assertThat(new DataInputStream(socket.getInputStream()).readInt()).isEqualTo(Frames.HELLO);
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   private void writeAndAwaitClose(int[] words) throws IOException {

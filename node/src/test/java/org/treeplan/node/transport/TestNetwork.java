@@ -112,6 +112,14 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
     return socket;
   }
 
+  /** Opens a TCP connection from a second loopback address, and starts no TLS handshake. */
+  Socket connectFromOtherAddress(int recipient) throws IOException {
+    Socket socket = new Socket();
+    socket.bind(new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), 0));
+    socket.connect(addresses.get(recipient));
+    return socket;
+  }
+
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
     while (!condition.getAsBoolean()) {
