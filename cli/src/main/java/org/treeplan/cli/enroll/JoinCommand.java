@@ -17,6 +17,8 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -88,6 +90,7 @@ final class JoinCommand implements Callable<Integer> {
           configDirectory
               + " is already configured, and its keys are never overwritten; use a new directory");
     }
+    checkApiAddress();
     EnrollmentToken token =
         EnrollmentToken.parse(
             tokenText.equals("-")
@@ -124,6 +127,15 @@ final class JoinCommand implements Callable<Integer> {
             apiAddress.toHttpsUrl(),
             configDirectory.resolve(HostConfig.FILE_NAME));
     return 0;
+  }
+
+  private void checkApiAddress() {
+    if (!CertificateAuthority.LOOPBACK_NAMES.contains(apiAddress.host())
+        && !List.of("0.0.0.0", "::").contains(apiAddress.host())) {
+      throw new IllegalArgumentException(
+          "--api-address is %s, but a home's certificate names only %s; to serve other machines, use 0.0.0.0:%d and have clients verify the name localhost"
+              .formatted(apiAddress, CertificateAuthority.LOOPBACK_NAMES, apiAddress.port()));
+    }
   }
 
   private static AgentConfig readBackup(Path directory) throws IOException {
