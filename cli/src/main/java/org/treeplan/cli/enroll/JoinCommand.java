@@ -18,7 +18,6 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.tls.CertificateAuthority;
-import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

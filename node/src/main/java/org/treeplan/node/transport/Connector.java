@@ -157,7 +157,6 @@ final class Connector {
             });
   }
 
-
   private void initializeInbound(Channel channel, SslContext serverTls) {
     ConnectionBudget.Lease lease =
         handshakes.admitConnection(

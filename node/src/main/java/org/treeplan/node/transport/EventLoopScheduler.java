@@ -107,7 +107,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
   private void runUnlessClosed(Runnable task) {
     if (!isClosed) {
-      task.run();
+      runTask(task);
     }
   }
 
