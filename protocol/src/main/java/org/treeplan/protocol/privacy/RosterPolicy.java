@@ -18,7 +18,8 @@ public record RosterPolicy(RosterIndex roster, TreeSettings settings) {
 
   /** Returns the draw of roles under a placement {@code seed}. */
   public RoleDraw createRoleDraw(long seed) {
-    return new RoleDraw(roster, roster.getHostCount() - countRoleHosts(), seed);
+    return new RoleDraw(
+        roster, includesEnrolledHomes() ? roster.getStandInHostCount() : 0, countRoleHosts(), seed);
   }
 
   public int getHolderCount() {

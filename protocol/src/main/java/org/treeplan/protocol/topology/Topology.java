@@ -27,7 +27,8 @@ public final class Topology {
     size = placement.roster().getSize();
     tree = new CohortTree(computeCohortCount(size, settings), settings.fanout());
     agentsByPosition = new Permutation(size, seed);
-    roles = new RoleDraw(placement.roster(), placement.firstHostRank(), seed);
+    roles =
+        new RoleDraw(placement.roster(), placement.firstHostRank(), placement.hostCount(), seed);
   }
 
   /** Throws {@link RefusedException} if a roster of {@code size} agents is too small. */

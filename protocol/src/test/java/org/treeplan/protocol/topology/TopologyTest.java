@@ -35,7 +35,10 @@ class TopologyTest {
       @ForAll long seed) {
     RosterIndex roster = createRoster(3, agentsPerHost, 0);
     Topology topology =
-        new Topology(new RoleDraw(roster, 0, seed), TreeSettings.create(4, cohortSize, 1, 0), 0);
+        new Topology(
+            new RoleDraw(roster, 0, roster.getHostCount(), seed),
+            TreeSettings.create(4, cohortSize, 1, 0),
+            0);
 
     assertThat(
             IntStream.range(0, topology.getTree().getCohortCount())
@@ -71,7 +74,7 @@ class TopologyTest {
       Roster.appendAgents(ranges, segment[0], segment[1], segment[2]);
     }
     RosterIndex roster = new RosterIndex(new Roster(ranges, new BitSet()), 5);
-    RoleDraw draw = new RoleDraw(roster, 0, 1);
+    RoleDraw draw = new RoleDraw(roster, 0, roster.getHostCount(), 1);
 
     assertThat(
             IntStream.range(0, 4)
