@@ -14,6 +14,7 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -46,6 +47,8 @@ final class Attendance {
   private final BitSet absentAgents = new BitSet();
 
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
+
+  private JoinCover.Participants coverParticipants = new JoinCover.Participants(0, 0);
 
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
@@ -149,6 +152,8 @@ final class Attendance {
     int activeCount = 0;
     int waitingCount = 0;
     int returnedCount = 0;
+    int hidingWaitingCount = 0;
+    int hidingActiveCount = 0;
     for (int agent = 0; agent < statuses.length; agent++) {
       MemberStatus status = statuses[agent];
       boolean isReachable = isReachable(agent, nowNanos);
@@ -158,10 +163,14 @@ final class Attendance {
                   || status == MemberStatus.READY
                   || status == MemberStatus.UNKNOWN);
       presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
-      waitingCount +=
-          isReachable && (status == MemberStatus.READY || status == MemberStatus.JOIN_SENT) ? 1 : 0;
+      int hidingCount = run.rosterPolicy.hidesOthers(agent) ? 1 : 0;
+      if (isReachable && (status == MemberStatus.READY || status == MemberStatus.JOIN_SENT)) {
+        waitingCount++;
+        hidingWaitingCount += hidingCount;
+      }
       if (tokens.isJoined(agent) && isActive) {
         activeCount++;
+        hidingActiveCount += hidingCount;
         if (absentAgents.get(agent) && settledAgents.get(agent)) {
           absentAgents.clear(agent);
           returnedCount++;
@@ -171,6 +180,7 @@ final class Attendance {
         settledAgents.set(agent, isReachable && settledAgents.get(agent));
       }
     }
+    coverParticipants = new JoinCover.Participants(hidingWaitingCount, hidingActiveCount);
     return new Census(
         presentCount,
         tokens.countJoined(),
@@ -179,6 +189,11 @@ final class Attendance {
         returnedCount,
         lateReplyCount,
         canRetryJoin);
+  }
+
+  /** Returns the counts as of the latest census. */
+  JoinCover.Participants getCoverParticipants() {
+    return coverParticipants;
   }
 
   private void recordAnswer(int agent, Message.AnswerGroup group) {

@@ -166,7 +166,7 @@ final class Epoch {
     switch (decision.action()) {
       case ITERATE -> {
         Order order = decision.order().orElseThrow();
-        scheduler.schedule(order.delayNanos(), () -> startIteration(order, task.census()));
+        scheduler.schedule(order.delayNanos(), () -> startIteration(order));
       }
       case RELOAD -> committer.whenIdle(this::reload);
       case FINALIZE -> committer.finalizeRun();
@@ -200,7 +200,7 @@ final class Epoch {
         this::handleRefusal);
   }
 
-  private void startIteration(Order order, Census census) {
+  private void startIteration(Order order) {
     if (order.redraws() || layout.needsRedraw()) {
       layout =
           new Layout(
@@ -216,7 +216,7 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
-            order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds, census) : 0);
+            order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds) : 0);
     IterationContext context =
         new IterationContext(
             run,
@@ -232,7 +232,7 @@ final class Epoch {
             context,
             new ReportTree(context, order.signal(), root),
             joinGate,
-            hasRounds ? census.activeCount() + census.waitingCount() : 0,
+            hasRounds ? run.attendance.getCoverParticipants().countAll() : 0,
             () -> finishIteration(scheduler.getNanoTime() - startNanos));
     iteration.start();
   }

@@ -1,8 +1,8 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.List;
-import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.SumSize;
 
 /**
@@ -24,10 +24,11 @@ final class JoinGate {
     this.mayHaveBeenOpened = mayHaveBeenOpened;
   }
 
-  double computeCoverShare(boolean hasRounds, Census census) {
+  double computeCoverShare(boolean hasRounds) {
+    JoinCover.Participants participants = run.attendance.getCoverParticipants();
     return hasRounds
-        ? run.joinCover.computeLateShare(census.waitingCount(), census.activeCount())
-        : run.joinCover.computeFirstShare(mayHaveBeenOpened, census.waitingCount());
+        ? run.joinCover.computeLateShare(participants)
+        : run.joinCover.computeFirstShare(mayHaveBeenOpened, participants.joinerCount());
   }
 
   /** Returns whether the last join was held back only for lack of cover, and more is possible. */

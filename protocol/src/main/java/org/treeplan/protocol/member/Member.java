@@ -167,7 +167,7 @@ public final class Member {
     int index =
         poll.kind() == IterationKind.JOIN
             ? CoverChooser.chooseMove(
-                set.plans(), signal, current.index(), poll.coverShare(), randomness.seed())
+                set.plans(), signal, current.index(), getCoverShare(poll), randomness.seed())
             : set.chooser().choosePlan(signal, current.index(), randomness.seed(), statistics);
     Plan next = new Plan(set, index);
     return createChange(token, current, next, randomness, statistics, !next.hasWattsOf(current));
@@ -177,7 +177,7 @@ public final class Member {
       MemberPoll poll, Token token, @Nullable Plan current, SelectionKey.Randomness randomness) {
     LoadedPlans set = Objects.requireNonNull(latest);
     SearchSettings search = context.getRequest().search();
-    double coverShare = poll.poll().hasRounds() ? 0 : poll.poll().coverShare();
+    double coverShare = poll.poll().hasRounds() ? 0 : getCoverShare(poll.poll());
     int index =
         search.isClassic()
             ? ClassicChooser.choosePlan(
@@ -189,6 +189,11 @@ public final class Member {
         coverShare > 0 && coverShare < 1 ? new Plan(set, set.plans().getDefaultIndex()) : current;
     boolean moved = cancelled == null || !next.hasWattsOf(cancelled) || search.isClassic();
     return createChange(token, current, next, randomness, NO_STATISTICS, moved);
+  }
+
+  /** A change that the operator can compute hides nobody. */
+  private double getCoverShare(Poll poll) {
+    return context.getRosterPolicy().hidesOthers(context.getIndex()) ? poll.coverShare() : 0;
   }
 
   private MaskedReply createDryRun(

@@ -8,6 +8,13 @@ public final class JoinCover {
   /** The changes that are asked for, per change that is needed. */
   private static final int MARGIN = 2;
 
+  /** The connected members whose changes hide others': those that wait to join, and joined ones. */
+  public record Participants(int joinerCount, int activeCount) {
+    public int countAll() {
+      return joinerCount + activeCount;
+    }
+  }
+
   private final OpeningPolicy policy;
   private int shortfallCount;
 
@@ -25,11 +32,12 @@ public final class JoinCover {
         : 0;
   }
 
-  /** Returns the share of the {@code activeCount} joined members that hides later joins. */
-  public double computeLateShare(int joinerCount, int activeCount) {
-    int requiredCount = policy.getMinJoinMovers(joinerCount + activeCount);
+  /** Returns the share of the joined members that hides later joins. */
+  public double computeLateShare(Participants participants) {
+    int requiredCount = policy.getMinJoinMovers(participants.countAll());
     return computeShare(
-        shortfallCount == 0 ? requiredCount - joinerCount : requiredCount, activeCount);
+        shortfallCount == 0 ? requiredCount - participants.joinerCount() : requiredCount,
+        participants.activeCount());
   }
 
   /**
