@@ -8,6 +8,7 @@ import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.fleet.FleetServeCommand;
 import org.treeplan.testkit.history.CheckCommand;
+import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.SearchCommand;
 import org.treeplan.testkit.simulation.command.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -29,6 +30,7 @@ public final class TestkitMain {
                 new FleetCommand(),
                 new SimulateCommand(),
                 new SearchCommand(),
+                new PrivacyCommand(),
                 new CheckCommand(),
                 new RosterCommand(),
                 new ManifestCommand(),

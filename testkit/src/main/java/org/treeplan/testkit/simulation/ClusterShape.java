@@ -3,20 +3,59 @@ package org.treeplan.testkit.simulation;
 import java.util.stream.IntStream;
 
 /**
- * The machines of a simulation. Agents are divided evenly among the hosts, in number order.
+ * The machines of a simulation. Stand-in agents are divided evenly among their hosts, in number
+ * order.
  *
- * @param natHostCount how many hosts, counted from the last, have no address. If all have none and
- *     one agent each, they are enrolled homes
+ * @param natHostCount how many hosts, counted from the last, have no address
+ * @param enrolledCount how many hosts, counted from the last, are enrolled homes with one agent
+ *     each
  */
 public record ClusterShape(
     int agentCount,
     int hostCount,
     int natHostCount,
+    int enrolledCount,
     int replicaCount,
     int slotCount,
     LinkModel link) {
+  /**
+   * Creates enrolled homes if {@code natHostCount} is {@code agentCount}, and otherwise stand-ins.
+   */
+  public ClusterShape(
+      int agentCount,
+      int hostCount,
+      int natHostCount,
+      int replicaCount,
+      int slotCount,
+      LinkModel link) {
+    this(
+        agentCount,
+        hostCount,
+        natHostCount,
+        natHostCount == agentCount ? agentCount : 0,
+        replicaCount,
+        slotCount,
+        link);
+  }
+
+  /**
+   * Returns a cluster with the same agents, of which the last {@code homeCount} are enrolled homes.
+   */
+  public ClusterShape withEnrolledHomes(int homeCount) {
+    return new ClusterShape(
+        agentCount,
+        Math.min(hostCount, agentCount - homeCount) + homeCount,
+        homeCount,
+        homeCount,
+        replicaCount,
+        slotCount,
+        link);
+  }
+
   public int getHost(int agent) {
-    return (int) ((long) agent * hostCount / agentCount);
+    return agent < getStandInCount()
+        ? (int) ((long) agent * getFirstEnrolledHost() / getStandInCount())
+        : agent - agentCount + hostCount;
   }
 
   public IntStream streamAgents(int host) {
@@ -25,7 +64,11 @@ public record ClusterShape(
 
   /** Returns the number of the first host that is no stand-in. */
   public int getFirstEnrolledHost() {
-    return natHostCount == agentCount ? 0 : hostCount;
+    return hostCount - enrolledCount;
+  }
+
+  public int getStandInCount() {
+    return agentCount - enrolledCount;
   }
 
   public boolean isBehindNat(int peer) {
@@ -33,6 +76,9 @@ public record ClusterShape(
   }
 
   private int getFirstAgent(int host) {
-    return (int) (((long) host * agentCount + hostCount - 1) / hostCount);
+    int standInHostCount = getFirstEnrolledHost();
+    return host < standInHostCount
+        ? (int) (((long) host * getStandInCount() + standInHostCount - 1) / standInHostCount)
+        : host - hostCount + agentCount;
   }
 }

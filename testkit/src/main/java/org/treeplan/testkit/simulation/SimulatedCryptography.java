@@ -9,6 +9,8 @@ import java.util.zip.CRC32C;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.LedgerKey;
+import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * A model of the public-key operations, which would take most of a simulation's CPU time. It fails
@@ -16,6 +18,7 @@ import org.treeplan.protocol.crypto.LedgerKey;
  * masks and tokens are the product's.
  */
 public final class SimulatedCryptography implements Cryptography, LedgerKey {
+  private static final Codec<SealedContent> CONTENT = Codec.of(SealedContent.class);
   private static final int HEADER_BYTES = Keys.KEY_BYTES + Long.BYTES;
 
   private final byte[] ledgerSecret = new byte[Keys.KEY_BYTES];
@@ -29,7 +32,12 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
     return Arrays.copyOf(ciphertext, Keys.KEY_BYTES);
   }
 
-  public static byte[] getPlaintext(byte[] ciphertext) {
+  /** Returns the content of an intact {@code ciphertext}. */
+  public static SealedContent decodeContent(byte[] ciphertext) {
+    return CONTENT.decode(getPlaintext(ciphertext));
+  }
+
+  private static byte[] getPlaintext(byte[] ciphertext) {
     return Arrays.copyOfRange(ciphertext, HEADER_BYTES, ciphertext.length);
   }
 

@@ -28,6 +28,14 @@ class ScenarioTest {
     assertThat(executeRandomScenario(seed).getLatestRun().isFinal()).isTrue();
   }
 
+  @ParameterizedTest(name = "simulate --scenario RANDOM_ENROLLED --seed {0}")
+  @MethodSource("streamSeeds")
+  void invariantsHoldForEnrolledHomesUnderRandomFaults(long seed) {
+    Scenario scenario = NamedScenarios.createScenario(Name.RANDOM_ENROLLED, seed, 0);
+    scenario.execute();
+    assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
+  }
+
   @Test
   void seedDeterminesEveryMessage() {
     long[] hashes =

@@ -18,6 +18,7 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.topology.Topology;
+import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
@@ -99,6 +100,11 @@ public final class LivenessChecker implements Observer {
   }
 
   private boolean isAvailable(RunTruth run, int agent) {
+    ClusterShape shape = simulation.getShape();
+    if (agent >= shape.getStandInCount()
+        && shape.enrolledCount() < 2 * run.getRequest().tree().minMovers()) {
+      return false;
+    }
     List<PlanSet> stored =
         simulation
             .getHosts()

@@ -28,6 +28,7 @@ public final class NamedScenarios {
   public enum Name {
     RANDOM,
     RANDOM_LONG,
+    RANDOM_ENROLLED,
     FAULT_FREE,
     STRAGGLERS,
     SUBTREE_LOSS,
@@ -41,7 +42,7 @@ public final class NamedScenarios {
     SHORT_RUN;
 
     public boolean isRandom() {
-      return this == RANDOM || this == RANDOM_LONG;
+      return this == RANDOM || this == RANDOM_LONG || this == RANDOM_ENROLLED;
     }
   }
 
@@ -120,7 +121,10 @@ public final class NamedScenarios {
 
   public static Scenario createScenario(Name name, long seed, int agentCount) {
     if (name.isRandom()) {
-      return new RandomScenario(seed, name == Name.RANDOM ? 30 * SECOND : CUTOFF_NANOS)
+      return new RandomScenario(
+              seed,
+              name == Name.RANDOM_LONG ? CUTOFF_NANOS : 30 * SECOND,
+              name == Name.RANDOM_ENROLLED)
           .createScenario();
     }
     NamedScenarios builder = new NamedScenarios(name, seed, agentCount);
@@ -130,7 +134,7 @@ public final class NamedScenarios {
 
   private void addFaults(Name name, Class<?> stepType) {
     switch (name) {
-      case RANDOM, RANDOM_LONG, FAULT_FREE, HOME_LINKS, SHORT_RUN -> {}
+      case RANDOM, RANDOM_LONG, RANDOM_ENROLLED, FAULT_FREE, HOME_LINKS, SHORT_RUN -> {}
       case STRAGGLERS -> {
         rotateStragglers();
         drawAgents(0.005).forEach(agent -> delayAgent(agent, PERMANENT_NANOS));

@@ -38,8 +38,12 @@ final class RandomScenario {
   private final long healNanos;
   private final long recoveryNanos;
 
-  /** Creates a scenario whose cutoff is {@code recoveryNanos} after its last temporary fault. */
-  RandomScenario(long seed, long recoveryNanos) {
+  /**
+   * Creates a scenario whose cutoff is {@code recoveryNanos} after its last temporary fault. If it
+   * {@code hasEnrolledHomes}, they are the whole roster in half of the seeds, and at least half of
+   * it in the others.
+   */
+  RandomScenario(long seed, long recoveryNanos, boolean hasEnrolledHomes) {
     this.recoveryNanos = recoveryNanos;
     random = new SplittableRandom(seed).split();
     agentCount = (int) drawLogUniform(16, 64);
@@ -49,16 +53,20 @@ final class RandomScenario {
             drawLogUniform(MILLISECOND, 40 * MILLISECOND),
             10_000_000,
             random.nextInt(4) == 0 ? 0.01 : 0);
-    cluster =
-        new CheckedCluster(
-            seed,
-            new ClusterShape(
-                agentCount,
-                hostCount,
-                random.nextInt((hostCount - 8) / 2 + 1),
-                random.nextInt(4) == 0 ? 5 : 3,
-                8,
-                link));
+    ClusterShape shape =
+        new ClusterShape(
+            agentCount,
+            hostCount,
+            random.nextInt((hostCount - 8) / 2 + 1),
+            random.nextInt(4) == 0 ? 5 : 3,
+            8,
+            link);
+    if (hasEnrolledHomes) {
+      shape =
+          shape.withEnrolledHomes(
+              random.nextBoolean() ? agentCount : random.nextInt(agentCount / 2, agentCount));
+    }
+    cluster = new CheckedCluster(seed, shape);
     simulation = cluster.getSimulation();
     simulation.addObserver(steps);
     hasLongFault = random.nextInt(30) == 0;
@@ -108,6 +116,16 @@ final class RandomScenario {
   }
 
   private TreeSettings drawTree() {
+    if (simulation.getShape().enrolledCount() > 0) {
+      return new TreeSettings(
+          random.nextInt(2, 5),
+          random.nextInt(4, agentCount / 3 + 1),
+          random.nextInt(2, 5),
+          random.nextLong(),
+          false,
+          0,
+          random.nextInt(4) == 0 ? 0.8 : 1);
+    }
     int cohortSize = random.nextInt(20) == 0 ? 1 : random.nextInt(3, agentCount / 3 + 1);
     return new TreeSettings(
         random.nextInt(2, 5),

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.scenario;
 
+import org.treeplan.testkit.privacy.PrivacyAudit;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
@@ -13,7 +14,9 @@ public record Scenario(CheckedCluster cluster, long healNanos) {
   /** Runs until all runs are final, or throws the first {@link Violation}. */
   public void execute() {
 
+    PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
     executeWithoutAudit();
+    audit.verifyOpenableSums();
   }
 
   /**

@@ -1,0 +1,173 @@
+package org.treeplan.testkit.privacy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.testkit.simulation.Violation;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/** Keeps what each party has read in one run, and checks what it can compute from that. */
+final class Knowledge {
+  /** The specified cover of a late join, kept apart from the product's constant. */
+  private static final int JOIN_COVER_COUNT = 512;
+
+  private final RunTruth run;
+  private final Parties parties;
+  private final List<ReplyTruth> replies;
+  private final int minMovers;
+  private final Map<Integer, List<int[]>> readingsByParty = new TreeMap<>();
+
+  private final Map<Integer, List<ReplyTruth>> batchesByFirstReply = new HashMap<>();
+
+  /** {@code replies} is a view of all replies of the run. */
+  Knowledge(RunTruth run, Parties parties, List<ReplyTruth> replies) {
+    this.run = run;
+    this.parties = parties;
+    this.replies = replies;
+    minMovers = run.getRequest().tree().minMovers();
+  }
+
+  void addReply(int relayParty, ReplyTruth reply) {
+    if (parties.isEnrolled(reply.agent())) {
+      int[] holders = reply.team().parties();
+      requireInvariant(
+          Arrays.stream(holders).filter(party -> party != Parties.OPERATOR).distinct().count()
+              == Math.max(3, holders.length),
+          () ->
+              "the masks of enrolled agent %d are not with three other parties than the operator: %s"
+                  .formatted(reply.agent(), Arrays.toString(holders)));
+    }
+    addMaskedSum(relayParty, List.of(reply));
+  }
+
+  /** Records a list whose masks a holder has released. */
+  void addBatch(List<ReplyTruth> batch) {
+    List<ReplyTruth> secret = batch.stream().filter(this::isSecret).toList();
+    if (!secret.isEmpty()) {
+      batchesByFirstReply.put(secret.get(0).index(), secret);
+    }
+  }
+
+  void addMaskedSum(int party, List<ReplyTruth> summed) {
+    addReading(party, summed.stream().flatMapToInt(ReplyTruth::streamTerms));
+  }
+
+  void addMasks(int party, List<ReplyTruth> summed, int[] terms) {
+    requireHiddenFromOperator(party, summed, "masks");
+    addReading(party, Arrays.stream(terms));
+  }
+
+  void addProposal(int party, List<ReplyTruth> summed) {
+    requireHiddenFromOperator(party, summed, "a proposal");
+    addDeltas(party, summed);
+  }
+
+  /** Records a change of the root's total, which rounds and signals show to the operator. */
+  void addApprovedSum(List<ReplyTruth> summed) {
+    addDeltas(Parties.OPERATOR, summed);
+  }
+
+  void checkStatistics(int party, List<ReplyTruth> summed) {
+    requireHiddenFromOperator(party, summed, "masks");
+    long memberCount = summed.stream().filter(this::isSecret).count();
+    requireInvariant(
+        memberCount == 0 || memberCount >= minMovers,
+        () ->
+            "%s can open the statistics of %d members"
+                .formatted(Parties.describeParty(party), memberCount));
+  }
+
+  void checkJoinCover(List<ReplyTruth> summed, int participantCount) {
+    List<ReplyTruth> movers = listMovers(summed.stream());
+    requireInvariant(
+        minMovers == 1
+            || movers.stream().noneMatch(ReplyTruth::isJoin)
+            || movers.size() > Math.min(JOIN_COVER_COUNT, participantCount / 3),
+        () ->
+            "a join among %d homes is covered by only %d changes"
+                .formatted(participantCount, movers.size() - 1));
+  }
+
+  /**
+   * Returns what each party can open with all of its roles in all iterations, and checks that these
+   * sums are disjoint, consist of whole batches and have {@code min_movers} movers. Every
+   * combination of them then has as many.
+   */
+  List<OpenedSum> verifyOpenableSums() {
+    List<OpenedSum> sums = new ArrayList<>();
+    readingsByParty.forEach(
+        (party, readings) -> {
+          BitSet covered = new BitSet();
+          String subject = Parties.describeParty(party) + " can open ";
+          for (int[] sum : OpenableSums.computeBasis(readings)) {
+            List<ReplyTruth> movers = listMovers(Arrays.stream(sum).mapToObj(replies::get));
+            requireInvariant(
+                movers.size() >= minMovers,
+                () -> subject + "a sum of " + movers.size() + " movers");
+            requireInvariant(
+                Arrays.stream(sum).noneMatch(covered::get), () -> subject + "overlapping sums");
+            requireInvariant(
+                countRepliesInWholeBatches(sum) == sum.length, () -> subject + "a part of a batch");
+            Arrays.stream(sum).forEach(covered::set);
+            sums.add(new OpenedSum(party, movers));
+          }
+        });
+    sums.sort(Comparator.comparingInt(sum -> sum.movers().get(sum.movers().size() - 1).index()));
+    return sums;
+  }
+
+  void requireInvariant(boolean condition, Supplier<String> message) {
+    Violation.require(
+        condition, Violation.Invariant.PRIVATE, () -> "run " + run.getId() + ": " + message.get());
+  }
+
+  private void addDeltas(int party, List<ReplyTruth> summed) {
+    addReading(party, summed.stream().mapToInt(reply -> Terms.getDeltaTerm(reply.index())));
+  }
+
+  private void addReading(int party, IntStream terms) {
+    readingsByParty
+        .computeIfAbsent(party, unused -> new ArrayList<>())
+        .add(terms.filter(term -> !knowsTerm(party, term)).sorted().toArray());
+  }
+
+  /** A holder can compute each of its masks. The operator's own plans are treated as public. */
+  private boolean knowsTerm(int party, int term) {
+    ReplyTruth reply = replies.get(Terms.getReplyIndex(term));
+    return Terms.isDelta(term)
+        ? !isSecret(reply)
+        : reply.team().parties()[Terms.getSide(term)] == party;
+  }
+
+  private boolean isSecret(ReplyTruth reply) {
+    return !parties.isKnownToOperator(reply.agent());
+  }
+
+  private List<ReplyTruth> listMovers(Stream<ReplyTruth> summed) {
+    return summed.filter(this::isSecret).filter(ReplyTruth::isMover).toList();
+  }
+
+  private void requireHiddenFromOperator(int party, List<ReplyTruth> summed, String vector) {
+    requireInvariant(
+        party != Parties.OPERATOR
+            || summed.stream().noneMatch(reply -> parties.isEnrolled(reply.agent())),
+        () -> "the operator can read " + vector + " of enrolled homes");
+  }
+
+  private int countRepliesInWholeBatches(int[] sum) {
+    return Arrays.stream(sum)
+        .mapToObj(reply -> batchesByFirstReply.getOrDefault(reply, List.of()))
+        .filter(
+            batch -> batch.stream().allMatch(reply -> Arrays.binarySearch(sum, reply.index()) >= 0))
+        .mapToInt(List::size)
+        .sum();
+  }
+}

@@ -1,0 +1,102 @@
+package org.treeplan.testkit.privacy;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Violation;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RoundChecker;
+
+/**
+ * Records what the operator and each home of a simulation can read, and checks it against the
+ * agents' true plans. docs/privacy.md lists the checks.
+ */
+public final class PrivacyAudit implements Observer {
+  private final RoundChecker rounds;
+  private final Parties parties;
+  private final Map<Long, RunTranscript> transcriptsByRun = new LinkedHashMap<>();
+
+  private PrivacyAudit(CheckedCluster cluster) {
+    rounds = cluster.getRounds();
+    parties = new Parties(cluster.getSimulation().getShape());
+  }
+
+  /** Starts to audit {@code cluster}, whose machines must not be started yet. */
+  public static PrivacyAudit observeCluster(CheckedCluster cluster) {
+    PrivacyAudit audit = new PrivacyAudit(cluster);
+    cluster.getSimulation().addObserver(audit);
+    return audit;
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    recordKey(from, message);
+    findRun(message)
+        .ifPresent(
+            run ->
+                transcriptsByRun
+                    .computeIfAbsent(
+                        run, unused -> new RunTranscript(rounds.getRun(run), rounds, parties))
+                    .recordMessage(from, to, message));
+  }
+
+  /** A faulty device's key can arrive changed. */
+  @Override
+  public void onDeliver(int from, int to, Message message) {
+    recordKey(from, message);
+  }
+
+  /**
+   * Returns every sum that a party can open so far, in order of time, or throws a {@link
+   * Violation}.
+   */
+  public List<OpenedSum> verifyOpenableSums() {
+    return transcriptsByRun.values().stream()
+        .flatMap(transcript -> transcript.verifyOpenableSums().stream())
+        .toList();
+  }
+
+  private void recordKey(int from, Message message) {
+    if (message instanceof Message.MemberAnswer answer) {
+      parties.recordKey(from, answer.member().publicKey());
+    } else if (Peers.isHost(from)
+        && message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleResponse response) {
+      parties.recordKey(from, response.sender().publicKey());
+    }
+  }
+
+  private static OptionalLong findRun(Message message) {
+    if (message instanceof Message.RelayPoll poll) {
+      return OptionalLong.of(poll.poll().getRun());
+    } else if (message instanceof Message.HostPoll poll) {
+      return OptionalLong.of(poll.poll().getRun());
+    } else if (message instanceof Message.MemberAnswer answer) {
+      return OptionalLong.of(answer.run());
+    } else if (message instanceof Message.RelayReply reply) {
+      return OptionalLong.of(reply.run());
+    }
+    return message instanceof Message.Forwarded forwarded
+        ? findRun(forwarded.call())
+        : OptionalLong.empty();
+  }
+
+  private static OptionalLong findRun(Call call) {
+    if (call instanceof Call.RoleRequest request && !(request.task() instanceof RoleTask.Invite)) {
+      return OptionalLong.of(request.run());
+    } else if (call instanceof Call.RoleResponse response) {
+      return OptionalLong.of(response.run());
+    }
+    return call instanceof Call.LedgerRequest request
+            && request.request() instanceof Command.StoreBackups store
+        ? OptionalLong.of(store.run())
+        : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,277 @@
+package org.treeplan.testkit.privacy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.topology.Topology;
+import org.treeplan.testkit.simulation.SimulatedCryptography;
+import org.treeplan.testkit.simulation.check.RoundChecker;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/**
+ * Follows the vectors of one run through its roles. A vector counts as read once it is sent, or
+ * sealed to a party's key, even if it never arrives. Each one is checked to equal the sum that it
+ * is recorded as.
+ */
+final class RunTranscript {
+  private record RequestId(int host, long id) {}
+
+  private record HolderId(long iteration, int cohort, int agent) {}
+
+  private record PoolId(long iteration, int pool) {}
+
+  /** A holder's sum of one mask of each of {@code replies}. */
+  private record MaskSum(List<ReplyTruth> replies, int[] terms, long checksum) {}
+
+  private final RunTruth run;
+  private final RoundChecker rounds;
+  private final Parties parties;
+  private final ReplyLog replies;
+  private final Knowledge knowledge;
+  private final Map<Integer, Topology> topologiesByLayout = new HashMap<>();
+  private final Map<Long, Poll> pollsByIteration = new HashMap<>();
+  private final Map<RequestId, RoleTask> unansweredTasks = new HashMap<>();
+  private final Map<HolderId, RoleTask.CheckList> checkedLists = new HashMap<>();
+  private final Map<HolderId, MaskSum> maskSums = new HashMap<>();
+  private final Map<PoolId, List<ReplyTruth>> openedPools = new HashMap<>();
+  private final Set<RequestId> answeredRequests = new HashSet<>();
+  private final BitSet releasedMasks = new BitSet();
+
+  RunTranscript(RunTruth run, RoundChecker rounds, Parties parties) {
+    this.run = run;
+    this.rounds = rounds;
+    this.parties = parties;
+    replies = new ReplyLog(run, parties);
+    knowledge = new Knowledge(run, parties, replies.getReplies());
+  }
+
+  void recordMessage(int from, int to, Message message) {
+    if (message instanceof Message.RelayPoll poll) {
+      pollsByIteration.putIfAbsent(poll.poll().iteration(), poll.poll());
+      topologiesByLayout.computeIfAbsent(
+          poll.poll().layout(), unused -> rounds.getTopology(poll.poll()));
+    } else if (message instanceof Message.HostPoll poll) {
+      replies.recordPoll(poll);
+    } else if (message instanceof Message.MemberAnswer answer && answer.reply().isPresent()) {
+      knowledge.addReply(parties.getParty(to), replies.recordReply(answer));
+    } else if (message instanceof Message.RelayReply reply) {
+      reply.sums().forEach(replies::recordRelaySum);
+    } else if (message instanceof Message.Forwarded forwarded) {
+      recordCall(from, to, forwarded.call());
+    }
+  }
+
+  List<OpenedSum> verifyOpenableSums() {
+    return knowledge.verifyOpenableSums();
+  }
+
+  private void recordCall(int from, int to, Call call) {
+    if (call instanceof Call.RoleRequest request && Peers.isHost(to)) {
+      RequestId id = new RequestId(to, request.id());
+      if (!answeredRequests.contains(id) && unansweredTasks.put(id, request.task()) == null) {
+        findSums(request.task())
+            .ifPresent(
+                task ->
+                    task.pools()
+                        .forEach(
+                            pool ->
+                                recordPool(parties.getParty(to), task.scope().iteration(), pool)));
+      }
+    } else if (call instanceof Call.RoleResponse response
+        && !(response.result() instanceof RoleResult.Declined)) {
+      RequestId id = new RequestId(from, response.id());
+      RoleTask task = unansweredTasks.remove(id);
+      if (task != null) {
+        answeredRequests.add(id);
+        recordResult(response.sender(), task, response.result());
+      }
+    } else if (call instanceof Call.LedgerRequest request
+        && request.request() instanceof Command.StoreBackups store) {
+      store.backups().forEach(replies::recordBackup);
+    }
+  }
+
+  private void recordResult(Party sender, RoleTask task, RoleResult result) {
+    if (task instanceof RoleTask.CheckList list) {
+      checkedLists.put(getHolderId(list.scope(), sender), list);
+    } else if (task instanceof RoleTask.ReleaseMasks release) {
+      recordMasks(sender, release, ((RoleResult.SealedOutput) result).ciphertext());
+    } else {
+      findSums(task).ifPresent(sums -> recordApproval(sums, result));
+    }
+  }
+
+  private void recordMasks(Party holder, RoleTask.ReleaseMasks task, byte[] ciphertext) {
+    HolderId id = getHolderId(task.scope(), holder);
+    SealedContent content = SimulatedCryptography.decodeContent(ciphertext);
+    long[] words =
+        content instanceof SealedContent.ForwardedMasks forwarded
+            ? forwarded.masks().words()
+            : ((SealedContent.ReleasedMasks) content).masks().words();
+    List<ReplyTruth> batch = resolveList(Objects.requireNonNull(checkedLists.get(id)));
+    knowledge.addBatch(batch);
+    List<ReplyTruth> summed = new ArrayList<>(batch);
+    IntStream.Builder terms = IntStream.builder();
+    int holderParty = parties.getKeyOwner(holder.publicKey());
+    for (ReplyTruth reply : batch) {
+      int term = reply.getMaskTerm(holder.agent());
+      knowledge.requireInvariant(
+          !releasedMasks.get(term),
+          () ->
+              Parties.describeParty(holderParty)
+                  + " releases a mask of agent "
+                  + reply.agent()
+                  + " twice");
+      releasedMasks.set(term);
+      terms.add(term);
+    }
+    for (Sealed sealed : task.parts()) {
+      MaskSum part = getMaskSum(id.iteration(), sealed);
+      summed.addAll(part.replies());
+      Arrays.stream(part.terms()).forEach(terms);
+    }
+    MaskSum masks = new MaskSum(summed, terms.build().toArray(), computeChecksum(words));
+    maskSums.put(id, masks);
+    int recipient = getRecipient(ciphertext);
+    if (content instanceof SealedContent.ReleasedMasks) {
+      knowledge.checkStatistics(recipient, summed);
+    }
+    knowledge.requireInvariant(
+        masks.checksum() != 0 || task.release() == RoleTask.Release.STATISTICS,
+        () -> "holder " + holder.agent() + " has zero masks");
+    if (masks.checksum() != 0) {
+      knowledge.addMasks(recipient, summed, masks.terms());
+    }
+    if (task.release() == RoleTask.Release.DELTA) {
+      knowledge.checkJoinCover(summed, task.participantCount());
+    }
+  }
+
+  private void recordPool(int party, long iteration, RoleTask.MaskedPool pool) {
+    List<MaskSum> sides = pool.masks().stream().map(side -> getMaskSum(iteration, side)).toList();
+    List<ReplyTruth> summed = sides.get(0).replies();
+    long checksum = computeChecksum(pool.words());
+    if (checksum != 0) {
+      requireSum(
+          "masked pool",
+          checksum + sumReplacedProfiles(iteration, summed),
+          summed,
+          ReplyTruth::maskedChecksum);
+      requireSum(
+          "sum of the holders' masks",
+          sides.stream().mapToLong(MaskSum::checksum).sum(),
+          summed,
+          ReplyTruth::computeMaskChecksum);
+      openedPools.put(new PoolId(iteration, pool.pool()), summed);
+      knowledge.addMaskedSum(party, summed);
+    }
+  }
+
+  private void recordApproval(RoleTask.Collect task, RoleResult result) {
+    long iteration = task.scope().iteration();
+    if (result instanceof RoleResult.SealedOutput output) {
+      var report = (SealedContent.Report) SimulatedCryptography.decodeContent(output.ciphertext());
+      for (SealedContent.Proposal proposal : report.proposals()) {
+        List<ReplyTruth> summed = collectPools(iteration, Arrays.stream(proposal.pools()));
+        requireSum(
+            "proposal",
+            computeChecksum(proposal.words()) + sumReplacedProfiles(iteration, summed),
+            summed,
+            ReplyTruth::computeDeltaChecksum);
+        knowledge.addProposal(getRecipient(output.ciphertext()), summed);
+      }
+    } else if (result instanceof RoleResult.Decision decision) {
+      knowledge.addApprovedSum(collectPools(iteration, Arrays.stream(decision.approvedPools())));
+    } else {
+      // Feedback is not sealed and does not name its pools, so each may be its only one.
+      task.checksums()
+          .forEach(
+              pool ->
+                  knowledge.addProposal(
+                      Parties.OPERATOR, collectPools(iteration, IntStream.of(pool.pool()))));
+    }
+  }
+
+  private List<ReplyTruth> resolveList(RoleTask.CheckList list) {
+    Scope scope = list.scope();
+    Topology topology = Objects.requireNonNull(topologiesByLayout.get(scope.layout()));
+    return IntStream.range(0, list.offsets().length)
+        .mapToObj(
+            row ->
+                replies.getReply(
+                    topology.getMember(scope.cohort(), list.offsets()[row]),
+                    scope.iteration() - list.nonceAges()[row]))
+        .toList();
+  }
+
+  private List<ReplyTruth> collectPools(long iteration, IntStream pools) {
+    return pools
+        .mapToObj(pool -> Objects.requireNonNull(openedPools.get(new PoolId(iteration, pool))))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns the checksum of the public profiles that the coordinator subtracts from late joins. */
+  private long sumReplacedProfiles(long iteration, List<ReplyTruth> summed) {
+    if (!Objects.requireNonNull(pollsByIteration.get(iteration)).hasRounds()) {
+      return 0;
+    }
+    return summed.stream()
+        .filter(reply -> reply.kind() == ReplyTruth.Kind.JOIN)
+        .map(reply -> run.resolveToken(reply.agent(), Token.STANDARD_PROFILE).watts())
+        .mapToLong(watts -> computeChecksum(Arrays.stream(watts).asLongStream().toArray()))
+        .sum();
+  }
+
+  private void requireSum(
+      String vector, long checksum, List<ReplyTruth> summed, ToLongFunction<ReplyTruth> addend) {
+    knowledge.requireInvariant(
+        checksum == summed.stream().mapToLong(addend).sum(),
+        () -> "a %s does not match its %d replies".formatted(vector, summed.size()));
+  }
+
+  private MaskSum getMaskSum(long iteration, Sealed sealed) {
+    return Objects.requireNonNull(
+        maskSums.get(new HolderId(iteration, sealed.cohort(), sealed.sender())));
+  }
+
+  private int getRecipient(byte[] ciphertext) {
+    return parties.getKeyOwner(SimulatedCryptography.getRecipientKey(ciphertext));
+  }
+
+  private long computeChecksum(long[] words) {
+    return ReplyTruth.computeChecksum(words, run.getRequest().getSlotCount());
+  }
+
+  private static HolderId getHolderId(Scope scope, Party holder) {
+    return new HolderId(scope.iteration(), scope.cohort(), holder.agent());
+  }
+
+  private static Optional<RoleTask.Collect> findSums(RoleTask task) {
+    if (task instanceof RoleTask.Decide decide) {
+      return decide.sums();
+    }
+    return task instanceof RoleTask.Collect collect ? Optional.of(collect) : Optional.empty();
+  }
+}

@@ -1,0 +1,288 @@
+package org.treeplan.testkit.privacy;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.testkit.simulation.Mutation;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation;
+
+/** Injects one privacy defect at a time into a mixed roster, which the audit must report. */
+class PrivacyMutationTest {
+  private final AuditedCluster audited = new AuditedCluster(AuditedCluster.RosterKind.MIXED, 200);
+
+  /** In a dry run a member's plaintext is zero, so these words are what zero masks produce. */
+  @Test
+  void detectsZeroMasks() {
+    assertDetected("has zero masks", rewriteWords((answer, words) -> Arrays.fill(words, 0)));
+  }
+
+  @Test
+  void detectsRepeatedNonce() {
+    Map<Integer, Token> firstTokens = new HashMap<>();
+    assertDetected(
+        "repeats a nonce",
+        rewriteReplies(
+            (answer, reply) ->
+                new MaskedReply(
+                    reply.basis(),
+                    reply.words(),
+                    firstTokens.computeIfAbsent(
+                        answer.member().agent(), unused -> reply.token()))));
+  }
+
+  @Test
+  void detectsMaskThatIgnoresItsNonce() {
+    Map<Integer, long[]> firstWords = new HashMap<>();
+    assertDetected(
+        "repeats a mask",
+        rewriteReplies(
+            (answer, reply) ->
+                new MaskedReply(
+                    reply.basis(),
+                    firstWords.computeIfAbsent(answer.member().agent(), unused -> reply.words()),
+                    reply.token())));
+  }
+
+  @Test
+  void detectsUnmaskedMoverFlag() {
+    assertDetected("is not uniform", rewriteWords((answer, words) -> words[words.length - 1] = 0));
+  }
+
+  @Test
+  void detectsUnblindedChecksum() {
+    assertDetected(
+        "blinding value",
+        rewriteReplies(
+            (answer, reply) -> {
+              if (answer.status() != MemberStatus.JOIN_SENT) {
+                return reply;
+              }
+              Selection selection =
+                  audited
+                      .cluster
+                      .getLatestRun()
+                      .resolveToken(answer.member().agent(), reply.token());
+              return new MaskedReply(
+                  reply.basis(),
+                  reply.words(),
+                  reply
+                      .token()
+                      .withBlindedChecksum(CiphertextChecker.computePlanChecksum(selection)));
+            }));
+  }
+
+  @Test
+  void detectsOpeningWithTooFewMovers() {
+    scheduleInflexiblePlans();
+    assertDetected("can open a sum of", addMoverFlags(agent -> true));
+  }
+
+  @Test
+  void detectsStandInsThatCountAsMovers() {
+    scheduleInflexiblePlans();
+    assertDetected(
+        "the operator can open a sum of",
+        addMoverFlags(agent -> agent < audited.simulation.getShape().getStandInCount()));
+  }
+
+  @Test
+  void detectsLateJoinWithoutCover() {
+    audited.scheduleSubmission(AuditedCluster.START_NANOS * 5 / 4, audited.lastAgent, 1);
+    assertDetected(
+        "is covered by only",
+        addMoverFlags(agent -> true)
+            .andThen(
+                rewritePolls(
+                    message -> {
+                      Poll poll = message.poll();
+                      return new Message.HostPoll(
+                          new Poll(
+                              poll.grant(),
+                              poll.iteration(),
+                              poll.kind(),
+                              poll.layout(),
+                              poll.hasRounds(),
+                              poll.signal(),
+                              0),
+                          message.cohorts());
+                    })));
+  }
+
+  @Test
+  void detectsHolderKeyOfTheOperator() {
+    assertDetected(
+        "three other parties than the operator",
+        rewritePolls(
+            message ->
+                new Message.HostPoll(
+                    message.poll(),
+                    message.cohorts().stream()
+                        .map(
+                            cohort ->
+                                new CohortPoll(
+                                    cohort.cohort(),
+                                    cohort.holders().stream()
+                                        .map(PrivacyMutationTest::substituteKey)
+                                        .toList(),
+                                    cohort.feedback(),
+                                    cohort.agents(),
+                                    cohort.tokens()))
+                        .toList())));
+  }
+
+  @Test
+  void detectsMasksSealedToTheOperator() {
+    assertDetected(
+        "the operator can read masks",
+        rewriteTasks(
+            RoleTask.ReleaseMasks.class,
+            task ->
+                new RoleTask.ReleaseMasks(
+                    task.scope(),
+                    task.release(),
+                    task.maskedCount(),
+                    task.countMasks(),
+                    task.participantCount(),
+                    task.parts(),
+                    task.recipientCohort(),
+                    substituteKey(task.recipient()))));
+  }
+
+  @Test
+  void detectsReportSealedToTheOperator() {
+    assertDetected(
+        "the operator can read a proposal",
+        rewriteTasks(
+            RoleTask.Collect.class,
+            task ->
+                new RoleTask.Collect(
+                    task.scope(),
+                    task.kind(),
+                    task.signal(),
+                    task.pools(),
+                    task.reports(),
+                    task.checksums(),
+                    task.parent().map(PrivacyMutationTest::substituteKey))));
+  }
+
+  /** Leaves only the stand-ins and ten enrolled homes a choice. */
+  private void scheduleInflexiblePlans() {
+    Simulation simulation = audited.simulation;
+    simulation
+        .getEvents()
+        .schedule(
+            0,
+            () ->
+                IntStream.rangeClosed(
+                        simulation.getShape().getStandInCount() + 10, audited.lastAgent)
+                    .forEach(
+                        agent ->
+                            simulation.submitPlans(
+                                agent,
+                                audited.request.date(),
+                                new PlanSet(
+                                    new int[][] {
+                                      simulation.getPopulation().generatePlans(agent, 0).getWatts(0)
+                                    },
+                                    new long[1],
+                                    0))));
+  }
+
+  private static Party substituteKey(Party party) {
+    return new Party(party.agent(), new byte[Keys.KEY_BYTES]);
+  }
+
+  private static UnaryOperator<Message> addMoverFlags(IntPredicate isAffected) {
+    return rewriteWords(
+        (answer, words) -> {
+          if (answer.status() == MemberStatus.ACTIVE && isAffected.test(answer.member().agent())) {
+            long[] extraMover = new long[words.length];
+            ReplyLayout.complete(extraMover, 0, new long[0], true);
+            Aggregate.add(words, extraMover);
+          }
+        });
+  }
+
+  private static <T extends RoleTask> UnaryOperator<Message> rewriteTasks(
+      Class<T> type, UnaryOperator<T> rewrite) {
+    return message ->
+        message instanceof Message.Forwarded forwarded
+                && forwarded.call() instanceof Call.RoleRequest request
+                && type.isInstance(request.task())
+            ? new Message.Forwarded(
+                forwarded.peer(),
+                new Call.RoleRequest(
+                    request.run(),
+                    request.id(),
+                    request.agent(),
+                    request.grant(),
+                    request.keyId(),
+                    rewrite.apply(type.cast(request.task()))))
+            : message;
+  }
+
+  private static UnaryOperator<Message> rewritePolls(UnaryOperator<Message.HostPoll> rewrite) {
+    return message -> message instanceof Message.HostPoll poll ? rewrite.apply(poll) : message;
+  }
+
+  private static UnaryOperator<Message> rewriteWords(
+      BiConsumer<Message.MemberAnswer, long[]> rewrite) {
+    return rewriteReplies(
+        (answer, reply) -> {
+          rewrite.accept(answer, reply.words());
+          return reply;
+        });
+  }
+
+  private static UnaryOperator<Message> rewriteReplies(
+      BiFunction<Message.MemberAnswer, MaskedReply, MaskedReply> rewrite) {
+    return message ->
+        message instanceof Message.MemberAnswer answer
+            ? new Message.MemberAnswer(
+                answer.run(),
+                answer.iteration(),
+                answer.member(),
+                answer.status(),
+                answer.reply().map(reply -> rewrite.apply(answer, reply)))
+            : message;
+  }
+
+  private void assertDetected(String expectedMessage, Function<Message, Message> rewrite) {
+    audited.submitPlansExcept(0);
+    audited.simulation.setMutation(
+        new Mutation() {
+          @Override
+          public Message rewriteMessage(Message message) {
+            return rewrite.apply(message);
+          }
+        });
+    assertThatThrownBy(audited::executeRuns)
+        .isInstanceOf(Violation.class)
+        .hasMessageStartingWith("PRIVATE")
+        .hasMessageContaining(expectedMessage);
+  }
+}
