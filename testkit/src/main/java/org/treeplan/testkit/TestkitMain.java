@@ -6,6 +6,7 @@ import org.treeplan.testkit.benchmark.FleetBenchmarkCommand;
 import org.treeplan.testkit.deployment.ManifestCommand;
 import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
+import org.treeplan.testkit.field.FieldCommand;
 import org.treeplan.testkit.fleet.FleetServeCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.privacy.PrivacyCommand;
@@ -29,6 +30,7 @@ public final class TestkitMain {
                 new BenchmarkCommand(),
                 new FleetCommand(),
                 new SimulateCommand(),
+                new FieldCommand(),
                 new SearchCommand(),
                 new PrivacyCommand(),
                 new CheckCommand(),

@@ -247,7 +247,8 @@ final class Epoch {
             finished.getKind(), tokens, finished.getLateReplyCount(), joinGate.canRetry());
     health.recordIteration(finished, durationNanos);
     LOG.debug(
-        "{} {}/{} took {} us and released {} cohorts: {}",
+        "{} ms after the start, {} {}/{} took {} us and released {} cohorts: {}",
+        run.environment.wallClockMillis().getAsLong() - run.spec.getStartAtMillis(),
         finished.getKind(),
         grant.grant().epoch(),
         (int) lastId,

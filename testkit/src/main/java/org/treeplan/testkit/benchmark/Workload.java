@@ -1,5 +1,6 @@
 package org.treeplan.testkit.benchmark;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.enrollment.HostSpec;
@@ -104,5 +106,12 @@ public final class Workload {
     return IntStream.range(0, planSet.getPlanCount())
         .mapToObj(planSet::getWatts)
         .toArray(int[][]::new);
+  }
+
+  /** Reads a directory of plan files in kW. */
+  public static List<PlanSet> readPlanSets(Path directory) {
+    return PlanFiles.listFiles(directory).values().parallelStream()
+        .map(file -> PlanFiles.readPlans(file, PlanFileWriter.WATTS_PER_UNIT))
+        .toList();
   }
 }

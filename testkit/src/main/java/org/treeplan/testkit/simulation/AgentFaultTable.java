@@ -12,6 +12,7 @@ public final class AgentFaultTable implements AgentFaults {
   private final long[] pausedUntilNanos;
   private final long[] slowUntilNanos;
   private final long[] slowDelayNanos;
+  private final long[] permanentDelayNanos;
 
   AgentFaultTable(EventQueue events, int agentCount) {
     this.events = events;
@@ -19,6 +20,7 @@ public final class AgentFaultTable implements AgentFaults {
     pausedUntilNanos = new long[agentCount];
     slowUntilNanos = new long[agentCount];
     slowDelayNanos = new long[agentCount];
+    permanentDelayNanos = new long[agentCount];
   }
 
   public void crashAgent(int agent, long durationNanos) {
@@ -37,15 +39,21 @@ public final class AgentFaultTable implements AgentFaults {
     extendFault(slowUntilNanos, agent, durationNanos);
   }
 
+  /** Adds {@code delayNanos} to each event of {@code agent}, on top of any temporary fault. */
+  public void setPermanentDelay(int agent, long delayNanos) {
+    permanentDelayNanos[agent] = delayNanos;
+  }
+
   @Override
   public long getDelayNanos(int agent) {
     long nowNanos = events.getNanos();
     if (nowNanos < offlineUntilNanos[agent]) {
       return OFFLINE;
     }
-    return Math.max(
-        pausedUntilNanos[agent] - nowNanos,
-        nowNanos < slowUntilNanos[agent] ? slowDelayNanos[agent] : 0);
+    return permanentDelayNanos[agent]
+        + Math.max(
+            pausedUntilNanos[agent] - nowNanos,
+            nowNanos < slowUntilNanos[agent] ? slowDelayNanos[agent] : 0);
   }
 
   private void extendFault(long[] untilNanos, int agent, long durationNanos) {

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.stream.Stream;
 import org.treeplan.protocol.message.Message;
 
 /** A peer with a disk that outlives its processes. */
@@ -42,6 +43,19 @@ public abstract class Machine {
           }
         });
     onOutage(durationNanos);
+  }
+
+  /** Like {@link #crashFor}, but the operating system survives and resets the connections. */
+  public void killFor(long durationNanos) {
+    crashFor(durationNanos);
+    Stream.concat(simulation.getReplicas().stream(), simulation.getHosts().stream())
+        .forEach(
+            other ->
+                other
+                    .getProcess()
+                    .schedule(
+                        simulation.getShape().link().roundTripNanos() / 2,
+                        () -> other.onDisconnected(peer)));
   }
 
   /** Freezes the process. Its connections stay open and its input is queued. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.calendar.StandardProfile;
@@ -32,7 +33,11 @@ public final class Population {
   private final PlanDisk submittedPlans = new PlanDisk();
   private final Registry.Snapshot registry;
 
-  Population(ClusterShape shape, Cryptography cryptography, RandomGenerator random) {
+  Population(
+      ClusterShape shape,
+      Optional<IntToLongFunction> declaredWattHours,
+      Cryptography cryptography,
+      RandomGenerator random) {
     this.shape = shape;
     seed = random.nextLong();
     for (int agent = 0; agent < shape.agentCount(); agent++) {
@@ -47,7 +52,9 @@ public final class Population {
           new AgentTable.Row(
               "agent-" + agent,
               publicKey,
-              StandardProfile.estimateDailyWattHours(generatePlans(agent, 0).getWatts(0))));
+              declaredWattHours.isPresent()
+                  ? declaredWattHours.get().applyAsLong(agent)
+                  : StandardProfile.estimateDailyWattHours(generatePlans(agent, 0).getWatts(0))));
     }
     Registry enrolled = new Registry();
     for (int host = 0; host < shape.hostCount(); host++) {

@@ -53,6 +53,7 @@ public final class SimulatedNetwork {
   private final List<Filter> filters = new ArrayList<>();
   private final Map<Integer, ProcessorModel> processorsByPeer = new HashMap<>();
   private Noise noise = Noise.NONE;
+  private long jitterNanos;
 
   SimulatedNetwork(
       Simulation simulation, EventQueue events, RandomGenerator random, ClusterShape shape) {
@@ -66,6 +67,11 @@ public final class SimulatedNetwork {
 
   public void setNoise(Noise noise) {
     this.noise = noise;
+  }
+
+  /** Adds up to {@code roundTripNanos} to each round trip of a host. Messages stay in order. */
+  public void setJitterNanos(long roundTripNanos) {
+    jitterNanos = roundTripNanos / 2;
   }
 
   /** Gives every machine one slow core. By default, computation takes no simulated time. */
@@ -189,6 +195,7 @@ public final class SimulatedNetwork {
             earliestNanos,
             uplinkFreeNanos[uplink]
                 + link.roundTripNanos() / 2
+                + (jitterNanos > 0 && link.equals(shape.link()) ? random.nextLong(jitterNanos) : 0)
                 + link.drawRetransmissionNanos(byteCount, random));
     lastArrivalNanos.put(connection, arrivalNanos);
     return OptionalLong.of(arrivalNanos - nowNanos);

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropCounter;
@@ -27,12 +29,15 @@ public final class Simulation {
   private Mutation mutation = new Mutation() {};
   private long wallClockOriginMillis = Instant.parse("2030-01-01T12:00:00Z").toEpochMilli();
 
-  /** Creates a cluster whose machines are not started yet. */
-  public Simulation(long seed, ClusterShape shape) {
+  /**
+   * Creates a cluster whose machines are not started yet. {@code declaredWattHours} replaces the
+   * energy of the generated homes.
+   */
+  public Simulation(long seed, ClusterShape shape, Optional<IntToLongFunction> declaredWattHours) {
     this.shape = shape;
     random = new SplittableRandom(seed);
     cryptography = new SimulatedCryptography(new SplittableRandom(seed));
-    population = new Population(shape, cryptography, random.split());
+    population = new Population(shape, declaredWattHours, cryptography, random.split());
     agentFaults = new AgentFaultTable(events, shape.agentCount());
     network = new SimulatedNetwork(this, events, random.split(), shape);
     log = new SimulatedLog(this, events, random.split(), population.createLedgerState());

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -37,7 +38,11 @@ public final class CheckedCluster {
   private long lastCutoffNanos;
 
   public CheckedCluster(long seed, ClusterShape shape) {
-    simulation = new Simulation(seed, shape);
+    this(new Simulation(seed, shape, Optional.empty()));
+  }
+
+  public CheckedCluster(Simulation simulation) {
+    this.simulation = simulation;
     rounds = new RoundChecker(simulation);
     ledger = new LedgerChecker(simulation, rounds);
     queries = new QueryChecker(simulation, rounds);

@@ -119,6 +119,26 @@ public final class NamedScenarios {
     cluster.openRunWithPlans(request);
   }
 
+  private NamedScenarios(CheckedCluster cluster, RunRequest request) {
+    this.cluster = cluster;
+    this.request = request;
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom().split();
+    agentCount = simulation.getShape().agentCount();
+    simulation.addObserver(steps);
+  }
+
+  /** Adds the standard faults, except for the churn, to another scenario. */
+  public static void addRoleFaults(CheckedCluster cluster, RunRequest request) {
+    new NamedScenarios(cluster, request).addRoleFaults(RoleTask.Collect.class);
+  }
+
+  private void addRoleFaults(Class<?> stepType) {
+    rotateStragglers();
+    failRootChild(stepType, 2, Fault.AGENT_CRASH, 5 * SECOND);
+    runAfterRounds(4, step -> injectFault(Fault.AGENT_PAUSE, step.getRoot(), 5 * SECOND));
+  }
+
   public static Scenario createScenario(Name name, long seed, int agentCount) {
     if (name.isRandom()) {
       return new RandomScenario(
@@ -160,10 +180,8 @@ public final class NamedScenarios {
         runAfterRounds(5, step -> injectFault(Fault.POWER_LOSS, 0, 10 * SECOND));
       }
       case STANDARD, SMALL_MACHINES -> {
-        rotateStragglers();
+        addRoleFaults(stepType);
         addChurn();
-        failRootChild(stepType, 2, Fault.AGENT_CRASH, 5 * SECOND);
-        runAfterRounds(4, step -> injectFault(Fault.AGENT_PAUSE, step.getRoot(), 5 * SECOND));
       }
     }
   }

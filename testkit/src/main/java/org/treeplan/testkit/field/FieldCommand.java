@@ -1,0 +1,44 @@
+package org.treeplan.testkit.field;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.http.Json;
+import org.treeplan.testkit.benchmark.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints one line of JSON per directory of plan files and seed. */
+@Command(
+    name = "field",
+    description = "Simulate runs under field conditions and score them.",
+    showDefaultValues = true)
+public final class FieldCommand implements Runnable {
+  @Parameters(arity = "1..*", paramLabel = "DIR", description = "Directories of plan files in kW.")
+  private List<Path> directories = new ArrayList<>();
+
+  @Option(names = "--seed", description = "The first seed of the conditions.")
+  private long firstSeed = 1;
+
+  @Option(names = "--seeds", description = "The number of consecutive seeds.")
+  private int seedCount = 1;
+
+  @Override
+  public void run() {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
+    for (Path directory : directories) {
+      List<PlanSet> plans = Workload.readPlanSets(directory);
+      for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+        Map<String, Object> line = new LinkedHashMap<>();
+        line.put("workload", String.valueOf(directory.getFileName()));
+        line.put("seed", seed);
+        line.putAll(new SimulatedField(seed, plans).execute());
+        System.out.println(Json.format(line));
+      }
+    }
+  }
+}

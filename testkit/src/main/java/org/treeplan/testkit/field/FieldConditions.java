@@ -1,0 +1,167 @@
+package org.treeplan.testkit.field;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * One seeded afternoon of real homes, as docs/testing.md defines it. It is only a schedule, so the
+ * simulator and the fleet can both follow it. Times are in seconds from the run's start.
+ *
+ * @param gatewayKillSeconds when a gateway is killed
+ */
+public record FieldConditions(
+    List<Home> homes, Optional<Outage> outage, double gatewayKillSeconds) {
+  public static final double LEAD_SECONDS = 60;
+  public static final double WINDOW_SECONDS = 300;
+
+  private static final double QUIET_SECONDS = 120;
+  private static final double LARGEST_SITE_SHARE = 0.002;
+  private static final int FAULTY_DEVICE_COUNT = 9;
+
+  /** The interval in which the homes with {@link Home#isInOutage} are down. */
+  public record Outage(double startSeconds, double endSeconds) {}
+
+  /**
+   * What happens to one home.
+   *
+   * @param delaySeconds 0 unless the home is always slow
+   * @param declarationFactor its declared energy divided by that of its default plan
+   * @param draftSeconds when it submits plans that it later revises
+   * @param submitSeconds when it submits its final plans
+   * @param offlineSeconds when it goes offline for good
+   */
+  public record Home(
+      double delaySeconds,
+      double declarationFactor,
+      OptionalDouble draftSeconds,
+      double submitSeconds,
+      OptionalDouble offlineSeconds,
+      boolean isInOutage,
+      boolean isFaulty) {
+    public long declareWattHours(PlanSet plans) {
+      return Math.round(
+          declarationFactor * 24 * Arrays.stream(getDefaultWatts(plans)).average().orElseThrow());
+    }
+  }
+
+  public static FieldConditions draw(long seed, List<PlanSet> plans) {
+    SplittableRandom random = new SplittableRandom(seed).split();
+    double slowShare = random.nextDouble(0.05, 0.25);
+    Set<Integer> slowSites = findLargestSites(plans, random.nextBoolean() ? LARGEST_SITE_SHARE : 0);
+    double lateShare = 0.0002 * Math.pow(500, random.nextDouble());
+    double lateSeconds = random.nextDouble(10, WINDOW_SECONDS - QUIET_SECONDS);
+    double commonFactor = random.nextDouble(0.9, 1.1);
+    double outageShare = random.nextBoolean() ? random.nextDouble(0.1, 1.05) : 0;
+    double outageStart = random.nextDouble(-20, 20);
+    Outage outage =
+        new Outage(
+            outageStart,
+            random.nextDouble(Math.max(0, outageStart) + 3, WINDOW_SECONDS - QUIET_SECONDS));
+    Set<Integer> faulty =
+        random
+            .ints(0, plans.size())
+            .distinct()
+            .limit(FAULTY_DEVICE_COUNT)
+            .boxed()
+            .collect(Collectors.toSet());
+    List<Home> homes = new ArrayList<>();
+    for (int agent = 0; agent < plans.size(); agent++) {
+      double first =
+          random.nextDouble() < lateShare
+              ? random.nextDouble(lateSeconds)
+              : random.nextDouble(-LEAD_SECONDS, 0);
+      double revisionDraw = first < 0 ? random.nextDouble() : 1;
+      boolean revises = revisionDraw < 0.22;
+      double offlineDraw = random.nextDouble();
+      homes.add(
+          new Home(
+              slowSites.contains(agent) || random.nextDouble() < slowShare
+                  ? random.nextDouble(0.5, 6)
+                  : 0,
+              commonFactor * random.nextDouble(0.8, 1.2),
+              revises ? OptionalDouble.of(first) : OptionalDouble.empty(),
+              !revises
+                  ? first
+                  : revisionDraw < 0.02
+                      ? random.nextDouble(lateSeconds)
+                      : random.nextDouble(first, 0),
+              offlineDraw >= 0.02
+                  ? OptionalDouble.empty()
+                  : OptionalDouble.of(
+                      offlineDraw < 0.01 ? -LEAD_SECONDS : random.nextDouble(7, 15)),
+              random.nextDouble() < outageShare,
+              faulty.contains(agent)));
+    }
+    return new FieldConditions(
+        homes, outageShare > 0 ? Optional.of(outage) : Optional.empty(), random.nextDouble(7, 20));
+  }
+
+  /** Returns the plans that a home submits before it revises them to {@code plans}. */
+  public static PlanSet createDraft(PlanSet plans, int agent) {
+    SplittableRandom random = new SplittableRandom(agent);
+    double factor = random.nextDouble(0.8, 1.2);
+    int shift = random.nextInt(-4, 5);
+    int[][] watts = new int[plans.getPlanCount()][plans.getSlotCount()];
+    for (int index = 0; index < watts.length; index++) {
+      int[] source = plans.getWatts(index);
+      Arrays.setAll(
+          watts[index],
+          slot -> (int) (factor * source[Math.floorMod(slot + shift, source.length)]));
+    }
+    return new PlanSet(
+        watts,
+        IntStream.range(0, watts.length).mapToLong(plans::getLocalCost).toArray(),
+        plans.getDefaultIndex());
+  }
+
+  /** Returns the time of the last return or submission. */
+  public double getLastArrivalSeconds() {
+    return Math.max(
+        outage.map(Outage::endSeconds).orElse(0.0),
+        homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0));
+  }
+
+  /** Returns the figures that tell one seed's conditions from another's. */
+  public Map<String, Number> summarize() {
+    Map<String, Number> figures = new LinkedHashMap<>();
+    figures.put("slow", homes.stream().filter(home -> home.delaySeconds() > 0).count());
+    figures.put(
+        "late",
+        homes.stream()
+            .filter(home -> home.draftSeconds().isEmpty() && home.submitSeconds() > 0)
+            .count());
+    figures.put("in_outage", homes.stream().filter(Home::isInOutage).count());
+    outage.ifPresent(
+        interval -> figures.put("outage_start_s", Math.round(interval.startSeconds())));
+    outage.ifPresent(interval -> figures.put("outage_end_s", Math.round(interval.endSeconds())));
+    figures.put("last_arrival_s", Math.round(getLastArrivalSeconds()));
+    return figures;
+  }
+
+  static int[] getDefaultWatts(PlanSet plans) {
+    return plans.getWatts(plans.getDefaultIndex());
+  }
+
+  private static Set<Integer> findLargestSites(List<PlanSet> plans, double share) {
+    long[] energies =
+        plans.stream()
+            .mapToLong(home -> Arrays.stream(getDefaultWatts(home)).asLongStream().sum())
+            .toArray();
+    return IntStream.range(0, energies.length)
+        .boxed()
+        .sorted(Comparator.comparingLong(agent -> -energies[agent]))
+        .limit((long) Math.ceil(share * energies.length))
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,120 @@
+package org.treeplan.testkit.field;
+
+import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.SimulatedHost;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.scenario.NamedScenarios;
+
+/** One simulated run under {@link FieldConditions}, with every home enrolled on its own host. */
+final class SimulatedField {
+  private static final LinkModel LINK = new LinkModel(40 * MILLISECOND, 10_000_000, 0);
+
+  /** The ledger finalizes a tenth of the run's duration before its cutoff. */
+  private static final long CUTOFF_NANOS = toNanos(FieldConditions.WINDOW_SECONDS) * 10 / 9;
+
+  private final List<PlanSet> plans;
+  private final FieldConditions conditions;
+  private final CheckedCluster cluster;
+  private final Simulation simulation;
+  private final RunRequest request;
+
+  SimulatedField(long seed, List<PlanSet> plans) {
+    this.plans = plans;
+    conditions = FieldConditions.draw(seed, plans);
+    int agentCount = plans.size();
+    cluster =
+        new CheckedCluster(
+            new Simulation(
+                seed,
+                new ClusterShape(
+                    agentCount, agentCount, agentCount, 3, plans.get(0).getSlotCount(), LINK),
+                Optional.of(
+                    agent -> conditions.homes().get(agent).declareWattHours(plans.get(agent)))));
+    simulation = cluster.getSimulation();
+    simulation.getNetwork().setJitterNanos(20 * MILLISECOND);
+    request =
+        cluster.createRequest(
+            TreeSettings.create(
+                TreeSettings.DEFAULT_FANOUT,
+                TreeSettings.DEFAULT_COHORT_SIZE,
+                TreeSettings.DEFAULT_MIN_MOVERS,
+                seed),
+            SearchSettings.create(Objective.of("peak")),
+            toNanos(0),
+            CUTOFF_NANOS,
+            false);
+  }
+
+  static long toNanos(double secondsAfterStart) {
+    return (long) ((FieldConditions.LEAD_SECONDS + secondsAfterStart) * SECOND);
+  }
+
+  /** Returns the conditions and the score, or throws the first {@link Violation}. */
+  Map<String, Number> execute() {
+    cluster.openRun(request, 0);
+    IntStream.range(0, plans.size()).forEach(this::scheduleHome);
+    NamedScenarios.addRoleFaults(cluster, request);
+    schedule(
+        conditions.gatewayKillSeconds(),
+        () -> simulation.getReplicas().get(simulation.getRandom().nextInt(3)).killFor(20 * SECOND));
+    simulation.startMachines();
+    simulation
+        .getEvents()
+        .runUntil(
+            () -> !cluster.getRounds().getRuns().isEmpty() && cluster.getLatestRun().isFinal(),
+            CUTOFF_NANOS);
+    Map<String, Number> figures = new FieldScore(plans, conditions, cluster).computeFigures();
+    figures.putAll(conditions.summarize());
+    return figures;
+  }
+
+  private void scheduleHome(int agent) {
+    FieldConditions.Home home = conditions.homes().get(agent);
+    SimulatedHost host = simulation.getHosts().get(agent);
+    simulation.getAgentFaults().setPermanentDelay(agent, (long) (home.delaySeconds() * SECOND));
+    home.draftSeconds()
+        .ifPresent(
+            seconds ->
+                schedule(
+                    seconds,
+                    () ->
+                        simulation.submitPlans(
+                            agent,
+                            request.date(),
+                            FieldConditions.createDraft(plans.get(agent), agent))));
+    schedule(
+        home.submitSeconds(),
+        () -> simulation.submitPlans(agent, request.date(), plans.get(agent)));
+    home.offlineSeconds()
+        .ifPresent(seconds -> schedule(seconds, () -> host.crashFor(2 * CUTOFF_NANOS)));
+    conditions
+        .outage()
+        .filter(outage -> home.isInOutage())
+        .ifPresent(
+            outage ->
+                schedule(
+                    outage.startSeconds(),
+                    () ->
+                        host.crashFor(
+                            toNanos(outage.endSeconds()) - toNanos(outage.startSeconds()))));
+  }
+
+  private void schedule(double secondsAfterStart, Runnable event) {
+    simulation.getEvents().scheduleAt(toNanos(secondsAfterStart), event);
+  }
+}
