@@ -84,9 +84,15 @@ public final class DurableFiles {
     syncDirectory(getParent(path));
   }
 
-  /** Makes the creations, renames and deletions in {@code directory} durable. */
+  /**
+   * Makes the creations, renames and deletions in {@code directory} durable. Only POSIX file
+   * systems can open a directory; on others, such as those of Windows, a power loss can undo the
+   * latest changes.
+   */
   public static void syncDirectory(Path directory) throws IOException {
-    syncFile(directory);
+    if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      syncFile(directory);
+    }
   }
 
   /** Makes the content of {@code file} durable, but not its directory entry. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,5 +41,19 @@ class DurableFilesTest {
     DurableFiles.deleteRecursively(tree);
     assertThat(tree).doesNotExist();
     assertThat(file).exists();
+  }
+
+  /** Like Windows, the ZIP file system refuses to open a directory. */
+  @Test
+  void worksWhereDirectoriesCannotBeOpened(@TempDir Path archiveDirectory) throws Exception {
+    try (var fileSystem =
+        FileSystems.newFileSystem(
+            archiveDirectory.resolve("files.zip"), Map.of("create", "true"))) {
+      Path file = fileSystem.getPath("/config/host.json");
+      DurableFiles.writeAtomically(file, new byte[] {1, 2});
+      assertThat(Files.readAllBytes(file)).containsExactly(1, 2);
+      DurableFiles.deleteRecursively(fileSystem.getPath("/config"));
+      assertThat(Files.exists(file)).isFalse();
+    }
   }
 }
