@@ -14,8 +14,6 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
  * entry as soon as it finds the first copy in its cache. See journal/0021-ratis-log.md.
  */
 record DurableReplyInterceptor(LongSupplier syncedIndex) implements ServerInterceptor {
-  private static final long POLL_NANOS = 500_000;
-
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
@@ -28,7 +26,7 @@ record DurableReplyInterceptor(LongSupplier syncedIndex) implements ServerInterc
               if (isCancelled() || Thread.currentThread().isInterrupted()) {
                 return;
               }
-              LockSupport.parkNanos(POLL_NANOS);
+              LockSupport.parkNanos(SyncTracker.POLL_NANOS);
             }
             super.sendMessage(message);
           }

@@ -55,6 +55,7 @@ final class LocalReplica implements Closeable {
   private static final long PURGE_TIMEOUT_MILLIS = 10_000;
 
   private final RaftConfig config;
+  private final SyncTracker syncTracker = new SyncTracker(this::getFlushIndex);
   private final ReplicaStorage storage;
   private final SnapshotStore snapshots;
   private final StateMachineAdapter stateMachine;
@@ -87,6 +88,7 @@ final class LocalReplica implements Closeable {
             snapshots,
             new SnapshotDownloader(client, storage, failure::complete),
             storage.getLog(),
+            syncTracker,
             failure::complete);
     groupId = RaftGroupId.valueOf(group);
     peers = createPeers(config);
@@ -97,7 +99,7 @@ final class LocalReplica implements Closeable {
         (builder, types) ->
             builder
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
-                .intercept(new DurableReplyInterceptor(this::getSyncedIndex))
+                .intercept(new DurableReplyInterceptor(syncTracker::getSyncedIndex))
                 .intercept(new RecoveryInterceptor(() -> division != null))
                 .addService(ReplicaService.createDefinition(this, storage.getLog())));
     RaftProperties properties = RatisSettings.createProperties(config);
@@ -247,7 +249,7 @@ final class LocalReplica implements Closeable {
     return failure;
   }
 
-  private long getSyncedIndex() {
+  private long getFlushIndex() {
     RaftServer.Division running = division;
     return running == null ? RaftLog.INVALID_LOG_INDEX : running.getRaftLog().getFlushIndex();
   }

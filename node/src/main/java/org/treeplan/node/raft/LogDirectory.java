@@ -48,6 +48,15 @@ record LogDirectory(Path root) {
     return root.resolve("current");
   }
 
+  /** Syncs the content and length of every segment. Only Ratis's log thread may call this. */
+  void syncSegments() throws IOException {
+    try (var segments = Files.newDirectoryStream(getSegmentDirectory(), "log_*")) {
+      for (Path segment : segments) {
+        DurableFiles.syncFile(segment);
+      }
+    }
+  }
+
   Path getSnapshotDirectory() {
     return root.resolve("sm");
   }

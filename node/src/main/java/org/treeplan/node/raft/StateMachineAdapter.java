@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -43,6 +44,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final SnapshotStore snapshots;
   private final SnapshotDownloader downloader;
   private final LogDirectory log;
+  private final SyncTracker syncTracker;
   private final Consumer<Throwable> failureHandler;
   private final NavigableMap<Long, CompletableFuture<@Nullable Void>> appliedFutures =
       new TreeMap<>();
@@ -55,11 +57,13 @@ final class StateMachineAdapter extends BaseStateMachine {
       SnapshotStore snapshots,
       SnapshotDownloader downloader,
       LogDirectory log,
+      SyncTracker syncTracker,
       Consumer<Throwable> failureHandler) {
     this.delegate = delegate;
     this.snapshots = snapshots;
     this.downloader = downloader;
     this.log = log;
+    this.syncTracker = syncTracker;
     this.failureHandler = failureHandler;
   }
 
@@ -147,12 +151,16 @@ final class StateMachineAdapter extends BaseStateMachine {
   }
 
   /**
-   * Ratis's log thread calls this before it acknowledges entries. Ratis syncs no directory, so a
-   * power loss could otherwise remove a new segment with its acknowledged entries.
+   * Ratis's log thread calls this before it acknowledges entries. Ratis syncs no directory and no
+   * truncation, so a power loss could otherwise remove acknowledged entries or restore replaced
+   * ones.
    */
   @Override
   public CompletableFuture<Void> flush(long index) {
     try {
+      if (syncTracker.finishTruncations()) {
+        log.syncSegments();
+      }
       Path directory = log.getSegmentDirectory();
       List<?> state = List.of(Files.getLastModifiedTime(directory), log.listDataFiles());
       if (!state.equals(syncedDirectoryState)) {
@@ -165,8 +173,23 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
   }
 
+  /** Ratis calls this before the entries that replace those from {@code index} enter its cache. */
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    return syncTracker.beginTruncation(index);
+  }
+
+  /** A leader counts its flush index towards a majority, and appends only after this returns. */
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, @Nullable RaftPeerId leader) {
+    if (member.getPeerId().equals(leader)) {
+      syncTracker.awaitValidFlushIndex();
+    }
+  }
+
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    syncTracker.recordLogFailure(cause);
     failureHandler.accept(cause);
   }
 
@@ -210,6 +233,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   @Override
   public void reinitialize() throws IOException {
     snapshots.readSnapshot(delegate).ifPresent(this::updateLastAppliedTermIndex);
+    syncTracker.recordInstalledSnapshot(getAppliedIndex());
     chunks.clear();
     bytesSinceSnapshot.set(0);
   }
