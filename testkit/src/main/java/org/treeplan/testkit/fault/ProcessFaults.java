@@ -50,20 +50,9 @@ final class ProcessFaults implements Closeable {
 
   /** Restarts {@code process} under libfaketime, which offsets only its wall clock. */
   void restartWithClockOffset(ProcessEntry process, long offsetSeconds) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "env",
-                "LD_PRELOAD=" + findFaketimeLibrary(),
-                "FAKETIME=%+d".formatted(offsetSeconds),
-                "FAKETIME_DONT_FAKE_MONOTONIC=1",
-                "FAKETIME_FORCE_MONOTONIC_FIX=0"));
+    List<String> command = new ArrayList<>(ClockOffset.createCommandPrefix(offsetSeconds));
     command.addAll(process.command());
     restartProcess(process, command);
-  }
-
-  private static String findFaketimeLibrary() throws IOException {
-    return SystemCommand.runCommand("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD");
   }
 
   /** Starts those of {@code processes} that have exited, and waits until all serve requests. */

@@ -12,6 +12,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.testkit.fault.ClockOffset;
 import org.treeplan.testkit.fault.Polling;
 
 /**
@@ -38,6 +41,7 @@ final class TestDeployment implements AutoCloseable {
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path root;
+  private final List<String> commandPrefix = new ArrayList<>();
   private final PortBlock ports = PortBlock.reserveAnyBlock();
   private final Map<String, ProcessGroup> processes = new HashMap<>();
 
@@ -73,7 +77,18 @@ final class TestDeployment implements AutoCloseable {
     return runCommand(0, commandLine + " --credentials ~/operator");
   }
 
-  void startProcess(String subcommand, String name) throws IOException {
+  /** Applies to processes that start later. */
+  void setEnvironmentVariable(String name, String value) {
+    Collections.addAll(commandPrefix, "env", name + "=" + value);
+  }
+
+  /** Applies to processes that start later. */
+  void setWallClock(Instant now) throws IOException {
+    commandPrefix.addAll(
+        ClockOffset.createCommandPrefix(Duration.between(Instant.now(), now).toSeconds()));
+  }
+
+  void startProcess(String subcommand, String name, String... options) throws IOException {
     List<String> command =
         JavaCommand.createCliCommand(
             List.of(
@@ -82,6 +97,8 @@ final class TestDeployment implements AutoCloseable {
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2"));
     Collections.addAll(command, subcommand, "--config", root.resolve(name + "/config").toString());
+    Collections.addAll(command, options);
+    command.addAll(0, commandPrefix);
     processes
         .computeIfAbsent(name, key -> new ProcessGroup())
         .startProcess(command, root.resolve(name + ".log"));
