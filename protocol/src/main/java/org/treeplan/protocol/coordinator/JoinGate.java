@@ -56,7 +56,7 @@ final class JoinGate {
     boolean hasEnoughMovers = run.openingPolicy.canOpenDelta(size, participantCount);
     canRetry =
         (poll.hasRounds() || mayHaveBeenOpened)
-            && run.joinCover.recordAttempt(poll.coverShare(), hasEnoughMovers);
+            && run.joinCover.recordAttempt(poll.coverShare(), size.moverCount(), participantCount);
     if (!hasEnoughMovers) {
       onRefused.run();
     } else if (poll.hasRounds() || mayHaveBeenOpened) {

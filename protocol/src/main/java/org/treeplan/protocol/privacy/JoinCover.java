@@ -1,12 +1,12 @@
 package org.treeplan.protocol.privacy;
 
 /**
- * Decides what share of the members hides a join by a change of their own. The share starts as low
- * as may suffice, and doubles whenever a sum has too few movers.
+ * Decides what share of the members hides a join by a change of their own. Not every member that is
+ * asked has a change to offer, so the share follows the yield of earlier attempts.
  */
 public final class JoinCover {
-  /** The changes that are asked for, per change that is needed. */
-  private static final int MARGIN = 2;
+  /** The changes that are aimed for, per change that is needed. */
+  private static final double MARGIN = 1.5;
 
   /** The connected members whose changes hide others': those that wait to join, and joined ones. */
   public record Participants(int joinerCount, int activeCount) {
@@ -16,7 +16,11 @@ public final class JoinCover {
   }
 
   private final OpeningPolicy policy;
-  private int shortfallCount;
+
+  /** The members that are asked, per change that is needed. */
+  private double requestFactor = 2;
+
+  private boolean hadShortfall;
 
   public JoinCover(OpeningPolicy policy) {
     this.policy = policy;
@@ -36,22 +40,26 @@ public final class JoinCover {
   public double computeLateShare(Participants participants) {
     int requiredCount = policy.getMinJoinMovers(participants.countAll());
     return computeShare(
-        shortfallCount == 0 ? requiredCount - participants.joinerCount() : requiredCount,
+        hadShortfall ? requiredCount : requiredCount - participants.joinerCount(),
         participants.activeCount());
   }
 
   /**
    * Records a join with {@code share}, and returns whether it failed and more cover is possible.
    */
-  public boolean recordAttempt(double share, boolean hadEnoughMovers) {
-    boolean canRetry = !hadEnoughMovers && share < 1 && policy.isPrivate();
-    shortfallCount = canRetry ? shortfallCount + 1 : 0;
-    return canRetry;
+  public boolean recordAttempt(double share, int moverCount, int participantCount) {
+    int requiredCount = policy.getMinJoinMovers(participantCount);
+    hadShortfall = moverCount < requiredCount && share < 1 && policy.isPrivate();
+    if (share > 0 && share < 1) {
+      requestFactor =
+          Math.max(
+              1, requestFactor * Math.max(0.5, Math.min(4, MARGIN * requiredCount / moverCount)));
+    }
+    return hadShortfall;
   }
 
   private double computeShare(int missingCount, int memberCount) {
-    double share =
-        Math.scalb((double) MARGIN * missingCount / Math.max(1, memberCount), shortfallCount);
+    double share = requestFactor * missingCount / Math.max(1, memberCount);
     return Math.max(0, Math.min(1, share));
   }
 }

@@ -5,13 +5,14 @@ import org.treeplan.protocol.runtime.Scheduler;
 /**
  * Separates the prompt answers to simultaneous requests from the late ones. The window closes when
  * all have arrived, or when they stop arriving: after a short grace period once a quorum is in, and
- * otherwise after a timeout. Both follow the observed latency.
+ * otherwise after a timeout. It stays open for at most twice the time that the quorum took. Both
+ * follow the observed latency.
  */
 public final class ReplyWindow {
   private static final long MIN_GRACE_NANOS = 10_000_000;
 
   /** The grace period, as a share of the time that the quorum took. */
-  private static final double GRACE_SHARE = 0.5;
+  private static final double GRACE_SHARE = 0.25;
 
   private final Scheduler scheduler;
   private final AdaptiveTimeout timeout;
@@ -21,6 +22,7 @@ public final class ReplyWindow {
   private final long startNanos;
   private long lastAnswerNanos;
   private long maxSilenceNanos;
+  private long maxDurationNanos = Long.MAX_VALUE;
   private int answerCount;
   private boolean isOpen = true;
 
@@ -57,6 +59,7 @@ public final class ReplyWindow {
       long elapsedNanos = lastAnswerNanos - startNanos;
       timeout.recordDuration(elapsedNanos);
       maxSilenceNanos = Math.max(MIN_GRACE_NANOS, (long) (GRACE_SHARE * elapsedNanos));
+      maxDurationNanos = elapsedNanos + Math.max(MIN_GRACE_NANOS, elapsedNanos);
       scheduler.schedule(maxSilenceNanos, this::checkSilence);
     }
     if (answerCount == expectedCount && isOpen) {
@@ -68,7 +71,10 @@ public final class ReplyWindow {
     if (!isOpen) {
       return;
     }
-    long remainingNanos = maxSilenceNanos - getSilenceNanos();
+    long remainingNanos =
+        Math.min(
+            maxSilenceNanos - getSilenceNanos(),
+            maxDurationNanos - (scheduler.getNanoTime() - startNanos));
     if (remainingNanos > 0) {
       scheduler.schedule(remainingNanos, this::checkSilence);
       return;

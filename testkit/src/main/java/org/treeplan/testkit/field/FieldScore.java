@@ -32,7 +32,15 @@ final class FieldScore {
     this.plans = plans;
     this.conditions = conditions;
     run = cluster.getLatestRun();
-    status = cluster.getSimulation().getLog().getCommittedState().getRun(run.getId());
+    status =
+        cluster
+            .getSimulation()
+            .getLog()
+            .findLeader()
+            .orElseThrow()
+            .getLedger()
+            .getLocalState()
+            .getRun(run.getId());
   }
 
   Map<String, Number> computeFigures() {
