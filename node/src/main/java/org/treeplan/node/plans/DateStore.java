@@ -56,12 +56,22 @@ final class DateStore {
   private final Path directory;
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
   private final List<SegmentName> damagedSegments = new ArrayList<>();
-  private @Nullable Map<Integer, List<Version>> versionsByAgent;
+  private volatile @Nullable Map<Integer, List<Version>> versionsByAgent;
   private long lastSequence;
-  private boolean isRecentlyUsed;
+  private volatile boolean isRecentlyUsed;
 
   DateStore(Path directory) {
     this.directory = directory;
+  }
+
+  /** Counts as a use, and returns whether the date is in memory. Never waits for a load. */
+  boolean retainIfLoaded() {
+    isRecentlyUsed = true;
+    return versionsByAgent != null;
+  }
+
+  synchronized void preloadVersions() {
+    loadVersions();
   }
 
   /** Returns the agent's plan sets, newest first, and pins the newest. */

@@ -12,7 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +37,16 @@ public final class PlanStore implements PlanSource {
 
   private static final Logger LOG = LoggerFactory.getLogger(PlanStore.class);
 
+  /** One thread, which ends when it is idle. */
+  private final Executor loader =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          task -> new Thread(task, "plan-loader"));
+
   private final Path directory;
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
@@ -50,6 +65,24 @@ public final class PlanStore implements PlanSource {
         }
       }
     }
+  }
+
+  @Override
+  public CompletableFuture<?> loadDate(String date, Executor scheduler) {
+    DateStore store = dates.get(date);
+    if (store == null || store.retainIfLoaded()) {
+      return CompletableFuture.completedFuture(date);
+    }
+    var loaded = new CompletableFuture<String>();
+    loader.execute(
+        () -> {
+          try {
+            store.preloadVersions();
+          } finally {
+            scheduler.execute(() -> loaded.complete(date));
+          }
+        });
+    return loaded;
   }
 
   @Override

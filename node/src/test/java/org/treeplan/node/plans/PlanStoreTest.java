@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,6 +36,23 @@ class PlanStoreTest {
   @BeforeEach
   void openStore() throws IOException {
     store = new PlanStore(directory);
+  }
+
+  @Test
+  void loadsADateInTheBackgroundAndThenNeedsNoDisk() throws Exception {
+    submitPlans(1, 5);
+    openStore();
+    var schedulerTasks = new LinkedBlockingQueue<Runnable>();
+    var loading = store.loadDate(DATE, schedulerTasks::add);
+    assertThat(loading).isNotDone();
+    schedulerTasks.take().run();
+    assertThat(loading).isCompleted();
+
+    Files.move(directory.resolve(DATE), directory.resolve("moved"));
+    store.unloadIdleDates();
+    assertThat(store.loadDate(DATE, schedulerTasks::add)).isCompleted();
+    store.unloadIdleDates();
+    assertThat(readVersions(1)).containsExactly(5);
   }
 
   @Test

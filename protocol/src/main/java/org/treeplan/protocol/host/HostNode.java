@@ -70,7 +70,7 @@ public final class HostNode implements HostQueries {
     ledger = new LedgerClient(scheduler, environment.network(), environment.random());
     directory = new AgentDirectory(scheduler, ledger);
     background = new BackgroundExecutor(scheduler);
-    selections = new SelectionService(ledger, environment.plans(), identities);
+    selections = new SelectionService(scheduler, ledger, environment.plans(), identities);
     backups = new BackupUploader(scheduler, environment.random(), selections::storeBackups);
     watchedReplicaIndex = host;
   }
@@ -143,6 +143,10 @@ public final class HostNode implements HostQueries {
 
   private void watchRuns() {
     scheduler.schedule(WATCH_INTERVAL_NANOS, this::watchRuns);
+    for (HostedRun run : runs.values()) {
+      // Keeps the plans of an open run in memory.
+      var unused = loadDate(run.getSpec());
+    }
     // Rotating also leaves a replica that answers but is cut off from the log.
     List<Integer> replicas = environment.network().getReplicas();
     environment
@@ -185,12 +189,30 @@ public final class HostNode implements HostQueries {
         && !loadingRuns.containsKey(key)
         && loadingRuns.size() < MAX_LOADING_RUNS) {
       loadingRuns.put(key, new ArrayList<>());
-      ledger.call(new Query.GetSpec(key), reply -> finishLoading(key, reply));
+      ledger.call(new Query.GetSpec(key), reply -> loadPlans(key, reply));
     }
     List<Consumer<HostedRun>> queued = loadingRuns.get(key);
     if (queued != null && queued.size() < MAX_QUEUED_MESSAGES + identities.size()) {
       queued.add(action);
     }
+  }
+
+  private void loadPlans(long key, Reply reply) {
+    if (reply instanceof Reply.Spec loaded) {
+      CompletableFuture<?> loading = loadDate(loaded.spec());
+      if (!loading.isDone()) {
+        // A separate task, so that the future does not hide its exceptions.
+        var unused =
+            loading.whenComplete(
+                (result, failure) -> scheduler.execute(() -> finishLoading(key, reply)));
+        return;
+      }
+    }
+    finishLoading(key, reply);
+  }
+
+  private CompletableFuture<?> loadDate(RunSpec spec) {
+    return environment.plans().loadDate(spec.request().date(), scheduler);
   }
 
   private void finishLoading(long key, Reply reply) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
@@ -32,6 +33,7 @@ final class SelectionService {
 
   private record Resolved(long run, Selections selections) {}
 
+  private final Executor scheduler;
   private final LedgerClient ledger;
   private final PlanSource plans;
   private final Map<Integer, AgentIdentity> identities = new HashMap<>();
@@ -47,7 +49,9 @@ final class SelectionService {
   /** Saves resolving every agent for each query. The ledger still confirms each use. */
   private Optional<Resolved> finalRound = Optional.empty();
 
-  SelectionService(LedgerClient ledger, PlanSource plans, List<AgentIdentity> identities) {
+  SelectionService(
+      Executor scheduler, LedgerClient ledger, PlanSource plans, List<AgentIdentity> identities) {
+    this.scheduler = scheduler;
     this.ledger = ledger;
     this.plans = plans;
     identities.forEach(identity -> this.identities.put(identity.getNumber(), identity));
@@ -144,7 +148,10 @@ final class SelectionService {
         .thenCompose(
             reply ->
                 reply instanceof Reply.Tokens tokens
-                    ? resolveTokens(tokens).thenApply(this::cacheIfComplete)
+                    ? plans
+                        .loadDate(tokens.request().date(), scheduler)
+                        .thenCompose(loaded -> resolveTokens(tokens))
+                        .thenApply(this::cacheIfComplete)
                     : CompletableFuture.completedFuture(cached.orElseThrow()));
   }
 

@@ -2,6 +2,8 @@ package org.treeplan.protocol.member;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.treeplan.core.plan.PlanSet;
 
 /** The durable plan sets of a host's agents. Called on the host's scheduler, so it must be fast. */
@@ -12,6 +14,14 @@ public interface PlanSource {
    * first. An agent finds the one that it joined with by its digest.
    */
   List<PlanSet> getVersions(int agent, String date);
+
+  /**
+   * Loads the plan sets of {@code date} in the background, so that the other methods need no disk
+   * access for some minutes. The result is already complete, or completes on {@code scheduler}.
+   */
+  default CompletableFuture<?> loadDate(String date, Executor scheduler) {
+    return CompletableFuture.completedFuture(date);
+  }
 
   /** Returns the plan set to join a run with: the last one submitted, unless it is lost. */
   default Optional<PlanSet> findLatestVersion(int agent, String date) {
