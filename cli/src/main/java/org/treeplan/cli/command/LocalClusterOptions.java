@@ -22,7 +22,8 @@ public final class LocalClusterOptions {
   @Option(
       names = "--hosts",
       paramLabel = "N",
-      description = "Host processes, at least 3 (default: by agent and core count).")
+      description =
+          "Host processes, at least 3; 4 or 5 agents get at least 4 (default: by agent and core count).")
   private @Nullable Integer hostCount;
 
   @Option(
@@ -44,6 +45,11 @@ public final class LocalClusterOptions {
     int hosts = Objects.requireNonNullElse(hostCount, computeDefaultHostCount(agentCount));
     Topology.computeCohortCount(agentCount, tree);
     Arguments.requireRange("--hosts", hosts, MIN_HOST_COUNT, Math.min(agentCount, MAX_HOST_COUNT));
+    // The team of a host's only agent needs MIN_HOST_COUNT other hosts.
+    if (hosts == MIN_HOST_COUNT && agentCount < 2 * hosts) {
+      hosts++;
+      Arguments.requireAtLeast("agent count", agentCount, hosts);
+    }
     Arguments.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     return new ClusterSpec(
         plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions);

@@ -20,10 +20,20 @@ import org.treeplan.node.plans.PlanFiles;
 
 /** Translates an I-EPOS configuration and its data set into plan files and run options. */
 public final class EposExperiment {
+  private static final Map<String, String> PARAMETER_BY_STRATEGY =
+      Map.of(
+          "periodically",
+          "periodically.reorganizationPeriod",
+          "convergence",
+          "convergence.memorizationOffset",
+          "globalCostReduction",
+          "globalCost.reductionThreshold");
+
   private final EposProperties properties;
   private final Path rootDirectory;
   private final Path datasetDirectory;
   private final List<Path> planFiles;
+  private final int planCount;
   private final int slotCount;
   private final double scale;
 
@@ -36,13 +46,14 @@ public final class EposExperiment {
         PlanFiles.listFiles(datasetDirectory).values().stream()
             .limit(properties.getInteger("numAgents", 100, 1))
             .toList();
-    slotCount = PlanFiles.readPlans(planFiles.get(0), 1).getSlotCount();
+    planCount = properties.getInteger("numPlans", 16, 1);
+    slotCount = PlanFiles.readPlans(planFiles.get(0), 1, planCount).getSlotCount();
     if (properties.getInteger("planDim", slotCount, 1) != slotCount) {
       throw properties.createError("planDim", slotCount + " as in " + planFiles.get(0));
     }
     int maxMagnitude =
         planFiles.parallelStream()
-            .map(file -> PlanFiles.readPlans(file, 1))
+            .map(file -> PlanFiles.readPlans(file, 1, planCount))
             .flatMapToInt(
                 plans ->
                     IntStream.range(0, plans.getPlanCount())
@@ -65,7 +76,6 @@ public final class EposExperiment {
   /** Writes the configured agents' plans, local costs and betas to {@code directory}. */
   public void writePlanFiles(Path directory) throws IOException {
     String localCostFunction = properties.getChoice("localCostFunction", "INDEX", "DISC", "PREF");
-    int planCount = properties.getInteger("numPlans", 16, 1);
     Map<Path, Double> betasByFile = readBetas();
     for (Path file : planFiles) {
       List<String> lines = new ArrayList<>();
@@ -96,14 +106,16 @@ public final class EposExperiment {
   public OpenRunBody createSettings(int simulation) throws IOException {
     OpenRunBody settings = new OpenRunBody();
     settings.classic = true;
-    settings.reshuffle =
-        !properties
-            .getChoice("strategy", "never", "periodically", "convergence", "globalCostReduction")
-            .equals("never");
+    settings.reshuffle = readReshuffle();
     settings.fanout = properties.getInteger("numChildren", 2, 1);
     // I-EPOS counts iteration 0, which here is the join.
     settings.maxIterations = properties.getInteger("numIterations", 20, 2) - 1;
     settings.seed = ((long) properties.getInteger("shuffle", 0, 0) << Integer.SIZE) + simulation;
+    if (settings.reshuffle) {
+      settings.seed ^=
+          (long) properties.getInteger("strategy.reorganizationSeed", 0, Integer.MIN_VALUE)
+              << Short.SIZE;
+    }
     settings.alpha = readWeights()[0];
     settings.beta = readWeights()[1];
     settings.costUnitWatts = scale;
@@ -129,10 +141,33 @@ public final class EposExperiment {
     return settings;
   }
 
+  private boolean readReshuffle() {
+    String parameter =
+        PARAMETER_BY_STRATEGY.get(
+            properties.getChoice(
+                "strategy", "never", "periodically", "convergence", "globalCostReduction"));
+    if (parameter != null && properties.hasKey(parameter)) {
+      throw properties.createError(
+          parameter, "no such key, because every strategy draws a new tree after each stall");
+    }
+    return parameter != null;
+  }
+
   private double[] readWeights() {
+    properties.getChoice("numberOfWeights", "2");
     double[] weights = properties.getNumbers("weightsString", "0,0");
     if (weights.length != 2) {
       throw properties.createError("weightsString", "alpha,beta");
+    }
+    List<String> keys = List.of("alpha", "beta");
+    for (int index = 0; index < weights.length; index++) {
+      double[] values = properties.getNumbers(keys.get(index), Double.toString(weights[index]));
+      if (values.length != 1
+          || (properties.hasKey("weightsString") && values[0] != weights[index])) {
+        throw properties.createError(
+            keys.get(index), "one number that agrees with weightsString, if that is set");
+      }
+      weights[index] = values[0];
     }
     return weights;
   }
@@ -154,9 +189,13 @@ public final class EposExperiment {
   }
 
   private Path findTargetFile() throws IOException {
-    Path configured = rootDirectory.resolve(properties.getText("goalSignalPath", "default"));
+    String path = properties.getText("goalSignalPath", "default");
+    Path configured = rootDirectory.resolve(path);
     if (Files.isRegularFile(configured)) {
       return configured;
+    }
+    if (!path.equals("default") && !path.endsWith("/") && !Files.isDirectory(configured)) {
+      throw properties.createError("goalSignalPath", "an existing file, or default");
     }
     try (Stream<Path> files = Files.list(datasetDirectory)) {
       return files

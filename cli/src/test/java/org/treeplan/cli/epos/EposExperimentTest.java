@@ -80,11 +80,41 @@ class EposExperimentTest {
     "numAgents=many,numAgents is",
     "constraint=HARD_COSTS,HARD_PLANS",
     "globalCostFunction=MAX,XCORR",
+    "hardConstraint=PLAN,[hardConstraint] are not supported",
+    "shuffleFile=order.csv,[shuffleFile] are not supported",
+    "numberOfWeights=3,numberOfWeights is",
     "weightsString=1,weightsString is",
     "dataset=absent,not a directory"
   })
   void namesAnInvalidSetting(String line, String message) {
     assertThatThrownBy(() -> readExperiment(line).createSettings(0)).hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "weightsString=0,0|beta|1",
+        "strategy=periodically|periodically.reorganizationPeriod|3",
+        "globalCostFunction=RSS|goalSignalPath|absent.target"
+      })
+  void namesAKeyThatCannotTakeEffect(String otherLine, String key, String value) {
+    assertThatThrownBy(() -> readExperiment(otherLine, key + "=" + value).createSettings(0))
+        .hasMessageContaining(key + " is");
+  }
+
+  @Test
+  void acceptsKeysWithoutEffect() throws IOException {
+    assertThat(
+            readExperiment(
+                    "logger.WeightsLogger=true",
+                    "logLevel=ALL",
+                    "shuffle_file=a.csv",
+                    "convergence.memorizationOffset=5",
+                    "strategy.reorganizationSeed=1")
+                .createSettings(0))
+        .usingRecursiveComparison()
+        .isEqualTo(readExperiment().createSettings(0));
   }
 
   @ParameterizedTest

@@ -86,13 +86,18 @@ public final class PlanFiles {
 
   /** Reads one file, multiplying each value by {@code wattsPerUnit} and rounding it once. */
   public static PlanSet readPlans(Path file, double wattsPerUnit) {
+    return readPlans(file, wattsPerUnit, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #readPlans(Path, double)}, but stops after {@code maxPlanCount} plans. */
+  public static PlanSet readPlans(Path file, double wattsPerUnit, int maxPlanCount) {
     var watts = new ArrayList<int[]>();
     var costs = LongStream.builder();
     Optional<Double> beta = Optional.empty();
     int lineNumber = 0;
     for (String line : readText(file).lines().toList()) {
       lineNumber++;
-      if (line.isBlank()) {
+      if (line.isBlank() || watts.size() == maxPlanCount) {
         continue;
       }
       try {

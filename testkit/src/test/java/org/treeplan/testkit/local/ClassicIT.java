@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.cli.Main;
 import org.treeplan.node.plans.PlanFiles;
 
@@ -88,6 +90,34 @@ class ClassicIT {
     assertThat(costs).map(row -> row[1]).isSortedAccordingTo(Comparator.reverseOrder());
     assertThat(costs.get(ITERATION_COUNT - 1)[1]).isLessThan(costs.get(0)[1]);
     assertThat(Arrays.stream(selections.get(0)).sum()).as("iteration 0 selects plans").isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6,0,1,12,0", "6,258,0,6,6", "4,0,0,4,4"})
+  void solvesASmallExperiment(
+      int agentCount,
+      int unusedPlanCount,
+      int beta,
+      double expectedFirst,
+      double expectedSecond,
+      @TempDir Path root)
+      throws IOException {
+    Path dataset = Files.createDirectories(root.resolve("datasets/small"));
+    for (int agent = 0; agent < agentCount; agent++) {
+      Files.writeString(
+          PlanFiles.getFile(dataset, Integer.toString(agent)),
+          "0:2,0\n0:0,2\n" + "0:3,3\n".repeat(unusedPlanCount));
+    }
+    Files.write(
+        Files.createDirectory(root.resolve("conf")).resolve("epos.properties"),
+        List.of("dataset=small", "numIterations=5", "numPlans=2", "alpha=0", "beta=" + beta));
+
+    assertThat(
+            Main.createCommandLine()
+                .execute("epos", root.toString(), "--output=" + root, "--hosts=3", "--replicas=1"))
+        .isZero();
+    assertThat(readTable(root.resolve("global-response.csv"), "Run,Iteration").get(4))
+        .containsExactly(0, 4, expectedFirst, expectedSecond);
   }
 
   private static List<double[]> readTable(Path file, String expectedHeader) throws IOException {
