@@ -2,6 +2,12 @@
 groups:
   - name: treeplan
     rules:
+      # A disconnected replica reports an old run. Use the leader, or else those with the latest run.
+      - record: treeplan:current_replica
+        expr: >-
+          treeplan_ledger_leader == 1
+          or (treeplan_run_cutoff_timestamp_seconds == scalar(max(treeplan_run_cutoff_timestamp_seconds))
+          unless on () treeplan_ledger_leader == 1)
       - alert: TreeplanNoLeader
         expr: absent(treeplan_ledger_leader == 1)
         for: 1m
@@ -19,30 +25,34 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The scheduled run was refused. The leader's log names the cause.
+          summary: The scheduled run was refused. `treeplan status` names the cause.
       - alert: TreeplanDayMissed
         expr: time() - max(treeplan_run_cutoff_timestamp_seconds) > 25 * 3600
         labels: {severity: critical}
         annotations:
           summary: A daily cutoff passed without a run. Open one with `treeplan run`.
       - alert: TreeplanCutoffMissed
-        expr: max(treeplan_run_final) == 0 and max(treeplan_run_cutoff_timestamp_seconds) < time()
+        expr: >-
+          max(treeplan_run_final and treeplan:current_replica) == 0
+          and max(treeplan_run_cutoff_timestamp_seconds and treeplan:current_replica) < time()
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The run is not final after its cutoff. Restore the ledger's quorum.
       - alert: TreeplanFewHomesJoined
         expr: >-
-          max(treeplan_run_joined_agents / treeplan_run_agents) < 0.9
-          and max(treeplan_run_round) >= 0 and max(treeplan_run_final) == 0
+          max(treeplan_run_joined_agents / treeplan_run_agents and treeplan:current_replica) < 0.9
+          and max(treeplan_run_round and treeplan:current_replica) >= 0
+          and max(treeplan_run_final and treeplan:current_replica) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: Over 10% of the homes count at their standard profile. Check their hosts and plans.
       - alert: TreeplanNotConverging
         expr: >-
-          (max(treeplan_run_round) == 0 or max(treeplan_run_certified_gap_ratio) > 0.01)
-          and max(treeplan_run_final) == 0
+          (max(treeplan_run_round and treeplan:current_replica) == 0
+          or max(treeplan_run_certified_gap_ratio and treeplan:current_replica) > 0.01)
+          and max(treeplan_run_final and treeplan:current_replica) == 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -1,5 +1,6 @@
 package org.treeplan.node.transport;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -74,9 +75,15 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   public void registerMetrics(MeterRegistry registry) {
     context.metrics().registerCounters(registry);
-    registry.gauge(TransportMetrics.PREFIX + "connections", connector.getConnections(), Set::size);
-    registry.gauge(
-        TransportMetrics.PREFIX + "queued.bytes", context.outputBudget(), ByteBudget::getUsedBytes);
+    Gauge.builder(TransportMetrics.PREFIX + "connections", connector.getConnections(), Set::size)
+        .description("Open connections")
+        .register(registry);
+    Gauge.builder(
+            TransportMetrics.PREFIX + "queued.bytes",
+            context.outputBudget(),
+            ByteBudget::getUsedBytes)
+        .description("Bytes queued for sending")
+        .register(registry);
   }
 
   /** Reports each sent message with its encoded length. Call it before {@link #start}. */

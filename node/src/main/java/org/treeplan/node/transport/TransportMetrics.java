@@ -37,21 +37,48 @@ final class TransportMetrics {
               PREFIX + "unknown.messages",
               unknownMessages,
               counts -> counts.getOrDefault(reason, 0L).doubleValue())
+          .description("Messages dropped because this version does not know their content")
           .tag("reason", reason.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
-    Map<String, ToDoubleFunction<TransportMetrics>> counters =
-        Map.of(
-            "sent.bytes", metrics -> metrics.sentBytes,
-            "received.bytes", metrics -> metrics.receivedBytes,
-            "sent.messages", metrics -> metrics.sentMessages,
-            "received.messages", metrics -> metrics.receivedMessages,
-            "dropped.messages", metrics -> metrics.droppedMessages,
-            "opened.connections", metrics -> metrics.openedConnections,
-            "refused.connections", metrics -> metrics.refusedConnections,
-            "silent.connections", metrics -> metrics.silentConnections,
-            "read.pauses", metrics -> metrics.readPauses);
-    counters.forEach(
-        (name, value) -> FunctionCounter.builder(PREFIX + name, this, value).register(registry));
+    addCounter(
+        registry, "sent.bytes", "Bytes sent, without TLS overhead", metrics -> metrics.sentBytes);
+    addCounter(
+        registry,
+        "received.bytes",
+        "Bytes received, without TLS overhead",
+        metrics -> metrics.receivedBytes);
+    addCounter(registry, "sent.messages", "Messages sent", metrics -> metrics.sentMessages);
+    addCounter(
+        registry, "received.messages", "Messages received", metrics -> metrics.receivedMessages);
+    addCounter(
+        registry,
+        "dropped.messages",
+        "Messages dropped instead of delivered",
+        metrics -> metrics.droppedMessages);
+    addCounter(
+        registry, "opened.connections", "Connections opened", metrics -> metrics.openedConnections);
+    addCounter(
+        registry,
+        "refused.connections",
+        "Connections refused",
+        metrics -> metrics.refusedConnections);
+    addCounter(
+        registry,
+        "silent.connections",
+        "Connections closed after a read timeout",
+        metrics -> metrics.silentConnections);
+    addCounter(
+        registry, "read.pauses", "Reads paused by the rate limit", metrics -> metrics.readPauses);
+  }
+
+  private void addCounter(
+      MeterRegistry registry,
+      String name,
+      String description,
+      ToDoubleFunction<TransportMetrics> getValue) {
+    FunctionCounter.builder(PREFIX + name, this, getValue)
+        .description(description)
+        .register(registry);
   }
 }

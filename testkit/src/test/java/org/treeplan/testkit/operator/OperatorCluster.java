@@ -27,6 +27,7 @@ final class OperatorCluster {
 
   final ClusterManifest manifest;
   final ApiClient ledger;
+  final ApiClient firstHost;
 
   OperatorCluster(Path directory, int agentCount, int replicaCount, ExitCleanup cleanup)
       throws Exception {
@@ -44,6 +45,7 @@ final class OperatorCluster {
     LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
     manifest = cluster.getManifest();
     ledger = cluster.getLedgerClient();
+    firstHost = cluster.getClient(manifest.listProcesses(ClusterManifest.Role.HOST).get(0));
   }
 
   /** Runs the CLI with the space-separated {@code arguments}, then {@code verbatimArguments}. */

@@ -1,0 +1,56 @@
+rule_files: [../../../../docs/prometheus-alerts.yml]
+tests:
+  - name: A disconnected replica reports the previous final run; the leader is lost after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'treeplan_ledger_leader{instance="stale"}', values: 0x30}
+      - {series: 'treeplan_run_final{instance="stale"}', values: 1x30}
+      - {series: 'treeplan_run_round{instance="stale"}', values: 40x30}
+      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="stale"}', values: -86340x30}
+      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="empty"}', values: NaN+0x30}
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10 0x19}
+      - {series: 'treeplan_run_final{instance="current"}', values: 0x20 1x9}
+      - {series: 'treeplan_run_round{instance="current"}', values: 0x30}
+      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="current"}', values: 60x30}
+      - {series: 'treeplan_run_agents{instance="current"}', values: 100x30}
+      - {series: 'treeplan_run_joined_agents{instance="current"}', values: 50x30}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - &cutoff {labels: '{alertname="TreeplanCutoffMissed"}', value: 1}
+          - &joined {labels: '{alertname="TreeplanFewHomesJoined"}', value: 1}
+          - &converging {labels: '{alertname="TreeplanNotConverging"}', value: 1}
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - *cutoff
+          - *joined
+          - *converging
+          - &leader {labels: '{alertname="TreeplanNoLeader"}', value: 1}
+      - {expr: *firing, eval_time: 22m, exp_samples: [*leader]}
+  - name: A disconnected replica has missed the final round
+    interval: 1m
+    input_series:
+      - {series: 'treeplan_run_final{instance="stale"}', values: 0x10}
+      - {series: 'treeplan_run_round{instance="stale"}', values: 0x10}
+      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="stale"}', values: 60x10}
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10}
+      - {series: 'treeplan_run_final{instance="current"}', values: 1x10}
+      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="current"}', values: 60x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8m, exp_samples: []}
+  - name: The scheduled run does not open, and a replica is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="treeplan-ledger",instance="down"}', values: 0x10}
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10}
+      - {series: 'treeplan_schedule_overdue{instance="current"}', values: 1x10}
+      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="current"}', values: -90000x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TreeplanReplicaDown"}', value: 1}
+          - {labels: '{alertname="TreeplanScheduledRunNotOpen"}', value: 1}
+          - {labels: '{alertname="TreeplanDayMissed"}', value: 1}
