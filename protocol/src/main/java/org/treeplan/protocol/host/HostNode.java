@@ -81,8 +81,11 @@ public final class HostNode implements HostQueries {
             this::sendRequest,
             environment.random());
     background = new BackgroundExecutor(scheduler);
+
     secretCheck = new SecretCheck(environment, ledger, background, identities);
-    selections = new SelectionService(ledger, environment.plans(), identities);
+
+    selections = new SelectionService(scheduler, ledger, environment.plans(), identities);
+
     backups = new BackupUploader(scheduler, environment.random(), selections::storeBackups);
   }
 
@@ -172,6 +175,7 @@ public final class HostNode implements HostQueries {
     if (isRetry) {
       uplink.suspectGateway();
     }
+
     uplink.send(new Message.Forwarded(replica, request));
   }
 
@@ -181,7 +185,12 @@ public final class HostNode implements HostQueries {
     for (Message.RunSummary summary : list.runs()) {
       if (summary.phase() != RunPhase.FINAL) {
         unfinished.add(summary.run());
-        withRun(summary.run(), run -> {});
+        // Keeps the plans of an open run in memory.
+        withRun(
+            summary.run(),
+            run -> {
+              var unused = loadDate(run.getSpec());
+            });
       } else if (host < list.backupHostCount()) {
         backups.addRun(summary);
       }
@@ -208,13 +217,32 @@ public final class HostNode implements HostQueries {
         && !loadingRuns.containsKey(key)
         && loadingRuns.size() < MAX_LOADING_RUNS) {
       loadingRuns.put(key, new ArrayList<>());
+
       ledger.call(
-          new Query.GetSpec(key), reply -> secretCheck.whenDone(() -> finishLoading(key, reply)));
+          new Query.GetSpec(key), reply -> secretCheck.whenDone(() -> loadPlans(key, reply)));
     }
     List<Consumer<HostedRun>> queued = loadingRuns.get(key);
     if (queued != null && queued.size() < MAX_QUEUED_MESSAGES) {
       queued.add(action);
     }
+  }
+
+  private void loadPlans(long key, Reply reply) {
+    if (reply instanceof Reply.Spec loaded) {
+      CompletableFuture<?> loading = loadDate(loaded.spec());
+      if (!loading.isDone()) {
+        // A separate task, so that the future does not hide its exceptions.
+        var unused =
+            loading.whenComplete(
+                (result, failure) -> scheduler.execute(() -> finishLoading(key, reply)));
+        return;
+      }
+    }
+    finishLoading(key, reply);
+  }
+
+  private CompletableFuture<?> loadDate(RunSpec spec) {
+    return environment.plans().loadDate(spec.request().date(), scheduler);
   }
 
   private void finishLoading(long key, Reply reply) {
