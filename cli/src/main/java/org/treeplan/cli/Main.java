@@ -20,6 +20,7 @@ import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.EposCommand;
 import org.treeplan.cli.command.ExportCommand;
 import org.treeplan.cli.command.GenerateCommand;
+import org.treeplan.cli.command.HomesCommand;
 import org.treeplan.cli.command.HostCommand;
 import org.treeplan.cli.command.LedgerCommand;
 import org.treeplan.cli.command.RestoreCommand;
@@ -62,6 +63,7 @@ public final class Main {
           RunCommand.class,
           ScheduleCommand.class,
           StatusCommand.class,
+          HomesCommand.class,
           ExportCommand.class,
           InitCommand.class,
           LedgerCommand.class,

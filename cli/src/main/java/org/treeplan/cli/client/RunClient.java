@@ -1,12 +1,15 @@
 package org.treeplan.cli.client;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.node.ledgerapi.SavingsView;
 
 /** Typed calls of the ledger's run routes. */
 public final class RunClient {
@@ -42,6 +45,27 @@ public final class RunClient {
   /** Returns every committed round, oldest first. */
   public List<RoundView> listRounds(String id) throws IOException, InterruptedException {
     return api.sendJson("GET", getRunPath(id) + "/rounds", null, RoundView.Listing.class).rounds();
+  }
+
+  public RoundView getRound(String id, int number) throws IOException, InterruptedException {
+    return api.sendJson("GET", getRunPath(id) + "/rounds/" + number, null, RoundView.class);
+  }
+
+  /** Returns the homes with one of the comma-separated {@code statuses}, or with any if null. */
+  public String getAgentCsv(String id, @Nullable String statuses, int minMissedDays)
+      throws IOException, InterruptedException {
+    String query =
+        "?missed_days="
+            + minMissedDays
+            + (statuses == null ? "" : "&status=" + ApiClient.encodeSegment(statuses));
+    return new String(
+        api.sendRequest("GET", getRunPath(id) + "/agents.csv" + query, null),
+        StandardCharsets.UTF_8);
+  }
+
+  public SavingsView getSavings(LocalDate from, LocalDate to)
+      throws IOException, InterruptedException {
+    return api.sendJson("GET", "/v1/savings?from=" + from + "&to=" + to, null, SavingsView.class);
   }
 
   private static String getRunPath(String id) {

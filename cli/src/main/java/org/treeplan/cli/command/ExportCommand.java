@@ -1,23 +1,20 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.export.PeriodExport;
 import org.treeplan.cli.export.TotalExport;
 import org.treeplan.cli.export.UftpPrognosis;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.RunView;
-import org.treeplan.node.storage.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -44,14 +41,19 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--run", paramLabel = "ID", description = "Export this final run.")
   private @Nullable String runId;
 
+  @Option(
+      names = "--from",
+      paramLabel = "DATE",
+      description = "Export each day from this one, with the curve before and after.")
+  private @Nullable LocalDate firstDate;
+
+  @Option(names = "--to", paramLabel = "DATE", description = "The last day of --from, inclusive.")
+  private @Nullable LocalDate lastDate;
+
   @Option(names = "--format", paramLabel = "FORMAT", description = "csv (default), json or uftp.")
   private Format format = Format.CSV;
 
-  @Option(
-      names = "--output",
-      paramLabel = "FILE",
-      description = "Replace this file atomically (default: standard output).")
-  private @Nullable Path outputFile;
+  @Mixin private OutputOption output = new OutputOption();
 
   @Option(
       names = "--sender-domain",
@@ -75,36 +77,36 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if ((date == null) == (runId == null)) {
-      throw new IllegalArgumentException("pass exactly one of --date and --run");
+    if (Stream.of(date, runId, firstDate).filter(Objects::nonNull).count() != 1
+        || (firstDate == null) != (lastDate == null)) {
+      throw new IllegalArgumentException(
+          "pass exactly one of --date and --run, or both --from and --to");
     }
-    if (outputFile != null && Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
-      throw new IllegalArgumentException("--output is " + outputFile + ", expected a regular file");
-    }
+    output.validate();
     RunClient runs = new RunClient(client.createClient());
+    if (firstDate != null && lastDate != null) {
+      exportPeriod(runs, firstDate, lastDate);
+      return ExitCode.OK;
+    }
     RunView run =
         selectFinalRun(
             date == null
                 ? List.of(runs.getRun(Objects.requireNonNull(runId)))
                 : runs.listRuns(date));
     String text = formatTotal(TotalExport.create(run, runs.getLatestRound(run.id())));
-    writeOutput(text);
+    output.writeText(text);
     return ExitCode.OK;
   }
 
-  private void writeOutput(String text) throws IOException {
-    if (outputFile == null) {
-      spec.commandLine().getOut().append(text).flush();
-      if (System.out.checkError()) {
-        throw new IOException("the export is incomplete: writing to standard output failed");
-      }
-      return;
+  private void exportPeriod(RunClient runs, LocalDate first, LocalDate last)
+      throws IOException, InterruptedException {
+    if (format == Format.UFTP) {
+      throw new IllegalArgumentException(
+          "--format uftp covers one day; pass --date instead of --from and --to");
     }
-    // The umask decides, because a gateway under another user has to read this file.
-    DurableFiles.writeAtomically(
-        outputFile,
-        text.getBytes(StandardCharsets.UTF_8),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw-rw-")));
+    PeriodExport period = PeriodExport.fetch(runs, first, last);
+    output.writeText(format == Format.CSV ? period.formatCsv() : Json.format(period) + "\n");
+    spec.commandLine().getErr().append(period.describeSavings()).flush();
   }
 
   private RunView selectFinalRun(List<RunView> newestFirst) {

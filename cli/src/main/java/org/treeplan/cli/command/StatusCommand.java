@@ -9,6 +9,7 @@ import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.node.ledgerapi.VersionView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -30,13 +31,19 @@ public final class StatusCommand implements Callable<Integer> {
     ApiClient api = client.createClient();
     StatusPrinter printer = new StatusPrinter(spec.commandLine().getOut());
     // The replicas come first, because only their route responds without a quorum.
-    printer.printReplicas(
-        api.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class).replicas());
+    ReplicaView.Listing replicas =
+        api.sendJson("GET", "/v1/replicas", null, ReplicaView.Listing.class);
+    printer.printReplicas(replicas.replicas());
+    HealthPrinter health = new HealthPrinter(printer);
+    health.printWarnings(replicas.warnings());
+    health.printVersions(
+        api.sendJson("GET", "/v1/versions", null, VersionView.Listing.class).versions());
     printer.printSchedule(ScheduleCommand.sendRequest(api, "GET", null));
     RunClient runs = new RunClient(api);
     Optional<RunView> run = runId == null ? runs.findNewestRun() : Optional.of(runs.getRun(runId));
     run.ifPresentOrElse(
         printer::printRun, () -> printer.printRow("Run", "none; open one with 'treeplan run'"));
+    run.ifPresent(health::printRunWarnings);
     return ExitCode.OK;
   }
 }

@@ -61,10 +61,6 @@ final class StatusPrinter {
         "%s of %s joined, %s offline, %s waiting"
             .formatted(
                 run.joinedCount(), run.agentCount(), tree.offlineCount(), run.waitingCount()));
-    if ((run.isFinal() || tree.converged()) && run.waitingCount() >= run.settings().minMovers()) {
-      printRow(
-          "", "to include the waiting homes, repeat with 'treeplan run --date " + run.date() + "'");
-    }
     if (tree.rootAgentId() != null) {
       printRow(
           "Tree",

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.treeplan.cli.epos.EposTables;
-import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.hostapi.HostSelections;
+import org.treeplan.node.http.CsvText;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.storage.DurableFiles;
 

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.cli.export.CsvText;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
+import org.treeplan.node.http.CsvText;
 import org.treeplan.node.series.DecimalSeparator;
 
 class AgentCsvTest {

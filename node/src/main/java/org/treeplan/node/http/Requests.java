@@ -10,6 +10,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -100,12 +101,18 @@ public final class Requests {
 
   /** Responds with the JSON of {@code result} once it completes, without blocking a thread. */
   public static void sendJson(Context context, CompletableFuture<?> result) {
+    sendResult(context, result, context::json);
+  }
+
+  /** Passes {@code result} to {@code respond} on an HTTP thread once it completes. */
+  public static <T> void sendResult(
+      Context context, CompletableFuture<T> result, Consumer<? super T> respond) {
     // A slow client must not block the Raft or event loop thread that completes the result.
     context.future(
         () ->
             result
                 .whenCompleteAsync((value, error) -> {}, getExecutor(context))
-                .thenAccept(context::json));
+                .thenAccept(respond));
   }
 
   /** Returns the server's thread pool. */

@@ -83,6 +83,8 @@ public final class LedgerApi implements HttpApi, Closeable {
                 .contentType("text/html; charset=utf-8")
                 .result(Pages.renderDashboard()));
     runRoutes.registerRoutes(routes);
+    new AgentRoutes(ledger, clock).registerRoutes(routes);
+    new SummaryRoutes(ledger, clock).registerRoutes(routes);
     enrollmentRoutes.registerRoutes(routes);
     routes.get("/v1/replicas", this::listReplicas);
     routes.get(

@@ -13,10 +13,12 @@ import org.treeplan.node.raft.ReplicaHealth;
  */
 public record ReplicaView(String url, String state, long appliedIndex, String detail) {
   /** The response of {@code GET /v1/replicas}, in replica index order. */
-  public record Listing(List<ReplicaView> replicas) {}
+  public record Listing(List<ReplicaView> replicas, List<Warning> warnings) {}
 
   static Listing createListing(List<ReplicaHealth> replicas, ClusterConfig cluster) {
-    return new Listing(replicas.stream().map(replica -> create(replica, cluster)).toList());
+    return new Listing(
+        replicas.stream().map(replica -> create(replica, cluster)).toList(),
+        ReplicaWarnings.listWarnings(replicas));
   }
 
   private static ReplicaView create(ReplicaHealth replica, ClusterConfig cluster) {

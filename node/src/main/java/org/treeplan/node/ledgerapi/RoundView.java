@@ -8,6 +8,7 @@ import org.treeplan.core.cost.Limits;
 /**
  * A committed round, as JSON.
  *
+ * @param globalCost the unweighted value of the cost function, with power in the run's cost unit
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
  * @param meanLocalCost the mean over the agents that are counted at a plan
  * @param movedCount the agents that are counted at a plan other than their default plan
@@ -22,6 +23,7 @@ public record RoundView(
     long[] totalWatts,
     long peakWatts,
     List<String> cost,
+    double globalCost,
     @Nullable Long lowerBoundWatts,
     @Nullable Integer lowerBoundAgentCount,
     int agentCount,

@@ -93,7 +93,7 @@ final class RunLogger {
         && now.toEpochMilli() - run.startedAtMillis() > FIRST_ITERATION_TIMEOUT.toMillis()
         && stalledRuns.add(run.id())) {
       LOG.warn(
-          "Run {} has completed no iteration, so round 0 will become final at the cutoff. Check that at least three hosts with an address are up and can connect to each other",
+          "Run {} has completed no iteration, so round 0 will become final at the cutoff. 'treeplan homes' lists the homes that are offline or faulty",
           run.id());
     }
   }

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.protocol.run.TreeSettings;
@@ -17,6 +18,9 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param waitingCount late joiners that are recorded but not yet counted at their own plans
  * @param baselinePeakWatts the peak of round 0
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound)
+ * @param upperLimitWatts empty without a limit, and null in a slot that has none
+ * @param replacedBy the later, final run that stands for this date
+ * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention
  */
 public record RunView(
     String id,
@@ -42,7 +46,12 @@ public record RunView(
     @Nullable Double certifiedGap,
     List<Limits.Violation> limitViolations,
     TreeSettings settings,
-    Tree tree) {
+    Tree tree,
+    List<@Nullable Long> lowerLimitWatts,
+    List<@Nullable Long> upperLimitWatts,
+    @Nullable String replacedBy,
+    Map<String, Integer> statusCounts,
+    List<Warning> warnings) {
   /** The response of {@code GET /v1/runs}, newest first. */
   public record Listing(List<RunView> runs) {}
 
@@ -50,7 +59,7 @@ public record RunView(
    * The tree as its root last reported it.
    *
    * @param rootAgentId null before the first report
-   * @param offlineCount joined agents whose reply was missing from the last reported iteration
+   * @param offlineCount joined agents that are disconnected or silent
    * @param maskedJoinerCount joiners whose sum stays masked until there are {@code min_movers}
    * @param faultyAgentIds devices that are excluded because their messages failed a check
    */

@@ -5,13 +5,21 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
@@ -38,6 +46,7 @@ final class RunViews {
         run.request().search().objective().computeCost(total).terms().stream()
             .map(BigInteger::toString)
             .toList(),
+        run.request().search().objective().computeGlobalCost(Aggregate.getWatts(total)),
         round.certificate().map(Certificate::lowerBoundWatts).orElse(null),
         round.certificate().map(Certificate::coveredAgentCount).orElse(null),
         round.agentCount(),
@@ -58,6 +67,11 @@ final class RunViews {
             state.getRounds(run.id()).stream().filter(round -> round.number() == 0).findFirst());
     Long peak = getPeakWatts(latest);
     Long bound = latest.flatMap(Round::certificate).map(Certificate::lowerBoundWatts).orElse(null);
+    Limits limits = request.search().objective().limits();
+    List<Limits.Violation> violations =
+        latest.map(round -> limits.findViolations(round.total())).orElse(List.of());
+    RunAttendance attendance = state.getAttendance(run.id());
+    Optional<String> replacement = state.findReplacement(run.id());
     return new RunView(
         run.id(),
         run.phase().name().toLowerCase(Locale.ROOT),
@@ -82,14 +96,36 @@ final class RunViews {
         peak,
         bound,
         computeGap(baselinePeak, peak, bound),
-        latest
-            .map(round -> request.search().objective().limits().findViolations(round.total()))
-            .orElse(List.of()),
+        violations,
         request.tree(),
-        state.readRegistry(registry -> createTreeView(run, registry)));
+        state.readRegistry(registry -> createTreeView(run, attendance, registry)),
+        listLimits(limits.lowerWatts()),
+        listLimits(limits.upperWatts()),
+        replacement.orElse(null),
+        countStatuses(attendance),
+        RunWarnings.listWarnings(run, attendance, replacement, violations));
   }
 
-  private static RunView.Tree createTreeView(RunStatus run, Registry registry) {
+  private static List<@Nullable Long> listLimits(long[] limitWatts) {
+    List<@Nullable Long> limits = new ArrayList<>();
+    for (long watts : limitWatts) {
+      limits.add(Math.abs(watts) < Objective.MAX_CURVE_VALUE ? watts : null);
+    }
+    return limits;
+  }
+
+  private static Map<String, Integer> countStatuses(RunAttendance attendance) {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    if (attendance.getSize() > 0) {
+      for (AgentStatus status : AgentStatus.values()) {
+        counts.put(status.getName(), attendance.countAgents(status));
+      }
+    }
+    return counts;
+  }
+
+  private static RunView.Tree createTreeView(
+      RunStatus run, RunAttendance attendance, Registry registry) {
     TreeHealth health = run.health();
     return new RunView.Tree(
         run.epoch(),
@@ -98,7 +134,7 @@ final class RunViews {
         health.cohortCount(),
         health.failedCohortCount(),
         health.replyCount(),
-        health.iterationCount() == 0 ? 0 : Math.max(0, run.joinedCount() - health.replyCount()),
+        attendance.countAgents(AgentCondition.UNREACHABLE, true),
         health.maskedJoinerCount(),
         health.latencyMicros(),
         health.iterationCount(),

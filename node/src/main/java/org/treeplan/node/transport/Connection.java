@@ -231,6 +231,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     rateLimiter.recordFrame();
     if (!isHelloReceived) {
       if (header != Frames.HELLO) {
+        Frames.findWireVersion(header)
+            .ifPresent(
+                version -> context.versions().recordRefusal(peer, version, System.nanoTime()));
         throw new CorruptedFrameException(
             "expected HELLO %08x of wire version %d, but received %08x"
                 .formatted(Frames.HELLO, Frames.VERSION, header));

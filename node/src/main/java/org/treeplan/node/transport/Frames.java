@@ -1,5 +1,7 @@
 package org.treeplan.node.transport;
 
+import java.util.OptionalInt;
+
 /**
  * The wire format inside TLS: a sequence of frames, each with a big-endian 32-bit header. A
  * positive header is the length of the message that follows. Any other header is a control frame
@@ -24,4 +26,11 @@ final class Frames {
   static final int GO_AWAY = -1;
 
   private Frames() {}
+
+  /** Returns the version in {@code header}, if that is the HELLO of any release. */
+  static OptionalInt findWireVersion(int header) {
+    return header >>> Short.SIZE == HELLO >>> Short.SIZE
+        ? OptionalInt.of(header & 0xFFFF)
+        : OptionalInt.empty();
+  }
 }

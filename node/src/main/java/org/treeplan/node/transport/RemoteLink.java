@@ -158,9 +158,9 @@ final class RemoteLink extends Link {
   private void setActiveConnection(@Nullable Connection connection) {
     active = connection;
     if (connection == null) {
-      context.connectedPeers().remove(peer);
+      context.versions().removePeer(peer);
     } else {
-      context.connectedPeers().put(peer, connection.getPeerInfo());
+      context.versions().addPeer(peer, connection.getPeerInfo().softwareVersion());
     }
     scheduleFlush();
   }

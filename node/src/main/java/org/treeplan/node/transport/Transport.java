@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.schema.UnknownValueException;
 import org.treeplan.protocol.schema.WireWriter;
@@ -67,7 +67,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             faults,
             new TransportMetrics(),
             new ThrottledLog(LOG),
-            new ConcurrentHashMap<>(),
+            new PeerVersions(),
             new ByteBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
@@ -135,7 +135,12 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
    * Returns the software version that {@code peer} reported, while it is connected. Thread-safe.
    */
   public Optional<String> findPeerVersion(int peer) {
-    return Optional.ofNullable(context.connectedPeers().get(peer)).map(PeerInfo::softwareVersion);
+    return context.versions().findVersion(peer);
+  }
+
+  @Override
+  public Optional<SoftwareReport> createSoftwareReport() {
+    return Optional.of(context.versions().createReport(System.nanoTime()));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.treeplan.node.transport;
 
 import java.nio.ByteBuffer;
-import java.util.Map;
 
 /** What the links and connections of one transport share. */
 record TransportContext(
@@ -12,7 +11,7 @@ record TransportContext(
     LinkFaults faults,
     TransportMetrics metrics,
     ThrottledLog log,
-    Map<Integer, PeerInfo> connectedPeers,
+    PeerVersions versions,
     ByteBudget homeInputBudget,
     ByteBudget operatorInputBudget,
     ByteBudget outputBudget,

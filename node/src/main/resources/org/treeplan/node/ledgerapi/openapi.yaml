@@ -88,6 +88,65 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Round"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/agents:
+    get:
+      operationId: listRunAgents
+      summary: List the homes of a run with their status (operator only)
+      description: The list of a final run never changes. It is retained as long as the selections.
+      parameters:
+        - $ref: "#/components/parameters/RunId"
+        - $ref: "#/components/parameters/AgentStatuses"
+        - $ref: "#/components/parameters/AgentSearch"
+        - $ref: "#/components/parameters/MissedDays"
+        - $ref: "#/components/parameters/AgentLimit"
+        - {name: details, in: query, description: Adds `missed_days` and `reason`., schema: {type: boolean}}
+      responses:
+        "200":
+          description: The homes in roster order.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {agents: {type: array, items: {$ref: "#/components/schemas/RunAgent"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/agents.csv:
+    get:
+      operationId: exportRunAgents
+      summary: The same list with details, as CSV (operator only)
+      parameters:
+        - $ref: "#/components/parameters/RunId"
+        - $ref: "#/components/parameters/AgentStatuses"
+        - $ref: "#/components/parameters/AgentSearch"
+        - $ref: "#/components/parameters/MissedDays"
+        - $ref: "#/components/parameters/AgentLimit"
+      responses:
+        "200": {description: A header and one row per home., content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/savings:
+    get:
+      operationId: getSavings
+      summary: Compare the final results of 1 to 366 delivery days with their round 0
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: string, format: date}}
+        - {name: to, in: query, required: true, description: Inclusive., schema: {type: string, format: date}}
+      responses:
+        "200":
+          description: The savings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Savings"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/versions:
+    get:
+      operationId: listVersions
+      summary: Count the connected processes by software version, as last reported to this replica
+      responses:
+        "200":
+          description: The versions in use.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {versions: {type: array, items: {$ref: "#/components/schemas/Version"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/schedule:
     get:
       operationId: getSchedule
@@ -121,7 +180,9 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}}
+                properties:
+                  replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+                  warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
         default: {$ref: "#/components/responses/Problem"}
   /:
     get:
@@ -352,6 +413,10 @@ components:
   parameters:
     RunId: {name: id, in: path, required: true, schema: {type: string}}
     AgentId: {name: agent, in: path, required: true, schema: {type: string}}
+    AgentStatuses: {name: status, in: query, description: Comma-separated statuses., schema: {type: string}}
+    AgentSearch: {name: search, in: query, description: "Part of an id, or a whole version.", schema: {type: string}}
+    MissedDays: {name: missed_days, in: query, description: The lowest `missed_days`., schema: {type: integer, minimum: 0}}
+    AgentLimit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     ValidDays:
       name: valid_days
       in: query
@@ -475,6 +540,7 @@ components:
           type: array
           items: {type: string}
           description: Integers, compared lexicographically. Never higher than the previous round's.
+        global_cost: {type: number, description: "The unweighted cost, with power in `cost_unit_watts`."}
         lower_bound_watts: {type: [integer, "null"], format: int64}
         lower_bound_agent_count:
           type: [integer, "null"]
@@ -521,9 +587,68 @@ components:
         limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}
+        lower_limit_watts: {$ref: "#/components/schemas/Run/properties/upper_limit_watts"}
+        upper_limit_watts:
+          type: array
+          items: {type: [integer, "null"], format: int64}
+          description: Empty without a limit, and null in a slot that has none.
+        replaced_by: {type: [string, "null"], description: The later final run that stands for this date.}
+        status_counts:
+          type: object
+          additionalProperties: {type: integer}
+          description: The number of homes with each status. Empty past retention.
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+    RunAgent:
+      type: object
+      properties:
+        agent_id: {type: string}
+        status: {enum: [selected, offline, waiting, no_plans, faulty, incompatible]}
+        last_seen:
+          type: [string, "null"]
+          format: date-time
+          description: The last contact in this run or an earlier one.
+        version: {type: [string, "null"], description: Of the host's software at that time.}
+        missed_days: {type: integer, description: "Consecutive delivery days without a plan, up to this run."}
+        reason: {type: string}
+    Warning:
+      type: object
+      properties:
+        code: {type: string, examples: [offline, limits_not_met, replica_blocks_recovery]}
+        message: {type: string}
+        next_step: {type: string}
+        agent_status: {type: [string, "null"], description: The status of the homes that it concerns.}
+    Version:
+      type: object
+      properties:
+        version: {type: string}
+        compatible: {type: boolean, description: False for hosts whose connections are refused.}
+        replica_count: {type: integer}
+        gateway_count: {type: integer, description: Standalone gateways.}
+        host_count: {type: integer}
+    Savings:
+      type: object
+      properties:
+        from: {type: string, format: date}
+        to: {type: string, format: date}
+        baseline_peak_watts: {type: [integer, "null"], format: int64, description: The highest of any round 0.}
+        peak_watts: {type: [integer, "null"], format: int64, description: The highest of any final round.}
+        mean_peak_saved_watts: {type: [integer, "null"], format: int64}
+        shifted_watt_hours: {type: integer, format: int64, description: Summed over the slots whose total fell.}
+        days:
+          type: array
+          description: The days with a final result.
+          items:
+            type: object
+            properties:
+              date: {type: string, format: date}
+              run: {type: string}
+              baseline_peak_watts: {type: integer, format: int64}
+              peak_watts: {type: integer, format: int64}
+              shifted_watt_hours: {type: integer, format: int64}
+              repeated: {type: boolean, description: "An earlier run had this date, so round 0 is not the default plans."}
     Tree:
       type: object
-      description: The root's latest report to this replica. Advisory, and lost on a restart.
+      description: The coordinator's latest report. A final run keeps the last one that was committed.
       properties:
         epoch: {type: integer, description: Rises with each new root.}
         root_agent_id: {type: [string, "null"]}
@@ -531,7 +656,7 @@ components:
         cohort_count: {type: integer}
         failed_cohort_count: {type: integer}
         reply_count: {type: integer, description: Members that replied in the last iteration.}
-        offline_count: {type: integer, description: Joined agents that did not.}
+        offline_count: {type: integer, description: Joined agents that are disconnected or silent.}
         masked_joiner_count: {type: integer, description: Joiners whose sum is still masked.}
         latency_micros: {type: integer, format: int64, description: Typical reply time of members.}
         iteration_count: {type: integer}

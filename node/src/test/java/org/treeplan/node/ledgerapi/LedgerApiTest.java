@@ -191,6 +191,14 @@ class LedgerApiTest {
             RunOptions.class,
             "Schedule",
             DailySchedule.class,
+            "RunAgent",
+            AgentView.class,
+            "Warning",
+            Warning.class,
+            "Version",
+            VersionView.class,
+            "Savings",
+            SavingsView.class,
             "Replica",
             ReplicaView.class)
         .forEach(

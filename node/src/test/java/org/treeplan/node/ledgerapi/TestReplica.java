@@ -16,6 +16,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.raft.ReplicaHealth;
 import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.ledger.Ledger;
@@ -109,6 +110,17 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
         .getLocalState()
         .recordHeartbeat(
             new Message.Heartbeat(run, 1, health, new Message.LayoutState(0, 0, new int[0])));
+  }
+
+  /** Commits observations for the oldest unfinished run. */
+  void recordAttendance(AttendanceUpdate.Change... changes) {
+    long run = createNode().checkRuns().get(0).key();
+    int revision = ledger.getLocalState().getAttendanceTable(run).revision();
+    ledger
+        .execute(
+            new Command.RecordAttendance(
+                run, new AttendanceUpdate(revision, List.of(changes), TreeHealth.UNKNOWN)))
+        .join();
   }
 
   private LedgerNode createNode() {

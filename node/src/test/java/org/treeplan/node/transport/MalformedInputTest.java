@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.protocol.runtime.SoftwareReport;
 
 /** Writes invalid streams to a transport over an authenticated TLS socket. */
 class MalformedInputTest {
@@ -56,6 +59,20 @@ class MalformedInputTest {
   void closesTheConnection(int[] words) throws IOException {
     writeAndAwaitClose(words);
     assertThat(recipient.getMetric("refused.connections")).isEqualTo(1);
+  }
+
+  @Test
+  void reportsAHostWithAnotherWireVersion() throws IOException {
+    writeAndAwaitClose(new int[] {Frames.HELLO - 1});
+    SoftwareReport report =
+        CompletableFuture.supplyAsync(
+                recipient.transport::createSoftwareReport, recipient.scheduler)
+            .join()
+            .orElseThrow();
+    assertThat(report.groups())
+        .containsExactly(
+            new SoftwareReport.HostGroup(
+                "wire-" + (Frames.VERSION - 1), false, BitSet.valueOf(new long[] {1})));
   }
 
   @Test

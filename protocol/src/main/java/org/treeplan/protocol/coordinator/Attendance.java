@@ -112,6 +112,10 @@ final class Attendance {
     pollingGateways[agent] = run.getGateway(agent);
   }
 
+  MemberStatus getStatus(int agent) {
+    return statuses[agent];
+  }
+
   boolean isFaulty(int agent) {
     return statuses[agent] == MemberStatus.FAULTY;
   }
@@ -214,7 +218,7 @@ final class Attendance {
     return !isFaulty(agent);
   }
 
-  private boolean isReachable(int agent, long nowNanos) {
+  boolean isReachable(int agent, long nowNanos) {
     return run.getGateway(agent) != Routes.NONE
         && (!silentAgents.get(agent)
             || nowNanos - silentSinceNanos[agent] < Timeouts.MAX_LATENCY_NANOS);

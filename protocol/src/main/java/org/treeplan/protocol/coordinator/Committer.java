@@ -17,6 +17,7 @@ final class Committer {
   private final CoordinatedRun run;
   private final Scheduler scheduler;
   private final int epoch;
+  private final AttendanceRecorder recorder;
   private final Consumer<RefusedException> onRefused;
 
   /** The tokens and the id of the last round that was sent, which is the base of the next. */
@@ -28,10 +29,15 @@ final class Committer {
   private boolean isInFlight;
 
   Committer(
-      CoordinatedRun run, Scheduler scheduler, int epoch, Consumer<RefusedException> onRefused) {
+      CoordinatedRun run,
+      Scheduler scheduler,
+      int epoch,
+      AttendanceRecorder recorder,
+      Consumer<RefusedException> onRefused) {
     this.run = run;
     this.scheduler = scheduler;
     this.epoch = epoch;
+    this.recorder = recorder;
     this.onRefused = onRefused;
   }
 
@@ -60,7 +66,11 @@ final class Committer {
   }
 
   void finalizeRun() {
-    whenIdle(() -> execute(new Command.FinalizeRun(run.spec.key(), epoch)));
+    whenIdle(
+        () -> {
+          recorder.createCommand().ifPresent(this::execute);
+          whenIdle(() -> execute(new Command.FinalizeRun(run.spec.key(), epoch)));
+        });
   }
 
   void whenIdle(Runnable action) {

@@ -10,6 +10,7 @@ import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.Network;
 
 /**
@@ -28,12 +29,16 @@ final class Coordinator {
   private final CoordinatedRun run;
   private final RootElection election;
   private final HealthReporter health;
+  private final AttendanceRecorder recorder;
   private @Nullable Epoch epoch;
   private int epochNumber;
 
   Coordinator(ReplicaEnvironment environment, Routes routes, RunSpec spec) {
     run = new CoordinatedRun(environment, routes, spec);
     health = new HealthReporter(run);
+    recorder =
+        new AttendanceRecorder(
+            run, () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()));
     election =
         new RootElection(
             run,
@@ -43,6 +48,7 @@ final class Coordinator {
 
   void start() {
     election.start();
+    recorder.start();
     repeatHeartbeat();
   }
 
@@ -69,7 +75,7 @@ final class Coordinator {
     run.root = grant.root();
     epochNumber = grant.epoch();
     Layout layout = epoch == null ? takeOver(grant) : epoch.getLayout();
-    epoch = new Epoch(run, elected, layout, health, election::start);
+    epoch = new Epoch(run, elected, layout, health, recorder, election::start);
     epoch.load(elected.head());
   }
 

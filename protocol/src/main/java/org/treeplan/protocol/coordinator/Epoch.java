@@ -56,6 +56,7 @@ final class Epoch {
       RootElection.Result elected,
       Layout layout,
       HealthReporter health,
+      AttendanceRecorder recorder,
       Runnable onEnded) {
     this.run = run;
     this.layout = layout;
@@ -65,7 +66,7 @@ final class Epoch {
     root = elected.root();
     scheduler = new CancellableScheduler(run.scheduler);
     calls = new RoleCalls(run, scheduler, grant);
-    committer = new Committer(run, scheduler, grant.grant().epoch(), this::handleRefusal);
+    committer = new Committer(run, scheduler, grant.grant().epoch(), recorder, this::handleRefusal);
     joinGate = new JoinGate(run, committer, elected.head().mayHaveOpenedJoins());
     lastId = (long) grant.grant().epoch() << Integer.SIZE;
   }

@@ -56,6 +56,11 @@ public final class ReplicaNode {
     } else if (message instanceof Message.Presence presence) {
       routes.recordPresence(peer, presence);
       ledgerNode.addGateway(peer);
+    } else if (message instanceof Message.Software software) {
+      environment
+          .ledger()
+          .getSoftware()
+          .recordReport(peer, software.report(), environment.wallClockMillis().getAsLong());
     } else if (!Peers.isReplica(peer)) {
       environment.drops().recordDrop(DropReason.WRONG_SENDER);
     } else if (message instanceof Message.Heartbeat heartbeat) {

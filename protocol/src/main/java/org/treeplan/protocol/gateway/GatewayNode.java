@@ -147,11 +147,16 @@ public final class GatewayNode {
 
   private void sendPresence() {
     isPresenceScheduled = false;
+    network.createSoftwareReport().map(Message.Software::new).ifPresent(this::sendToReplicas);
     Message presence =
         hasLeader()
             ? new Message.Presence(hosts, attachedHosts)
             : new Message.Presence(new BitSet(), new BitSet());
-    network.getReplicas().forEach(replica -> network.send(replica, presence));
+    sendToReplicas(presence);
     attachedHosts = new BitSet();
+  }
+
+  private void sendToReplicas(Message message) {
+    network.getReplicas().forEach(replica -> network.send(replica, message));
   }
 }

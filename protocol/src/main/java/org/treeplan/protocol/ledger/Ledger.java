@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -19,6 +20,7 @@ public final class Ledger {
 
   private final ReplicatedLog log;
   private final LedgerState state;
+  private final SoftwareInventory software = new SoftwareInventory();
 
   public Ledger(ReplicatedLog log, LedgerState state) {
     this.log = log;
@@ -56,6 +58,10 @@ public final class Ledger {
   /** Returns this replica's state, which may be behind the log. */
   public LedgerState getLocalState() {
     return state;
+  }
+
+  public SoftwareInventory getSoftware() {
+    return software;
   }
 
   public boolean isLeader() {

@@ -2,24 +2,30 @@ package org.treeplan.protocol.ledger;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
-import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.topology.Roster;
@@ -124,6 +130,45 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getById(id).getRounds();
   }
 
+  /** Returns the final run that stands for each of the ISO {@code dates} that has one. */
+  public synchronized List<RunStatus> listResults(List<String> dates) {
+    return dates.stream()
+        .map(runs.getResultsByDate()::get)
+        .filter(Objects::nonNull)
+        .map(this::getStatus)
+        .toList();
+  }
+
+  /** Returns the id of the later, final run that stands for the date of run {@code id}. */
+  public synchronized Optional<String> findReplacement(String id) {
+    RunSpec spec = runs.getById(id).getSpec();
+    return runs.findByDate(spec.request().date())
+        .filter(run -> run.getPhase() == RunPhase.FINAL && run.getSpec().number() > spec.number())
+        .map(run -> run.getSpec().id());
+  }
+
+  public synchronized RunAttendance getAttendance(String id) {
+    return runs.getById(id).getAttendance();
+  }
+
+  /** Returns the attendance of run {@code id}, then that of each earlier date, newest first. */
+  public synchronized List<RunAttendance> listAttendanceHistory(String id) {
+    RunRecord run = runs.getById(id);
+    Collection<RunRecord> earlier =
+        runs.getResultsByDate()
+            .headMap(run.getSpec().request().date(), false)
+            .descendingMap()
+            .values();
+    return Stream.concat(Stream.of(run), earlier.stream())
+        .map(RunRecord::getAttendance)
+        .takeWhile(attendance -> attendance.getSize() > 0)
+        .toList();
+  }
+
+  public synchronized AttendanceTable getAttendanceTable(long run) {
+    return runs.getByKey(run).getAttendanceTable();
+  }
+
   /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
   public synchronized void validateRun(RunRequest request, long nowMillis) {
     runs.validateRequest(request, nowMillis);
@@ -187,8 +232,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   synchronized RunStatus getStatus(RunRecord run) {
     return run.getStatus(
         findHeartbeat(run.getSpec().key())
+            .filter(heartbeat -> run.getPhase().isActive())
             .map(Message.Heartbeat::health)
-            .orElse(TreeHealth.UNKNOWN));
+            .orElse(run.getAttendanceTable().getHealth()));
   }
 
   private synchronized Reply applyCommand(Command command, long nowMillis) {
@@ -214,6 +260,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       Format3Replay.apply(runs.getByKey(legacy.run()), legacy, nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
       runs.getByKey(claim.run()).claimEpoch(claim);
+    } else if (command instanceof Command.RecordAttendance report) {
+      runs.getByKey(report.run()).recordAttendance(report.update(), nowMillis);
     } else if (command instanceof Command.MarkRestored) {
       runs.markRestored();
     } else if (command instanceof Command.StoreBackups store) {

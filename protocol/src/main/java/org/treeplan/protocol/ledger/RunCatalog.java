@@ -12,10 +12,13 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -82,6 +85,16 @@ final class RunCatalog {
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no round is committed for " + date));
   }
 
+  /** Returns the final run that stands for each date that has one, by ISO date. */
+  NavigableMap<String, RunRecord> getResultsByDate() {
+    NavigableMap<String, RunRecord> results = new TreeMap<>();
+    getAll().stream()
+        .filter(run -> !run.getPhase().isActive())
+        .forEach(run -> results.put(run.getSpec().request().date(), run));
+    results.values().removeIf(run -> run.getPhase() != RunPhase.FINAL);
+    return results;
+  }
+
   /** Returns whether {@code run} is the final result of a date that has not passed. */
   boolean acceptsBackups(RunRecord run, long nowMillis) {
     return run.getPhase() == RunPhase.FINAL
@@ -118,7 +131,12 @@ final class RunCatalog {
                     earlierCount > 0 || isRestored,
                     nowMillis,
                     request.withAgentCount(roster.getAgentCount()),
-                    roster)),
+                    roster),
+                findNewest(earlier -> earlier.getTokens().getSize() > 0)
+                    .map(
+                        earlier ->
+                            AttendanceTable.inherit(roster, earlier.getAttendance(), nowMillis))
+                    .orElse(AttendanceTable.EMPTY)),
             new BackupTable(bufferFactory),
             registry::getDailyWattHours);
     add(run);
@@ -175,7 +193,7 @@ final class RunCatalog {
   }
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */
-  private Optional<RunRecord> findByDate(String date) {
+  Optional<RunRecord> findByDate(String date) {
     return findNewest(date, phase -> !phase.isActive())
         .filter(run -> run.getPhase() == RunPhase.FINAL)
         .or(() -> findNewest(date, RunPhase.OPTIMIZING::equals));

@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
@@ -53,7 +56,8 @@ final class RunRecord {
       boolean isAbandoned,
       long homeSeedShare,
       boolean hasOpenedJoins,
-      long limitWatts) {}
+      long limitWatts,
+      AttendanceTable attendance) {}
 
   private final RunHistory history;
   private final BackupTable backups;
@@ -63,6 +67,7 @@ final class RunRecord {
   /** Replaced, never modified, so that replies and snapshots can share it. */
   private TokenTable tokens;
 
+  private AttendanceTable attendance;
   private Claim claim;
   private byte[] checkpoint;
   private long startedAtMillis;
@@ -77,10 +82,14 @@ final class RunRecord {
   /** The standard profiles in the latest round, by its joined count. */
   private final LruCache<Integer, long[]> profileTotals = new LruCache<>(1);
 
+  /** By attendance revision, round count, phase and roster size, on which it depends. */
+  private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
+
   RunRecord(Snapshot snapshot, BackupTable backups, IntToLongFunction dailyWattHoursByNumber) {
     spec = snapshot.spec();
     history = snapshot.history().copy();
     tokens = snapshot.tokens();
+    attendance = snapshot.attendance();
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
     startedAtMillis = snapshot.startedAtMillis();
@@ -93,7 +102,7 @@ final class RunRecord {
     this.dailyWattHoursByNumber = dailyWattHoursByNumber;
   }
 
-  static Snapshot createOpenedSnapshot(RunSpec spec) {
+  static Snapshot createOpenedSnapshot(RunSpec spec, AttendanceTable attendance) {
     return new Snapshot(
         spec,
         new RunHistory(List.of(), List.of()),
@@ -105,7 +114,8 @@ final class RunRecord {
         false,
         0,
         false,
-        0);
+        0,
+        attendance);
   }
 
   Snapshot createSnapshot() {
@@ -120,7 +130,8 @@ final class RunRecord {
         isAbandoned,
         homeSeedShare,
         hasOpenedJoins,
-        limitWatts);
+        limitWatts,
+        attendance);
   }
 
   RunHistory getHistory() {
@@ -278,6 +289,22 @@ final class RunRecord {
     discardSelections();
   }
 
+  void recordAttendance(AttendanceUpdate update, long nowMillis) {
+    if (getPhase().isActive()) {
+      attendance = attendance.applyUpdate(update, tokens.getSize(), nowMillis);
+    }
+  }
+
+  AttendanceTable getAttendanceTable() {
+    return attendance;
+  }
+
+  RunAttendance getAttendance() {
+    return attendanceViews.computeIfAbsent(
+        List.of(attendance.revision(), history.entries().size(), getPhase(), tokens.getSize()),
+        unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
+  }
+
   BackupTable getBackupTable() {
     return backups;
   }
@@ -381,7 +408,9 @@ final class RunRecord {
   }
 
   long estimateBytes() {
-    return history.estimateBytes() + (2L * Long.BYTES + 1) * tokens.getSize();
+    return history.estimateBytes()
+        + (2L * Long.BYTES + 1) * tokens.getSize()
+        + attendance.estimateBytes();
   }
 
   void discardEarlierRounds() {
@@ -390,6 +419,7 @@ final class RunRecord {
 
   void discardSelections() {
     tokens = TokenTable.create(0);
+    attendance = attendance.withoutAgents();
     spec =
         new RunSpec(
             spec.key(),

@@ -3,6 +3,7 @@ package org.treeplan.protocol.message;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.RunRequest;
@@ -29,6 +30,9 @@ public sealed interface Command extends Request {
    * @param nonce drawn by that agent; the first is the homes' share of the placement seed
    */
   record ClaimEpoch(long run, int previousEpoch, int agent, long nonce) implements Command {}
+
+  /** Ignored unless the run is unfinished, so the attendance of a final run never changes. */
+  record RecordAttendance(long run, AttendanceUpdate update) implements Command {}
 
   record StoreBackups(long run, List<Backup> backups) implements Command {}
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.runtime.SoftwareReport;
 
 /**
  * Everything that one peer sends to another. A host exchanges messages only with its gateway, and a
@@ -48,6 +49,9 @@ public sealed interface Message {
    * @param attachedHosts those that have chosen this gateway since the previous message
    */
   record Presence(BitSet hosts, BitSet attachedHosts) implements Message {}
+
+  /** Gateway to every replica, with each {@link Presence}. */
+  record Software(SoftwareReport report) implements Message {}
 
   /**
    * Coordinator to gateway.

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.runtime;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Authenticated, unreliable delivery between peers, called on the node's {@link Scheduler}. See
@@ -21,6 +22,11 @@ public interface Network<M> {
   /** Returns the peers that accept hosts: the replicas, and then any standalone gateways. */
   default List<Integer> getGateways() {
     return getReplicas();
+  }
+
+  /** Returns the software versions of this node and its hosts, if this network exchanges any. */
+  default Optional<SoftwareReport> createSoftwareReport() {
+    return Optional.empty();
   }
 
   /**

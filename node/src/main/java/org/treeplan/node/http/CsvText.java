@@ -1,4 +1,4 @@
-package org.treeplan.cli.export;
+package org.treeplan.node.http;
 
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;

@@ -1,0 +1,44 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.storage.DurableFiles;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The destination of a command's one result: standard output or a file. */
+final class OutputOption {
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "Replace this file atomically (default: standard output).")
+  private @Nullable Path outputFile;
+
+  void validate() {
+    if (outputFile != null && Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
+      throw new IllegalArgumentException("--output is " + outputFile + ", expected a regular file");
+    }
+  }
+
+  void writeText(String text) throws IOException {
+    if (outputFile == null) {
+      spec.commandLine().getOut().append(text).flush();
+      if (System.out.checkError()) {
+        throw new IOException("the export is incomplete: writing to standard output failed");
+      }
+      return;
+    }
+    // The umask decides, because a gateway under another user has to read this file.
+    DurableFiles.writeAtomically(
+        outputFile,
+        text.getBytes(StandardCharsets.UTF_8),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw-rw-")));
+  }
+}

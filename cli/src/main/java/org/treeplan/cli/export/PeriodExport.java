@@ -1,0 +1,97 @@
+package org.treeplan.cli.export;
+
+import java.io.IOException;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.node.ledgerapi.SavingsView;
+
+/** The final totals of several days beside their round 0. Also the JSON export. */
+public record PeriodExport(SavingsView savings, List<Slot> slots) {
+  /** The mean power in one slot, in round 0 and in the final round. */
+  public record Slot(
+      LocalDate date,
+      String run,
+      int slot,
+      OffsetDateTime start,
+      OffsetDateTime end,
+      long beforeWatts,
+      long watts) {}
+
+  /** Throws {@link IllegalStateException} if no day of the inclusive period has a final result. */
+  public static PeriodExport fetch(RunClient runs, LocalDate from, LocalDate to)
+      throws IOException, InterruptedException {
+    SavingsView savings = runs.getSavings(from, to);
+    if (savings.days().isEmpty()) {
+      throw new IllegalStateException("no final result from " + from + " to " + to);
+    }
+    List<Slot> slots = new ArrayList<>();
+    for (SavingsView.Day day : savings.days()) {
+      long[] beforeWatts = runs.getRound(day.run(), 0).totalWatts();
+      for (TotalExport.Slot after :
+          TotalExport.create(runs.getRun(day.run()), runs.getLatestRound(day.run())).slots()) {
+        slots.add(
+            new Slot(
+                day.date(),
+                day.run(),
+                after.slot(),
+                after.start(),
+                after.end(),
+                beforeWatts[after.slot()],
+                after.watts()));
+      }
+    }
+    return new PeriodExport(savings, slots);
+  }
+
+  /** Returns CSV. No field is free text, so none needs quoting. */
+  public String formatCsv() {
+    DateTimeFormatter iso = DateTimeFormatter.ISO_OFFSET_DATE_TIME;
+    return slots.stream()
+        .map(
+            row ->
+                "%s,%s,%s,%s,%s,%s,%s"
+                    .formatted(
+                        row.date,
+                        row.run,
+                        row.slot,
+                        iso.format(row.start),
+                        iso.format(row.end),
+                        row.beforeWatts,
+                        row.watts))
+        .collect(Collectors.joining("\n", "date,run,slot,start,end,before_watts,watts\n", "\n"));
+  }
+
+  public String describeSavings() {
+    List<String> repeatedDates =
+        savings.days().stream()
+            .filter(SavingsView.Day::repeated)
+            .map(day -> day.date().toString())
+            .toList();
+    return String.format(
+            Locale.ROOT,
+            """
+            Days with a final result: %d of %d
+            Highest peak: %,d W, from %,d W before
+            Mean daily peak saved: %,d W
+            Energy shifted: %,d Wh
+            """,
+            savings.days().size(),
+            ChronoUnit.DAYS.between(savings.from(), savings.to()) + 1,
+            savings.peakWatts(),
+            savings.baselinePeakWatts(),
+            savings.meanPeakSavedWatts(),
+            savings.shiftedWattHours())
+        + (repeatedDates.isEmpty()
+            ? ""
+            : "Repeated days, whose curve before is not that of the default plans: "
+                + String.join(", ", repeatedDates)
+                + "\n");
+  }
+}

@@ -1,0 +1,164 @@
+package org.treeplan.node.ledgerapi;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunStatus;
+
+/** Finds what is wrong with a run, and the operator's next step. The most severe comes first. */
+final class RunWarnings {
+  private final List<Warning> warnings = new ArrayList<>();
+  private final RunStatus run;
+  private final RunAttendance attendance;
+  private final String repeatStep;
+
+  private RunWarnings(RunStatus run, RunAttendance attendance) {
+    this.run = run;
+    this.attendance = attendance;
+    repeatStep = "repeat the day with 'treeplan run --date " + run.request().date() + "'.";
+  }
+
+  static List<Warning> listWarnings(
+      RunStatus run,
+      RunAttendance attendance,
+      Optional<String> replacement,
+      List<Limits.Violation> violations) {
+    if (replacement.isPresent()) {
+      return List.of(
+          new Warning(
+              "replaced",
+              "Run " + replacement.get() + " has replaced this run.",
+              "Use that run: the homes follow it.",
+              null));
+    }
+    RunWarnings finder = new RunWarnings(run, attendance);
+    finder.checkResult();
+    finder.checkLimits(violations);
+    finder.checkDevices();
+    finder.checkParticipation();
+    return finder.warnings;
+  }
+
+  private void checkResult() {
+    if (run.phase() == RunPhase.ABANDONED) {
+      warnings.add(
+          new Warning(
+              "abandoned",
+              "A restore of the ledger abandoned this run.",
+              "To get a result, " + repeatStep,
+              null));
+    } else if (run.latestRound().isPresent() && run.joinedCount() == 0) {
+      warnings.add(
+          new Warning(
+              "no_homes",
+              "No home has joined: the total consists of standard profiles, and no home has a plan.",
+              "Once at least %s homes are online with plans, %s"
+                  .formatted(run.request().tree().minMovers(), repeatStep),
+              null));
+    }
+  }
+
+  private void checkLimits(List<Limits.Violation> violations) {
+    if (violations.isEmpty()) {
+      return;
+    }
+    long distanceWatts =
+        violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow();
+    warnings.add(
+        new Warning(
+            "limits_not_met",
+            String.format(
+                Locale.ROOT,
+                "The limits are not met in %s, by up to %,d W.",
+                formatCount(violations.size(), "slot"),
+                distanceWatts),
+            run.phase().isActive() && !run.health().converged()
+                ? "Wait: the search is still running."
+                : "Tell the grid operator, or get more flexible plans or wider limits and "
+                    + repeatStep,
+            null));
+  }
+
+  private void checkDevices() {
+    addHomes(
+        "faulty",
+        AgentStatus.FAULTY,
+        attendance.countAgents(AgentStatus.FAULTY),
+        "with a faulty device, excluded from the search",
+        "Have the household restart its host. If the fault returns, enroll the device again with 'treeplan enroll replace ID'.");
+    addHomes(
+        "wrong_wire_version",
+        AgentStatus.INCOMPATIBLE,
+        attendance.countAgents(AgentCondition.WRONG_WIRE_VERSION),
+        "with incompatible software",
+        "Have the household install the release that the replicas run.");
+    addHomes(
+        "privacy_floors",
+        AgentStatus.INCOMPATIBLE,
+        attendance.countAgents(AgentCondition.REFUSING),
+        "with privacy floors above this run's settings",
+        "Use the default privacy settings or stricter ones, and " + repeatStep);
+  }
+
+  private void checkParticipation() {
+    int minMovers = run.request().tree().minMovers();
+    addHomes(
+        "too_few_enrolled",
+        AgentStatus.WAITING,
+        attendance.countAgents(AgentCondition.TOO_FEW_ENROLLED),
+        "enrolled but left out, to keep plans private from the operator",
+        minMovers > 1
+            ? "Enroll at least %s homes, twice min_movers. Stand-ins do not count."
+                .formatted(2L * minMovers)
+            : "Set min_movers above 1, and " + repeatStep);
+    addHomes(
+        "offline",
+        AgentStatus.OFFLINE,
+        attendance.hasReport() || run.latestRound().isPresent()
+            ? attendance.countAgents(AgentStatus.OFFLINE)
+            : 0,
+        "offline",
+        "Check that their hosts are running and can reach a gateway.");
+    // Until round 0, homes are expected to be without plans or to wait.
+    if (run.latestRound().isPresent()) {
+      addHomes(
+          "no_plans",
+          AgentStatus.NO_PLANS,
+          attendance.countAgents(AgentStatus.NO_PLANS),
+          "online without plans",
+          "Have the household check that its energy manager submits plans before the start.");
+      int waitingCount = attendance.countAgents(AgentCondition.HAS_PLANS, false);
+      addHomes(
+          "waiting",
+          AgentStatus.WAITING,
+          waitingCount,
+          "waiting with plans. The total has standard profiles instead of this load, so the real peak can differ",
+          run.phase().isActive()
+              ? "Late homes are admitted if privacy and cost allow. If they still wait at the cutoff, "
+                  + repeatStep
+              : "To include this load, " + repeatStep);
+    }
+  }
+
+  private void addHomes(
+      String code, AgentStatus status, int count, String description, String nextStep) {
+    if (count > 0) {
+      warnings.add(
+          new Warning(
+              code,
+              formatCount(count, "home") + " " + description + ".",
+              nextStep,
+              status.getName()));
+    }
+  }
+
+  private static String formatCount(int count, String noun) {
+    return String.format(Locale.ROOT, "%,d %s%s", count, noun, count == 1 ? "" : "s");
+  }
+}

@@ -1,0 +1,89 @@
+package org.treeplan.node.ledgerapi;
+
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/**
+ * The final results of a period against their round 0, as JSON. The figures are null without any.
+ *
+ * @param baselinePeakWatts the highest peak of any day's round 0
+ * @param peakWatts the highest final peak of any day
+ * @param days the days with a final result, by ascending date
+ */
+public record SavingsView(
+    LocalDate from,
+    LocalDate to,
+    @Nullable Long baselinePeakWatts,
+    @Nullable Long peakWatts,
+    @Nullable Long meanPeakSavedWatts,
+    long shiftedWattHours,
+    List<Day> days) {
+  private static final int MAX_DAY_COUNT = 366;
+
+  /**
+   * The run that stands for one date.
+   *
+   * @param shiftedWattHours the energy that left the slots in which the total fell
+   * @param repeated whether an earlier run had this date, so that round 0 is not the default plans
+   */
+  public record Day(
+      LocalDate date,
+      String run,
+      long baselinePeakWatts,
+      long peakWatts,
+      long shiftedWattHours,
+      boolean repeated) {}
+
+  static SavingsView create(LedgerState state, LocalDate from, LocalDate to) {
+    long dayCount = ChronoUnit.DAYS.between(from, to) + 1;
+    if (dayCount < 1 || dayCount > MAX_DAY_COUNT) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "from is %s and to is %s, expected a period of 1 to %s days"
+              .formatted(from, to, MAX_DAY_COUNT));
+    }
+    List<Day> days =
+        state
+            .listResults(
+                LongStream.range(0, dayCount)
+                    .mapToObj(offset -> from.plusDays(offset).toString())
+                    .toList())
+            .stream()
+            .map(run -> createDay(run, state.getRounds(run.id()).get(0).total()))
+            .toList();
+    return new SavingsView(
+        from,
+        to,
+        days.stream().map(Day::baselinePeakWatts).max(Long::compare).orElse(null),
+        days.stream().map(Day::peakWatts).max(Long::compare).orElse(null),
+        days.isEmpty()
+            ? null
+            : days.stream().mapToLong(day -> day.baselinePeakWatts - day.peakWatts).sum()
+                / days.size(),
+        days.stream().mapToLong(Day::shiftedWattHours).sum(),
+        days);
+  }
+
+  private static Day createDay(RunStatus run, long[] before) {
+    long[] after = run.latestRound().orElseThrow().total();
+    double reductionWatts =
+        IntStream.range(0, Aggregate.getSlotCount(after))
+            .mapToDouble(slot -> (double) Math.max(0, before[slot] - after[slot]))
+            .sum();
+    return new Day(
+        LocalDate.parse(run.request().date()),
+        run.id(),
+        Aggregate.getPeakWatts(before),
+        Aggregate.getPeakWatts(after),
+        Math.round(reductionWatts * run.request().slotSeconds() / 3600),
+        !run.id().equals(run.request().date() + "-1"));
+  }
+}

@@ -1,0 +1,114 @@
+package org.treeplan.protocol.attendance;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/**
+ * Who takes part in a run at one point of the log. Agents are named by roster index. Immutable, so
+ * it is read without the ledger's lock. It exposes no token.
+ */
+public final class RunAttendance {
+  private final RosterIndex roster;
+  private final AttendanceTable table;
+  private final BitSet joinedAgents = new BitSet();
+  private final long finalizedAtMillis;
+  private final Map<AgentCondition, int[]> counts = new EnumMap<>(AgentCondition.class);
+
+  /** {@code finalizedAtMillis} is 0 for an unfinished run. */
+  public RunAttendance(
+      Roster roster, AttendanceTable table, TokenTable tokens, long finalizedAtMillis) {
+    this.roster = new RosterIndex(roster, Integer.MAX_VALUE);
+    this.table = table;
+    this.finalizedAtMillis = finalizedAtMillis;
+    Arrays.stream(AgentCondition.values()).forEach(condition -> counts.put(condition, new int[2]));
+    for (int agent = 0; agent < getSize(); agent++) {
+      joinedAgents.set(agent, tokens.isJoined(agent));
+      getCounts(getCondition(agent))[isJoined(agent) ? 1 : 0]++;
+    }
+  }
+
+  /** Returns the roster size, or 0 if the run is abandoned or past retention. */
+  public int getSize() {
+    return roster.getSize();
+  }
+
+  /** Returns whether a coordinator has recorded any observation. */
+  public boolean hasReport() {
+    return table.revision() > 0;
+  }
+
+  public int getAgentNumber(int agent) {
+    return roster.getAgentNumber(agent);
+  }
+
+  /** Returns whether the latest round counts {@code agent} at one of its plans. */
+  public boolean isJoined(int agent) {
+    return joinedAgents.get(agent);
+  }
+
+  public AgentCondition getCondition(int agent) {
+    return table.getCondition(agent);
+  }
+
+  public AgentStatus getStatus(int agent) {
+    return AgentStatus.of(getCondition(agent), isJoined(agent));
+  }
+
+  /** Returns the software version of the agent's host, or an empty string. */
+  public String getVersion(int agent) {
+    return table.getVersion(agent);
+  }
+
+  /** Returns the epoch second of the last contact in this run or an earlier one, or 0. */
+  public long getLastSeenSeconds(int agent, long nowMillis) {
+    return getStatus(agent) == AgentStatus.OFFLINE
+        ? table.getLastSeenSeconds(agent)
+        : (finalizedAtMillis > 0 ? finalizedAtMillis : nowMillis) / 1000;
+  }
+
+  public int countAgents(AgentCondition condition, boolean isJoined) {
+    return getCounts(condition)[isJoined ? 1 : 0];
+  }
+
+  public int countAgents(AgentCondition condition) {
+    return countAgents(condition, false) + countAgents(condition, true);
+  }
+
+  public int countAgents(AgentStatus status) {
+    int count = 0;
+    for (AgentCondition condition : AgentCondition.values()) {
+      count += AgentStatus.of(condition, false) == status ? countAgents(condition, false) : 0;
+      count += AgentStatus.of(condition, true) == status ? countAgents(condition, true) : 0;
+    }
+    return count;
+  }
+
+  /** Counts the leading runs of {@code newestFirst} that have the agent but not its plans. */
+  public static int countMissedRuns(List<RunAttendance> newestFirst, int agentNumber) {
+    int count = 0;
+    for (RunAttendance run : newestFirst) {
+      int agent = run.findIndex(agentNumber);
+      if (agent < 0 || run.isJoined(agent)) {
+        break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  int findIndex(int agentNumber) {
+    return roster.findIndex(agentNumber);
+  }
+
+  /** Returns the counts of agents that have not joined and that have. */
+  private int[] getCounts(AgentCondition condition) {
+    return Objects.requireNonNull(counts.get(condition));
+  }
+}

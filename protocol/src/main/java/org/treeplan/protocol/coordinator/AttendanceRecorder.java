@@ -1,0 +1,122 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.runtime.SoftwareReport;
+import org.treeplan.protocol.schema.Codec;
+
+/**
+ * Commits the differences between the coordinator's {@link Attendance} and the ledger's table, with
+ * or without a root. A lost update needs no retry: the next one contains the same differences.
+ */
+final class AttendanceRecorder {
+  private static final long INTERVAL_NANOS = 1_000_000_000;
+  private static final Codec<TreeHealth> HEALTH = Codec.of(TreeHealth.class);
+
+  private record Observation(AgentCondition condition, String version) {}
+
+  private final CoordinatedRun run;
+  private final Supplier<TreeHealth> health;
+  private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
+
+  AttendanceRecorder(CoordinatedRun run, Supplier<TreeHealth> health) {
+    this.run = run;
+    this.health = health;
+  }
+
+  void start() {
+    run.scheduler.schedule(INTERVAL_NANOS, this::commitChanges);
+  }
+
+  /** Returns the command that brings the ledger up to date, unless it is. */
+  Optional<Command> createCommand() {
+    AttendanceTable stored = run.getState().getAttendanceTable(run.spec.key());
+    List<AttendanceUpdate.Change> changes = listChanges(stored);
+    TreeHealth reported = health.get();
+    TreeHealth latest = reported.rootAgent() < 0 ? stored.getHealth() : reported;
+    return changes.isEmpty()
+            && Arrays.equals(HEALTH.encode(latest), HEALTH.encode(stored.getHealth()))
+        ? Optional.empty()
+        : Optional.of(
+            new Command.RecordAttendance(
+                run.spec.key(), new AttendanceUpdate(stored.revision(), changes, latest)));
+  }
+
+  private void commitChanges() {
+    start();
+    if (lastCommit.isDone()) {
+      createCommand().ifPresent(command -> lastCommit = run.environment.ledger().execute(command));
+    }
+  }
+
+  private List<AttendanceUpdate.Change> listChanges(AttendanceTable stored) {
+    List<SoftwareReport.HostGroup> groups =
+        run.environment
+            .ledger()
+            .getSoftware()
+            .listHostGroups(run.environment.wallClockMillis().getAsLong());
+    long nowNanos = run.scheduler.getNanoTime();
+    Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
+    for (int agent = 0; agent < run.rosterPolicy.roster().getSize(); agent++) {
+      AgentCondition previous = stored.getCondition(agent);
+      AgentCondition condition = observeCondition(agent, previous, nowNanos);
+      String version = "";
+      for (SoftwareReport.HostGroup group : groups) {
+        if (group.hosts().get(run.getHost(agent))) {
+          condition = group.isCompatible() ? condition : AgentCondition.WRONG_WIRE_VERSION;
+          version = group.version();
+        }
+      }
+      boolean hasNewVersion =
+          condition.isInContact()
+              && !version.isEmpty()
+              && !version.equals(stored.getVersion(agent))
+              && stored.canStoreVersion(version);
+      if (condition != previous || hasNewVersion) {
+        changedAgents
+            .computeIfAbsent(new Observation(condition, version), unused -> IntStream.builder())
+            .add(agent);
+      }
+    }
+    List<AttendanceUpdate.Change> changes = new ArrayList<>();
+    changedAgents.forEach(
+        (observed, agents) ->
+            changes.add(
+                new AttendanceUpdate.Change(
+                    observed.condition(), observed.version(), agents.build().toArray())));
+    return changes;
+  }
+
+  /** An agent that has not yet answered this coordinator keeps what the previous one recorded. */
+  private AgentCondition observeCondition(int agent, AgentCondition previous, long nowNanos) {
+    MemberStatus status = run.attendance.getStatus(agent);
+    if (status != MemberStatus.FAULTY && !run.attendance.isReachable(agent, nowNanos)) {
+      boolean hasAnswered = status != MemberStatus.UNKNOWN || previous.isInContact();
+      return hasAnswered ? AgentCondition.UNREACHABLE : previous;
+    }
+    return switch (status) {
+      case UNKNOWN -> previous;
+      case NO_PLANS -> AgentCondition.NO_PLANS;
+      case READY, JOIN_SENT, ACTIVE -> AgentCondition.HAS_PLANS;
+      case UNRESOLVED -> AgentCondition.LOST_PLANS;
+      case REFUSING ->
+          run.rosterPolicy.protectsAgent(agent)
+              ? AgentCondition.REFUSING
+              : AgentCondition.TOO_FEW_ENROLLED;
+      case FAULTY -> AgentCondition.FAULTY;
+    };
+  }
+}

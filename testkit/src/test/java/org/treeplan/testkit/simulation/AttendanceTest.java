@@ -1,0 +1,74 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+class AttendanceTest {
+  private static final int AGENT_COUNT = 400;
+  private static final int LAST_HOST = 7;
+
+  private final CheckedCluster cluster =
+      new CheckedCluster(
+          1, new ClusterShape(AGENT_COUNT, LAST_HOST + 1, 0, 3, 96, LinkModel.DATA_CENTER));
+  private final Simulation simulation = cluster.getSimulation();
+
+  @Test
+  void recordsEachStatusAcrossALeaderChange() {
+    RunRequest request =
+        cluster.createRequest(
+            TreeSettings.create(4, 256, 32, 1),
+            SearchSettings.create(Objective.of("peak")),
+            10 * SECOND,
+            90 * SECOND,
+            false);
+    long originSeconds = simulation.getWallClockMillis() / 1000;
+    cluster.submitPlans(request, IntStream.range(1, AGENT_COUNT), 0);
+    simulation.getPopulation().setMinMoversFloor(1, 1000);
+    simulation.getAgentFaults().crashAgent(2, AgentFaultTable.PERMANENT_NANOS);
+    cluster.openRun(request, 0);
+    simulation.startMachines();
+    simulation.getEvents().runFor(40 * SECOND);
+    int entryCount = simulation.getLog().getEntryCount();
+    simulation.getEvents().runFor(10 * SECOND);
+    assertThat(simulation.getLog().getEntryCount())
+        .as("an idle run appends nothing")
+        .isEqualTo(entryCount);
+    simulation.getMachine(LAST_HOST).crashFor(100 * SECOND);
+    // The simulator has no keepalives, so the next leader's poll detects the crash. The leader
+    // after it must keep that record.
+    for (int change = 0; change < 2; change++) {
+      simulation.getLog().findLeader().orElseThrow().crashFor(5 * SECOND);
+      simulation.getEvents().runFor(25 * SECOND);
+    }
+
+    for (SimulatedReplica replica : simulation.getReplicas()) {
+      RunAttendance attendance =
+          replica.getLedger().getLocalState().getAttendance(cluster.getLatestRun().getId());
+      assertThat(IntStream.range(0, 4).mapToObj(attendance::getStatus))
+          .containsExactly(
+              AgentStatus.NO_PLANS,
+              AgentStatus.INCOMPATIBLE,
+              AgentStatus.OFFLINE,
+              AgentStatus.SELECTED);
+      assertThat(attendance.countAgents(AgentCondition.UNREACHABLE, true)).isEqualTo(50);
+      assertThat(attendance.countAgents(AgentStatus.SELECTED)).isEqualTo(347);
+      assertThat(attendance.getLastSeenSeconds(2, 0)).isZero();
+      assertThat(attendance.getLastSeenSeconds(AGENT_COUNT - 1, 0) - originSeconds)
+          .isBetween(50L, 60L);
+      assertThat(RunAttendance.countMissedRuns(List.of(attendance), 0)).isOne();
+      assertThat(RunAttendance.countMissedRuns(List.of(attendance), AGENT_COUNT - 1)).isZero();
+    }
+  }
+}
