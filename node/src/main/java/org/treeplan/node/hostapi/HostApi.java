@@ -24,6 +24,7 @@ import org.treeplan.protocol.host.HostQueries;
 public final class HostApi implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(HostApi.class);
   private static final long MAX_CLOCK_SKEW_SECONDS = 60;
+  private static final String PLANS_PATH = "/v1/agents/{agent}/plans/{date}";
 
   /** {@code clockSkewSeconds} is local time minus ledger time; null until the ledger answers. */
   record Health(
@@ -50,9 +51,10 @@ public final class HostApi implements HttpApi {
   @Override
   public void registerRoutes(RoutesConfig routes) {
     var plans = new PlanRoutes(config.cluster(), host, store);
-    routes.put(
-        "/v1/agents/{agent}/plans/{date}",
-        context -> plans.putPlans(context, access.authorizeAgent(context)));
+    routes.put(PLANS_PATH, context -> plans.putPlans(context, access.authorizeAgent(context)));
+    routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));
+    routes.delete(
+        PLANS_PATH, context -> plans.deletePlans(context, access.authorizeAgent(context)));
     routes.get(
         "/v1/runs/{id}/selections",
         context -> {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,11 +31,15 @@ import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.node.series.InputErrors;
+import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
-/** Accepts an agent's candidate plans. A refused request leaves the earlier plans in place. */
+/**
+ * Stores and returns an agent's candidate plans. A refused request leaves the earlier plans in
+ * place.
+ */
 final class PlanRoutes {
   static final int MAX_BODY_BYTES = Requests.MAX_BODY_BYTES;
 
@@ -53,8 +58,8 @@ final class PlanRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(PlanRoutes.class);
 
   /**
-   * {@code nextRunOnly}: an unfinished run keeps counting the agent's earlier plans; null if the
-   * ledger is unreachable.
+   * {@code nextRunOnly}: the date's newest run will not count the plans; null while that is
+   * undecided or unknown.
    */
   record Receipt(
       String agentId,
@@ -62,6 +67,7 @@ final class PlanRoutes {
       int planCount,
       int slotCount,
       int defaultIndex,
+      String admission,
       @Nullable Boolean nextRunOnly) {}
 
   private final ClusterConfig cluster;
@@ -93,35 +99,81 @@ final class PlanRoutes {
                         + MAX_PENDING_BYTES
                         + " bytes; retry"));
           }
-          // A home that cannot reach the ledger still stores its plans, and joins when it
-          // reconnects.
-          return host.isJoinedWithOtherPlans(
-                  agent.number(), day.date().toString(), submission.plans())
-              .handle((isJoined, failure) -> Optional.ofNullable(isJoined))
-              .thenAcceptAsync(
-                  isJoined -> storePlans(context, agent, day, submission, isJoined),
-                  context.req().getAsyncContext()::start)
+          return submitPlans(context, agent, day, submission)
               .whenComplete((unused, failure) -> pendingBytes.release(byteCount));
         });
   }
 
-  private void storePlans(
-      Context context,
-      AgentConfig agent,
-      DeliveryDay day,
-      Submission submission,
-      Optional<Boolean> isJoinedWithOtherPlans) {
-    PlanSet plans = submission.plans();
+  void getPlans(Context context, AgentConfig agent) {
+    DeliveryDay day = parseDay(context.pathParam("date"));
+    context.json(PlanView.listPlans(getLatestSubmission(agent, day), day));
+  }
+
+  /** Revises the plans to the default plan alone, so that the agent is counted but not moved. */
+  void deletePlans(Context context, AgentConfig agent) {
+    checkRate(context, agent);
+    DeliveryDay day = parseDay(context.pathParam("date"));
+    Submission submission = getLatestSubmission(agent, day).withoutAlternatives();
+    context.future(() -> submitPlans(context, agent, day, submission));
+  }
+
+  private Submission getLatestSubmission(AgentConfig agent, DeliveryDay day) {
+    return store
+        .findLatestSubmission(agent.number(), day.date().toString())
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    Reason.NOT_FOUND, "agent " + agent.id() + " has no plans for " + day.date()));
+  }
+
+  /**
+   * Stores the plans before it asks what the run does with them, so that no join can come between.
+   */
+  private CompletableFuture<?> submitPlans(
+      Context context, AgentConfig agent, DeliveryDay day, Submission submission) {
     String date = day.date().toString();
-    if (!"true".equals(context.queryParam("next_run")) && isJoinedWithOtherPlans.orElse(false)) {
-      throw new RefusedException(
-          Reason.CONFLICT,
-          "agent "
-              + agent.id()
-              + " has joined a run for "
-              + date
-              + " with other plans; add next_run=true to store these for a repeat run");
-    }
+    PlanSet plans = submission.plans();
+    Executor executor = context.req().getAsyncContext()::start;
+    CompletableFuture<Long> reservation =
+        "true".equals(context.queryParam("next_run"))
+            ? host.findOpeningMillis(agent.number(), date)
+            : CompletableFuture.completedFuture(0L);
+    return reservation
+        .handleAsync(
+            (openedAtMillis, failure) -> {
+              // Without the ledger, any run that has opened by now may be the current one.
+              long afterMillis =
+                  failure == null
+                      ? openedAtMillis
+                      : host.getLedgerTimeMillis().orElseGet(System::currentTimeMillis);
+              storePlans(agent, date, submission.withReservation(afterMillis));
+              return failure == null;
+            },
+            executor)
+        .thenCompose(
+            isReachable ->
+                isReachable
+                    ? host.checkAdmission(agent.number(), date, plans)
+                    : CompletableFuture.completedFuture(Admission.UNKNOWN))
+        .thenAcceptAsync(
+            admission ->
+                context.json(
+                    new Receipt(
+                        agent.id(),
+                        day.date(),
+                        plans.getPlanCount(),
+                        plans.getSlotCount(),
+                        plans.getDefaultIndex(),
+                        admission.name().toLowerCase(Locale.ROOT),
+                        switch (admission) {
+                          case AT_START, COUNTED -> false;
+                          case NEXT_RUN -> true;
+                          case IF_COST_ALLOWS, UNKNOWN -> null;
+                        })),
+            executor);
+  }
+
+  private void storePlans(AgentConfig agent, String date, Submission submission) {
     try {
       store.submitPlans(agent.number(), date, submission);
       host.notifyPlans(agent.number(), date);
@@ -134,15 +186,6 @@ final class PlanRoutes {
               + e.getMessage()
               + "); free space and submit them again");
     }
-
-    context.json(
-        new Receipt(
-            agent.id(),
-            day.date(),
-            plans.getPlanCount(),
-            plans.getSlotCount(),
-            plans.getDefaultIndex(),
-            isJoinedWithOtherPlans.orElse(null)));
   }
 
   private void checkRate(Context context, AgentConfig agent) {

@@ -117,7 +117,8 @@ final class RunScheduler {
                 RunRequests.computeJoinDeadline(now, body.cutoff.toInstant()))
             .atOffset(ZoneOffset.UTC);
     return RunRequests.createRequest(
-        body, RunRequests.deriveNonce("schedule " + body.date), cluster, now);
+            body, RunRequests.deriveNonce("schedule " + body.date), cluster, now)
+        .withFixedStart();
   }
 
   private CompletableFuture<DailySchedule.View> storeSetting(

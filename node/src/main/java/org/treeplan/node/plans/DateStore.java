@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,9 +27,9 @@ import org.treeplan.node.storage.DurableFiles;
  * demand. Thread-safe if writes for the same agent are serialized; readers never wait for a write's
  * fsync.
  *
- * <p>An agent joins a run with its newest version, so a version is <em>pinned</em> once the
- * protocol has seen it as the newest. Versions read from disk are pinned too, because their history
- * is unknown. A new version replaces only unpinned versions and versions with the same plans.
+ * <p>A version is <em>pinned</em> once its agent has offered it to a run. Versions of an earlier
+ * process are pinned too, because their history is unknown. A new version replaces only unpinned
+ * versions and versions with the same plans, and none that an earlier run must use in its stead.
  *
  * <p>A segment is named {@code SEQUENCE-AGENT.segment}, or {@code SEQUENCE.segment} if agents share
  * it, so the name of a damaged file tells whose latest submission may be lost.
@@ -51,9 +52,18 @@ final class DateStore {
       this.segment = segment;
       this.isPinned = isPinned;
     }
+
+    boolean isRetainedBeside(Submission newer) {
+      return submission.reservedAfterMillis() < newer.reservedAfterMillis()
+          || (isPinned && !submission.hasPlans(newer.plans()));
+    }
   }
 
   private final Path directory;
+
+  /** Outlives the versions when they are unloaded. */
+  private final Set<SegmentName> unpinnedSegments = new HashSet<>();
+
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
   private final List<SegmentName> damagedSegments = new ArrayList<>();
   private volatile @Nullable Map<Integer, List<Version>> versionsByAgent;
@@ -74,22 +84,21 @@ final class DateStore {
     loadVersions();
   }
 
-  /** Returns the agent's plan sets, newest first, and pins the newest. */
-  synchronized List<PlanSet> pinVersions(int agent) {
-    List<Version> versions = getVersions(agent);
-    if (!versions.isEmpty()) {
-      versions.get(0).isPinned = true;
-    }
-    return versions.stream().map(version -> version.submission.plans()).toList();
+  /** Pins the agent's versions that have {@code plans}, and returns whether there is one. */
+  synchronized boolean pinVersion(int agent, PlanSet plans) {
+    List<Version> matches =
+        getVersions(agent).stream().filter(version -> version.submission.hasPlans(plans)).toList();
+    matches.forEach(version -> version.isPinned = true);
+    return !matches.isEmpty();
   }
 
-  synchronized Optional<PlanSet> pinLatestVersion(int agent) {
-    return findLatestSubmission(agent).map(unused -> pinVersions(agent).get(0));
-  }
-
-  /** Returns the agent's newest submission, unless a damaged segment may hold a newer one. */
-  synchronized Optional<Submission> findLatestSubmission(int agent) {
+  /**
+   * Returns the agent's newest submission for a run that opened at {@code openedAtMillis}, unless a
+   * damaged segment may hold a newer one.
+   */
+  synchronized Optional<Submission> findLatestSubmission(int agent, long openedAtMillis) {
     return getVersions(agent).stream()
+        .filter(version -> version.submission.reservedAfterMillis() < openedAtMillis)
         .findFirst()
         .filter(
             newest ->
@@ -106,11 +115,9 @@ final class DateStore {
     return getVersions(agent).stream().map(version -> version.submission).toList();
   }
 
-  /** Returns how many of the agent's versions would remain beside a new one with {@code plans}. */
-  synchronized long countRetainedVersions(int agent, PlanSet plans) {
-    return getVersions(agent).stream()
-        .filter(version -> version.isPinned && !version.submission.hasPlans(plans))
-        .count();
+  /** Returns how many of the agent's versions would remain beside {@code newer}. */
+  synchronized long countRetainedVersions(int agent, Submission newer) {
+    return getVersions(agent).stream().filter(version -> version.isRetainedBeside(newer)).count();
   }
 
   /** Syncs one segment to disk, then makes its submissions the newest versions. */
@@ -145,6 +152,13 @@ final class DateStore {
   }
 
   synchronized void unloadVersions() {
+    if (versionsByAgent != null) {
+      unpinnedSegments.clear();
+      versionsByAgent.values().stream()
+          .flatMap(List::stream)
+          .filter(version -> !version.isPinned)
+          .forEach(version -> unpinnedSegments.add(version.segment));
+    }
     versionsByAgent = null;
   }
 
@@ -172,7 +186,7 @@ final class DateStore {
           var added = new Version(submission, segment, isPinned);
           var retained = new ArrayList<>(List.of(added));
           for (Version version : index.getOrDefault(agent, List.of())) {
-            if (version.isPinned && !version.submission.hasPlans(submission.plans())) {
+            if (version.isRetainedBeside(submission)) {
               retained.add(version);
               continue;
             }
@@ -222,7 +236,7 @@ final class DateStore {
     var index = new HashMap<Integer, List<Version>>();
     for (SegmentName segment : segments) {
       lastSequence = Math.max(lastSequence, segment.sequence());
-      addSegment(index, segment, readSegment(segment), true);
+      addSegment(index, segment, readSegment(segment), !unpinnedSegments.contains(segment));
     }
     return index;
   }

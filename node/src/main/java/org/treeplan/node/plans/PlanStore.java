@@ -88,24 +88,40 @@ public final class PlanStore implements PlanSource {
   @Override
   public List<PlanSet> getVersions(int agent, String date) {
     DateStore store = dates.get(date);
-    return store == null ? List.of() : store.pinVersions(agent);
+    return store == null
+        ? List.of()
+        : store.getSubmissions(agent).stream().map(Submission::plans).toList();
   }
 
   @Override
-  public Optional<PlanSet> findLatestVersion(int agent, String date) {
+  public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
     if (date.compareTo(latestJoinDate) > 0) {
       latestJoinDate = date;
       unloadDatesBefore(LocalDate.parse(date).minusDays(1));
     }
-    return Optional.ofNullable(dates.get(date)).flatMap(store -> store.pinLatestVersion(agent));
+    return findLatestSubmission(agent, date, openedAtMillis).map(Submission::plans);
+  }
+
+  @Override
+  public boolean pinVersion(int agent, String date, PlanSet plans) {
+    DateStore store = dates.get(date);
+    return store != null && store.pinVersion(agent, plans);
+  }
+
+  /** Returns the submission of {@link #findLatestVersion}. */
+  public Optional<Submission> findLatestSubmission(int agent, String date, long openedAtMillis) {
+    return Optional.ofNullable(dates.get(date))
+        .flatMap(store -> store.findLatestSubmission(agent, openedAtMillis));
+  }
+
+  /** Returns the agent's last submission, unless it is lost. */
+  public Optional<Submission> findLatestSubmission(int agent, String date) {
+    return findLatestSubmission(agent, date, Long.MAX_VALUE);
   }
 
   /** Returns whether the agent's last submission has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
-    return Optional.ofNullable(dates.get(date))
-        .flatMap(store -> store.findLatestSubmission(agent))
-        .filter(latest -> !latest.hasPlans(plans))
-        .isPresent();
+    return findLatestSubmission(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent();
   }
 
   /** Returns the stored submission that has {@code plans}, for its annotations. */
@@ -118,19 +134,23 @@ public final class PlanStore implements PlanSource {
 
   /**
    * Durably makes {@code submission} the agent's newest version. Repeating the newest version
-   * writes nothing, and a failure leaves the earlier versions in place.
+   * writes nothing, and a failure leaves the earlier versions in place. A first submission is not
+   * reserved, since the agent would have no plans for the current run.
    */
-  public void submitPlans(int agent, String date, Submission submission) throws IOException {
+  public void submitPlans(int agent, String date, Submission received) throws IOException {
     DateStore store = openDate(date);
     synchronized (agentLocks[Math.floorMod(agent, agentLocks.length)]) {
-      if (store.findLatestSubmission(agent).stream()
+      Optional<Submission> latest = findLatestSubmission(agent, date);
+      Submission submission = latest.isEmpty() ? received.withReservation(0) : received;
+      if (latest.stream()
           .anyMatch(
               newest ->
                   newest.hasPlans(submission.plans())
+                      && newest.reservedAfterMillis() <= submission.reservedAfterMillis()
                       && newest.annotations().equals(submission.annotations()))) {
         return;
       }
-      if (store.countRetainedVersions(agent, submission.plans()) >= MAX_VERSION_COUNT) {
+      if (store.countRetainedVersions(agent, submission) >= MAX_VERSION_COUNT) {
         throw new RefusedException(
             RefusedException.Reason.CONFLICT,
             "The agent has reached the limit of "

@@ -23,12 +23,14 @@ import org.treeplan.node.storage.DurableFiles;
  * <pre>
  * frame: | "TPS" (3) | format version (1) | entry length (4) | CRC-32C of entry (4) | entry |
  * entry: | entries in file (4) | agent (4) | plan count (4) | slot count (4) | default index (4) |
- *        | beta (8; NaN if absent) | per plan: local cost (8), watts (4 each) | annotations, if any |
+ *        | beta (8; NaN if absent) | reserved after (8; not in version 2) |
+ *        | per plan: local cost (8), watts (4 each) | annotations, if any |
  * annotation: | id length (4; -1 if absent) | UTF-8 id | payload length (4) | UTF-8 payload |
  * </pre>
  */
 final class SegmentFile {
-  private static final int MAGIC_AND_VERSION = 0x54505302;
+  private static final int MAGIC_AND_VERSION = 0x54505303;
+  private static final int MAGIC_AND_VERSION_2 = 0x54505302;
   private static final int HEADER_BYTES = 12;
 
   private SegmentFile() {}
@@ -61,11 +63,12 @@ final class SegmentFile {
         offset++;
         continue;
       }
+      boolean hasReservation = content.getInt(offset) == MAGIC_AND_VERSION;
       int start = offset + HEADER_BYTES;
       offset = start + content.getInt(offset + 4);
       ByteBuffer entry = content.slice(start, offset - start);
       expectedCount = entry.getInt();
-      consumer.accept(entry.getInt(), decodeSubmission(entry));
+      consumer.accept(entry.getInt(), decodeSubmission(entry, hasReservation));
       readCount++;
     }
     return readCount == expectedCount;
@@ -83,6 +86,7 @@ final class SegmentFile {
       output.writeInt(field);
     }
     output.writeDouble(plans.getBeta().orElse(Double.NaN));
+    output.writeLong(submission.reservedAfterMillis());
     byte[] row = new byte[Long.BYTES + Integer.BYTES * plans.getSlotCount()];
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       ByteBuffer.wrap(row)
@@ -98,10 +102,11 @@ final class SegmentFile {
     return bytes.toByteArray();
   }
 
-  private static Submission decodeSubmission(ByteBuffer entry) {
+  private static Submission decodeSubmission(ByteBuffer entry, boolean hasReservation) {
     int[][] watts = new int[entry.getInt()][entry.getInt()];
     int defaultIndex = entry.getInt();
     Optional<Double> beta = Optional.of(entry.getDouble()).filter(value -> !value.isNaN());
+    long reservedAfterMillis = hasReservation ? entry.getLong() : 0;
     long[] localCosts = new long[watts.length];
     for (int plan = 0; plan < watts.length; plan++) {
       localCosts[plan] = entry.getLong();
@@ -113,7 +118,9 @@ final class SegmentFile {
       annotations.add(new Submission.Annotation(readText(entry), readText(entry)));
     }
     return new Submission(
-        new PlanSet(watts, localCosts, defaultIndex, beta), List.copyOf(annotations));
+        new PlanSet(watts, localCosts, defaultIndex, beta),
+        List.copyOf(annotations),
+        reservedAfterMillis);
   }
 
   private static void writeText(DataOutputStream output, Optional<String> text) throws IOException {
@@ -134,7 +141,8 @@ final class SegmentFile {
 
   private static boolean isIntactFrame(ByteBuffer content, int offset) {
     int length = content.getInt(offset + 4);
-    return content.getInt(offset) == MAGIC_AND_VERSION
+    int magic = content.getInt(offset);
+    return (magic == MAGIC_AND_VERSION || magic == MAGIC_AND_VERSION_2)
         && length > 0
         && length <= content.limit() - offset - HEADER_BYTES
         && content.getInt(offset + 8)

@@ -9,6 +9,34 @@ security:
   - bearer: []
 paths:
   /v1/agents/{agent}/plans/{date}:
+    get:
+      operationId: getPlans
+      summary: Read an agent's latest plans for a delivery day
+      description: The response can be submitted again as it is.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The plans, in watts per slot.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Plans"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deletePlans
+      summary: Opt out of moving on a delivery day
+      description: Revises the plans to the default plan alone.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The revision is synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: putPlans
       summary: Store an agent's candidate plans for a delivery day
@@ -18,7 +46,7 @@ paths:
         - $ref: "#/components/parameters/Date"
         - name: next_run
           in: query
-          description: If the agent has joined an unfinished run, store the plans for a repeat run.
+          description: If the agent has earlier plans, the runs that have already opened keep those, and these are stored for a repeat run.
           schema: {type: boolean, default: false}
         - name: unit
           in: query
@@ -38,16 +66,7 @@ paths:
           application/json:
             schema:
               oneOf:
-                - type: object
-                  required: [plans]
-                  additionalProperties: false
-                  properties:
-                    beta: {type: number, minimum: 0, maximum: 1, description: "Replaces the run's beta in this home's choice."}
-                    plans:
-                      type: array
-                      minItems: 1
-                      maxItems: 256
-                      items: {$ref: "#/components/schemas/Plan"}
+                - $ref: "#/components/schemas/Plans"
                 - $ref: "#/components/schemas/Plan"
           text/csv:
             schema:
@@ -131,8 +150,8 @@ components:
         RFC 9457 problem details.
         - 400: invalid input; `detail` names the plan, the slot and the cause.
         - 401, 403: the token is unknown, or does not cover the agent or route.
-        - 404: no such agent, run or committed round.
-        - 409: the agent joined with other plans, has lost its plans, or reached a storage limit.
+        - 404: no such agent, plans, run or committed round.
+        - 409: the agent has lost its plans or has reached a storage limit.
         - 413, 429: the size or rate limit is exceeded.
         - 503: the latest committed round cannot be confirmed; retry.
         - 507: the plans could not be synced to disk.
@@ -141,6 +160,17 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
   schemas:
     Unit: {type: string, enum: [W, kW, MW, Wh, kWh, MWh], description: Mean power or energy per step.}
+    Plans:
+      type: object
+      required: [plans]
+      additionalProperties: false
+      properties:
+        beta: {type: number, minimum: 0, maximum: 1, description: "Replaces the run's beta in this home's choice."}
+        plans:
+          type: array
+          minItems: 1
+          maxItems: 256
+          items: {$ref: "#/components/schemas/Plan"}
     Plan:
       type: object
       properties:
@@ -179,12 +209,14 @@ components:
         plan_count: {type: integer}
         slot_count: {type: integer}
         default_index: {type: integer}
+        admission:
+          type: string
+          enum: [at_start, counted, if_cost_allows, next_run, unknown]
+          description: What the date's newest run does with these plans.
         next_run_only:
           type: boolean
           nullable: true
-          description: >-
-            An unfinished run has recorded the agent's join with other plans. Null if the ledger is unreachable.
-            A join in flight is not seen; has_newer_plans in the selection is definitive.
+          description: That run will not count these plans. Null if admission is if_cost_allows or unknown.
     CountedAs: {type: string, enum: [plan, standard_profile]}
     SelectedPlan:
       type: object

@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -37,6 +38,7 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.Selection;
@@ -52,11 +54,12 @@ class HostApiTest {
       new DeliveryDay(LocalDate.parse(DATE), ZoneId.of("Europe/Amsterdam"), 900);
   private static final String PLANS_PATH = "/v1/agents/a/plans/" + DATE;
   private static final String SELECTION_PATH = "/v1/agents/a/selection/" + DATE;
+  private static final long OPENED_AT_MILLIS = 1_000_000;
   private static final String LIST_PATH = "/v1/runs/run-1/selections";
 
   private static final class ScriptedHost implements HostQueries {
     volatile List<Selection> selections = List.of();
-    volatile boolean isJoined;
+    volatile Admission admission = Admission.AT_START;
     volatile boolean hasQuorum = true;
     volatile Duration ledgerClockOffset = Duration.ZERO;
 
@@ -91,9 +94,13 @@ class HostApiTest {
     }
 
     @Override
-    public CompletableFuture<Boolean> isJoinedWithOtherPlans(
-        int agent, String date, PlanSet plans) {
-      return getSelectionsForDate(date).thenApply(unused -> isJoined);
+    public CompletableFuture<Long> findOpeningMillis(int agent, String date) {
+      return getSelectionsForDate(date).thenApply(unused -> OPENED_AT_MILLIS);
+    }
+
+    @Override
+    public CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet plans) {
+      return CompletableFuture.completedFuture(hasQuorum ? admission : Admission.UNKNOWN);
     }
 
     @Override
@@ -149,10 +156,7 @@ class HostApiTest {
   void returnsTheCountedVersionsPayloadAfterALaterSubmission() throws Exception {
     assertThat(putPlans(PLANS_PATH, 1, "first", 200).path("slot_count").asInt()).isEqualTo(100);
     selectNewestPlan();
-    host.isJoined = true;
-    assertThat(putPlans(PLANS_PATH, 2, "second", 409).path("detail").asText())
-        .contains("next_run=true");
-    assertThat(store.getVersions(0, DATE)).hasSize(1);
+    host.admission = Admission.NEXT_RUN;
     assertThat(
             putPlans(PLANS_PATH + "?next_run=true", 2, "second", 200)
                 .path("next_run_only")
@@ -177,6 +181,61 @@ class HostApiTest {
         .isFalse();
     putPlans(PLANS_PATH, 2, "second", 200);
     assertThat(getJson(SELECTION_PATH, "a-token", 200).get("has_newer_plans").asBoolean()).isTrue();
+  }
+
+  @Test
+  void acceptsARevisionAfterTheStartWithoutPromisingItsAdmission() throws Exception {
+    assertThat(putPlans(PLANS_PATH, 1, "", 200).toString())
+        .contains("\"admission\":\"at_start\"", "\"next_run_only\":false");
+    selectNewestPlan();
+    host.admission = Admission.IF_COST_ALLOWS;
+
+    assertThat(putPlans(PLANS_PATH, 2, "", 200).toString())
+        .contains("\"admission\":\"if_cost_allows\"", "\"next_run_only\":null");
+  }
+
+  @Test
+  void nextRunHidesARevisionFromTheOpenRunEvenAfterARestart() throws Exception {
+    for (int kilowatts = 1; kilowatts <= 20; kilowatts++) {
+      putPlans(PLANS_PATH + "?next_run=true", kilowatts, "", 200);
+    }
+
+    PlanStore restarted = new PlanStore(directory);
+    assertThat(restarted.findLatestVersion(0, DATE, OPENED_AT_MILLIS).orElseThrow().getWatts(0))
+        .containsOnly(1000);
+    assertThat(restarted.findLatestVersion(0, DATE, OPENED_AT_MILLIS + 1).orElseThrow().getWatts(0))
+        .containsOnly(20_000);
+  }
+
+  @Test
+  void revisionsThatNoRunCountsDoNotReachTheVersionLimit() throws Exception {
+    for (int kilowatts = 1; kilowatts <= 20; kilowatts++) {
+      putPlans(PLANS_PATH, kilowatts, "", 200);
+      assertThat(store.findLatestVersion(0, DATE, OPENED_AT_MILLIS)).isPresent();
+      store.unloadIdleDates();
+      store.unloadIdleDates();
+    }
+
+    assertThat(store.getVersions(0, DATE)).hasSize(1);
+  }
+
+  @Test
+  void storedPlansCanBeSubmittedAgainAndDeletionKeepsOnlyTheDefault() throws Exception {
+    getJson(PLANS_PATH, "a-token", 404);
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 404);
+    putPlans(PLANS_PATH, 1, "first", 200);
+    JsonNode body = getJson(PLANS_PATH, "a-token", 200);
+    JsonNode original = body.deepCopy();
+    ObjectNode alternative = body.get("plans").get(0).deepCopy();
+    body.withArrayProperty("plans")
+        .insert(0, alternative.put("id", "other").put("default", false).put("cost", 0.25));
+
+    parseResponse(server.sendRequest("PUT", PLANS_PATH, "a-token", body.toString()), 200);
+    assertThat(getJson(PLANS_PATH, "a-token", 200)).isEqualTo(body);
+    getJson(PLANS_PATH, "b-token", 403);
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "b-token", ""), 403);
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
+    assertThat(getJson(PLANS_PATH, "a-token", 200)).isEqualTo(original);
   }
 
   @Test
@@ -279,6 +338,7 @@ class HostApiTest {
 
   private void selectNewestPlan() {
     PlanSet plans = store.getVersions(0, DATE).get(0);
+    store.pinVersion(0, DATE, plans);
     host.selections =
         List.of(new Selection(0, Kind.PLAN, 0, plans.getWatts(0), Optional.of(plans)));
   }

@@ -168,15 +168,15 @@ class PlanStoreTest {
     submitPlans(1, 50);
     Files.write(listSegments().get(1), new byte[0]);
     openStore();
-    assertThat(store.findLatestVersion(1, DATE)).isEmpty();
-    assertThat(store.findLatestVersion(2, DATE)).isPresent();
+    assertThat(store.findLatestVersion(1, DATE, Long.MAX_VALUE)).isEmpty();
+    assertThat(store.findLatestVersion(2, DATE, Long.MAX_VALUE)).isPresent();
     assertThat(readVersions(1)).as("a run may already count it").containsExactly(1);
     assertThat(store.getDamagedFiles()).hasSize(1);
 
     submitPlans(1, 1);
     assertThat(store.getDamagedFiles()).isEmpty();
     openStore();
-    assertThat(store.findLatestVersion(1, DATE)).isPresent();
+    assertThat(store.findLatestVersion(1, DATE, Long.MAX_VALUE)).isPresent();
     assertThat(store.getDamagedFiles()).isEmpty();
   }
 
@@ -208,9 +208,9 @@ class PlanStoreTest {
   void aJoinUnloadsTheDatesBeforeThePreviousDay() throws IOException {
     submitPlans(1, 5);
     PlanSet loaded = store.getVersions(1, DATE).get(0);
-    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(1).toString());
+    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(1).toString(), Long.MAX_VALUE);
     assertThat(store.getVersions(1, DATE).get(0)).isSameAs(loaded);
-    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(2).toString());
+    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(2).toString(), Long.MAX_VALUE);
     assertThat(store.getVersions(1, DATE).get(0)).isNotSameAs(loaded);
   }
 
@@ -280,7 +280,11 @@ class PlanStoreTest {
   }
 
   /** Returns the first value of each version. */
+  /** Pins the newest version first, as a join does. */
   private List<Integer> readVersions(int agent) {
+    store.getVersions(agent, DATE).stream()
+        .limit(1)
+        .forEach(plans -> store.pinVersion(agent, DATE, plans));
     return store.getVersions(agent, DATE).stream().map(plans -> plans.getWatts(0)[0]).toList();
   }
 

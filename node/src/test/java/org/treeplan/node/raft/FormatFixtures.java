@@ -161,7 +161,7 @@ final class FormatFixtures {
     int agentCount = HOST_COUNT * AGENTS_PER_HOST;
     long[] total = new long[Aggregate.getWidth(2)];
     total[0] = 100;
-    long digest = createReader(run).computeDigest(plans);
+    long digest = createAgent(0).toIdentity().computeDigest(run, plans);
     TokenTable joined = TokenTable.create(agentCount);
     joined.set(0, new Token(1, (byte) 42, digest, 5));
     applyCommand(new Command.OpenRun(request));

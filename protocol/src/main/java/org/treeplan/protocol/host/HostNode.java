@@ -1,7 +1,6 @@
 package org.treeplan.protocol.host;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.agent.RunContext;
@@ -60,6 +60,7 @@ public final class HostNode implements HostQueries {
   private final Executor background;
   private final SelectionService selections;
   private final BackupUploader backups;
+  private final AdmissionService admissions;
   private final Map<Long, HostedRun> runs = new HashMap<>();
 
   /** The deliveries that wait for a run's definition. */
@@ -87,6 +88,10 @@ public final class HostNode implements HostQueries {
     selections = new SelectionService(scheduler, ledger, environment.plans(), identities);
 
     backups = new BackupUploader(scheduler, environment.random(), selections::storeBackups);
+    Map<Integer, AgentIdentity> identitiesByNumber =
+        identities.stream()
+            .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
+    admissions = new AdmissionService(ledger, environment.plans(), identitiesByNumber, runs);
   }
 
   public void start() {
@@ -145,15 +150,13 @@ public final class HostNode implements HostQueries {
   }
 
   @Override
-  public CompletableFuture<Boolean> isJoinedWithOtherPlans(int agent, String date, PlanSet plans) {
-    return callOnScheduler(
-        () ->
-            runs.values().stream()
-                .map(HostedRun::getSpec)
-                .filter(spec -> spec.request().date().equals(date))
-                .max(Comparator.comparingLong(RunSpec::key))
-                .map(spec -> selections.isJoinedWithOtherPlans(spec, agent, plans))
-                .orElse(CompletableFuture.completedFuture(false)));
+  public CompletableFuture<Long> findOpeningMillis(int agent, String date) {
+    return callOnScheduler(() -> admissions.findOpeningMillis(agent, date));
+  }
+
+  @Override
+  public CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet plans) {
+    return callOnScheduler(() -> admissions.checkAdmission(agent, date, plans));
   }
 
   @Override

@@ -16,8 +16,11 @@ public interface HostQueries {
   /** Returns the latest selections of the run that is in force for the ISO {@code date}. */
   CompletableFuture<Selections> getSelectionsForDate(String date);
 
-  /** Returns whether {@code agent} joined an unfinished run with a set other than {@code plans}. */
-  CompletableFuture<Boolean> isJoinedWithOtherPlans(int agent, String date, PlanSet plans);
+  /** Returns when the newest run for {@code date} opened, or 0 if there is none. */
+  CompletableFuture<Long> findOpeningMillis(int agent, String date);
+
+  /** Returns what the newest run does with {@code plans}. Call it after {@link #notifyPlans}. */
+  CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet plans);
 
   /** Returns the estimated current time on the ledger's clock, once the ledger has answered. */
   OptionalLong getLedgerTimeMillis();

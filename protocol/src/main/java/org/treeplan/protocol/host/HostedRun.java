@@ -3,7 +3,11 @@ package org.treeplan.protocol.host;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -15,6 +19,8 @@ import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunSpec;
@@ -39,8 +45,12 @@ final class HostedRun {
   /** The agents, indexed alike, that have not answered a poll since their start or new plans. */
   private final BitSet unpolledAgents = new BitSet();
 
+  /** By roster index: the plan sets that the run counts or may yet count. */
+  private final Map<Integer, Set<Long>> offeredDigests = new HashMap<>();
+
   private CancellableScheduler pollRequests;
   private boolean isRequestImminent;
+  private boolean hasStarted;
 
   HostedRun(
       RunContext run,
@@ -76,6 +86,20 @@ final class HostedRun {
     return run.spec();
   }
 
+  /** Returns whether this host has been polled for joins, or after them. */
+  boolean hasStarted() {
+    return hasStarted;
+  }
+
+  Set<Long> getOfferedDigests(int agentNumber) {
+    return offeredDigests.getOrDefault(
+        run.rosterPolicy().roster().findIndex(agentNumber), Set.of());
+  }
+
+  boolean isRefusedBy(AgentIdentity identity) {
+    return !identity.accepts(run.rosterPolicy());
+  }
+
   void receivePoll(Message.HostPoll message) {
     Poll poll = message.poll();
     if (!run.drops()
@@ -85,6 +109,7 @@ final class HostedRun {
             DropReason.NOT_GRANTED)) {
       return;
     }
+    hasStarted |= poll.hasRounds() || poll.kind() == IterationKind.JOIN;
     Consumer<Message.MemberAnswer> send = this::sendAnswer;
     for (CohortPoll cohort : message.cohorts()) {
       MemberPoll memberPoll = MemberPoll.create(run.spec().request(), poll, cohort);
@@ -123,6 +148,11 @@ final class HostedRun {
 
   private void sendAnswer(Message.MemberAnswer answer) {
     unpolledAgents.clear(answer.member().agent() - firstIndex);
+    if (answer.status() == MemberStatus.READY && hasStarted && answer.reply().isPresent()) {
+      offeredDigests
+          .computeIfAbsent(answer.member().agent(), unused -> new HashSet<>(2))
+          .add(answer.reply().orElseThrow().token().digest());
+    }
     uplink.send(answer);
   }
 

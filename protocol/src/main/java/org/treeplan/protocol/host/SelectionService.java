@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.PlanSource;
@@ -22,7 +21,6 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Query.RoundSelector;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.LruCache;
 
 /**
@@ -100,24 +98,6 @@ final class SelectionService {
               }
               return stored;
             });
-  }
-
-  /**
-   * Returns whether the ledger has recorded a join of {@code agent} with plans other than {@code
-   * candidate}.
-   */
-  CompletableFuture<Boolean> isJoinedWithOtherPlans(RunSpec spec, int agent, PlanSet candidate) {
-    return ledger
-        .fetch(new Query.GetJoin(spec.key(), agent), Reply.Join.class)
-        .thenApply(
-            join ->
-                join.digest()
-                    .filter(
-                        digest ->
-                            digest
-                                != getReader(spec.key(), spec.request(), agent)
-                                    .computeDigest(candidate))
-                    .isPresent());
   }
 
   private void sendQuery(RoundSelector selector, List<CompletableFuture<Selections>> callers) {

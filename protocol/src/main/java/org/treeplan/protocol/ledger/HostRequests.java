@@ -16,6 +16,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
@@ -117,28 +118,28 @@ final class HostRequests {
           }
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
-            // A host can know a run that a restore has lost.
-            return new Reply.Join(
-                runs.findByKey(join.run())
-                    .filter(run -> run.getPhase().isActive())
-                    .flatMap(
-                        run -> {
-                          int index =
-                              state
-                                  .createRosterIndex(run.getSpec().roster())
-                                  .findIndex(join.agent());
-                          return index < 0
-                              ? Optional.empty()
-                              : Optional.of(run.getTokens().get(index))
-                                  .filter(Token::isJoined)
-                                  .map(Token::digest);
-                        }));
+            return runs.findNewest(join.date(), phase -> phase != RunPhase.ABANDONED)
+                .map(run -> describeJoin(run, join.agent()))
+                .orElse(new Reply.Done());
           }
           Query.GetBackups backups = (Query.GetBackups) query;
           Arrays.stream(backups.agents()).forEach(agent -> requireOwner(host, agent));
           return new Reply.Backups(
               runs.getByKey(backups.run()).getBackupTable().getBackups(backups.agents()));
         });
+  }
+
+  private Reply describeJoin(RunRecord run, int agent) {
+    RunSpec spec = run.getSpec();
+    int index = state.createRosterIndex(spec.roster()).findIndex(agent);
+    return new Reply.Join(
+        spec.key(),
+        spec.openedAtMillis(),
+        run.hasStarted(environment.wallClockMillis().getAsLong()),
+        index >= 0 && run.getPhase().isActive(),
+        index < 0
+            ? Optional.empty()
+            : Optional.of(run.getTokens().get(index)).filter(Token::isJoined).map(Token::digest));
   }
 
   private Reply readTokens(int host, Query.GetTokens query, RunCatalog runs) {

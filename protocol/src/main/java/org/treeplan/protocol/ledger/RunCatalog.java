@@ -199,7 +199,7 @@ final class RunCatalog {
         .or(() -> findNewest(date, RunPhase.OPTIMIZING::equals));
   }
 
-  private Optional<RunRecord> findNewest(String date, Predicate<RunPhase> phaseFilter) {
+  Optional<RunRecord> findNewest(String date, Predicate<RunPhase> phaseFilter) {
     return findNewest(
         run -> run.getSpec().request().date().equals(date) && phaseFilter.test(run.getPhase()));
   }

@@ -177,6 +177,10 @@ final class RunRecord {
     require(epoch == claim.epoch(), "epoch " + epoch + " is fenced by epoch " + claim.epoch());
   }
 
+  boolean hasStarted(long nowMillis) {
+    return hasOpenedJoins || getPhase() != RunPhase.JOINING || nowMillis >= spec.getStartAtMillis();
+  }
+
   void recordJoinOpening() {
     hasOpenedJoins = true;
   }

@@ -1,7 +1,9 @@
 package org.treeplan.protocol.member;
 
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** An agent's credentials and limits. Not a record, so the wire codec cannot encode it. */
@@ -44,6 +46,18 @@ public final class AgentIdentity {
   /** Returns whether a run's settings meet this agent's privacy floor. */
   public boolean accepts(TreeSettings settings) {
     return settings.minMovers() >= minMoversFloor;
+  }
+
+  /**
+   * Returns whether this agent, which is on the roster, takes part in a run with {@code policy}.
+   */
+  public boolean accepts(RosterPolicy policy) {
+    return accepts(policy.settings()) && policy.protectsAgent(policy.roster().findIndex(number));
+  }
+
+  /** Returns the digest by which this agent's tokens in {@code run} refer to {@code plans}. */
+  public long computeDigest(long run, PlanSet plans) {
+    return new SelectionKey(this, run).computeDigest(plans);
   }
 
   int getPowerLimitWatts() {

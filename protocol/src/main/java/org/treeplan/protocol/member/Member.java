@@ -109,13 +109,13 @@ public final class Member {
       isLatestCurrent = true;
       latest =
           source
-              .findLatestVersion(identity.getNumber(), request.date())
+              .findLatestVersion(
+                  identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
               .filter(plans -> plans.getSlotCount() == request.getSlotCount())
               .map(plans -> LoadedPlans.load(plans, key, request.search()))
               .orElse(null);
     }
-    if (!identity.accepts(request.tree())
-        || !context.getRosterPolicy().protectsAgent(context.getIndex())) {
+    if (!identity.accepts(context.getRosterPolicy())) {
       return MemberStatus.REFUSING;
     }
     if (!token.isJoined()) {
@@ -147,7 +147,12 @@ public final class Member {
     Plan current = working == null ? null : new Plan(working, key.decryptPlanIndex(token));
     // A member with a revision goes on moving until joins are opened.
     boolean joins = kind == IterationKind.JOIN || (current == null && poll.poll().hasRounds());
-    if (status == MemberStatus.READY && joins) {
+    if (status == MemberStatus.READY
+        && joins
+        && source.pinVersion(
+            identity.getNumber(),
+            context.getRequest().date(),
+            Objects.requireNonNull(latest).plans())) {
       return Optional.of(createJoin(poll, token, current, randomness));
     }
     if (current == null) {

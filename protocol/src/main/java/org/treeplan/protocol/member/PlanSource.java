@@ -23,8 +23,19 @@ public interface PlanSource {
     return CompletableFuture.completedFuture(date);
   }
 
-  /** Returns the plan set to join a run with: the last one submitted, unless it is lost. */
-  default Optional<PlanSet> findLatestVersion(int agent, String date) {
+  /**
+   * Returns the plan set for the run that opened at {@code openedAtMillis}: the last one that was
+   * submitted and not reserved for later runs, unless it is lost.
+   */
+  default Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
     return getVersions(agent, date).stream().findFirst();
+  }
+
+  /**
+   * Keeps {@code plans} stored after later submissions, because a run may count them from now on.
+   * Returns false if they have already been replaced.
+   */
+  default boolean pinVersion(int agent, String date, PlanSet plans) {
+    return true;
   }
 }

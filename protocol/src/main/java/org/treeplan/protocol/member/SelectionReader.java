@@ -46,10 +46,6 @@ public final class SelectionReader {
         agent, Selection.Kind.PLAN, planIndex, plans.get().getWatts(planIndex), plans);
   }
 
-  public long computeDigest(PlanSet candidate) {
-    return key.computeDigest(candidate);
-  }
-
   /** Encrypts the agent's selection in the final round; never call it for another round. */
   public byte[] encryptBackup(Selection selection) {
     return key.encryptBackup(selection);

@@ -22,7 +22,11 @@ public sealed interface Query extends Request {
    */
   record GetTokens(RoundSelector selector, Optional<Long> cachedRun) implements Linearizable {}
 
-  record GetJoin(long run, int agent) implements Linearizable {}
+  /**
+   * Asks how the newest run for {@code date} counts {@code agent}. Without a run, the reply is
+   * {@link Reply.Done}.
+   */
+  record GetJoin(String date, int agent) implements Linearizable {}
 
   record GetBackups(long run, int[] agents) implements Linearizable {}
 

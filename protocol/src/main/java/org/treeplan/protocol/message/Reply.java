@@ -48,8 +48,16 @@ public sealed interface Reply {
       TokenTable tokens)
       implements Reply {}
 
-  /** The plan set digest of an agent's committed token, if the run is unfinished and has one. */
-  record Join(Optional<Long> digest) implements Reply {}
+  /**
+   * An agent's standing in a run.
+   *
+   * @param hasStarted whether plans may have been polled for round 0
+   * @param isOpen whether the agent is on the roster and further rounds are possible
+   * @param digest the plan set digest of the agent's committed token, if it has joined
+   */
+  record Join(
+      long run, long openedAtMillis, boolean hasStarted, boolean isOpen, Optional<Long> digest)
+      implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}
 }

@@ -8,6 +8,8 @@ import org.treeplan.core.optimize.SearchSettings;
  * @param nonce identifies the request, so that a retry opens no second run
  * @param date the delivery day in ISO 8601
  * @param profileShape the standard profile's shape, one value per slot
+ * @param waitsForStart whether the run starts at {@code startAtMillis} even if every agent has
+ *     plans earlier
  */
 public record RunRequest(
     long nonce,
@@ -20,13 +22,26 @@ public record RunRequest(
     long cutoffMillis,
     boolean finalizeWhenConverged,
     TreeSettings tree,
-    SearchSettings search) {
+    SearchSettings search,
+    boolean waitsForStart) {
   public RunRequest {
     tree.requireSupport(search);
   }
 
-  public RunRequest withAgentCount(int agentCount) {
-    return new RunRequest(
+  /** Creates a request for a run that starts as soon as every agent has plans. */
+  public RunRequest(
+      long nonce,
+      String date,
+      String timeZone,
+      long dayStartMillis,
+      int slotSeconds,
+      int[] profileShape,
+      long startAtMillis,
+      long cutoffMillis,
+      boolean finalizeWhenConverged,
+      TreeSettings tree,
+      SearchSettings search) {
+    this(
         nonce,
         date,
         timeZone,
@@ -37,7 +52,16 @@ public record RunRequest(
         cutoffMillis,
         finalizeWhenConverged,
         tree,
-        search.withAgentCount(agentCount));
+        search,
+        false);
+  }
+
+  public RunRequest withFixedStart() {
+    return copyWith(profileShape, search, true);
+  }
+
+  public RunRequest withAgentCount(int agentCount) {
+    return copyWith(profileShape, search.withAgentCount(agentCount), waitsForStart);
   }
 
   public int getSlotCount() {
@@ -45,6 +69,10 @@ public record RunRequest(
   }
 
   public RunRequest withProfileShape(int[] shape) {
+    return copyWith(shape, search, waitsForStart);
+  }
+
+  private RunRequest copyWith(int[] shape, SearchSettings settings, boolean hasFixedStart) {
     return new RunRequest(
         nonce,
         date,
@@ -56,6 +84,7 @@ public record RunRequest(
         cutoffMillis,
         finalizeWhenConverged,
         tree,
-        search);
+        settings,
+        hasFixedStart);
   }
 }

@@ -30,7 +30,8 @@ public record RunSpec(
 
   /** Returns whether the joins may be opened, when {@code readyCount} agents have plans. */
   public boolean canStart(long millisUntilStart, int readyCount) {
-    return millisUntilStart <= 0 || readyCount == roster.getAgentCount();
+    return millisUntilStart <= 0
+        || (!request.waitsForStart() && readyCount == roster.getAgentCount());
   }
 
   public RunSpec withRequest(RunRequest other) {

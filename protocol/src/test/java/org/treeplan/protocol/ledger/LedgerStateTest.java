@@ -229,7 +229,7 @@ class LedgerStateTest {
         List.of(
             new Command.StoreBackups(run, List.of(new Command.Backup(5, new byte[1]))),
             new Query.GetBackups(run, new int[] {5}),
-            new Query.GetJoin(run, 5))) {
+            new Query.GetJoin("2027-01-12", 5))) {
       assertThatThrownBy(requests.serveRequest(1, request)::join)
           .hasMessageContaining("agent 5 is not on host 1");
       assertThat(requests.serveRequest(0, request)).isCompleted();

@@ -1,0 +1,71 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.Admission;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+
+class RevisionTest {
+  private static final int AGENT = 7;
+
+  private final TestRun run = TestRun.createForHomes(1).openRun();
+
+  @Test
+  void aRunWithAFixedStartCountsARevisionFromJustBeforeIt() {
+    run.runForSeconds(18);
+
+    assertThat(revisePlans(1)).isEqualTo(Admission.AT_START);
+    run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
+    assertThat(run.getTruth().getWatts(0, AGENT)).containsOnly(1);
+    assertThat(revisePlans(1)).isEqualTo(Admission.COUNTED);
+  }
+
+  @Test
+  void admitsARevisionThatArrivesWhileTheJoinIsInFlight() {
+    AtomicBoolean hasSentJoin = new AtomicBoolean();
+    run.simulation.addObserver(
+        new Observer() {
+          private long joinIteration;
+
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.HostPoll poll
+                && poll.poll().kind() == IterationKind.JOIN) {
+              joinIteration = poll.poll().iteration();
+            } else if (from == AGENT && message instanceof Message.MemberAnswer answer) {
+              hasSentJoin.set(answer.iteration() == joinIteration);
+            }
+          }
+        });
+    run.waitUntil(hasSentJoin::get);
+
+    assertThat(revisePlans(1)).isEqualTo(Admission.IF_COST_ALLOWS);
+    run.waitUntil(run.getTruth()::isFinal);
+    assertThat(run.getTruth().getWatts(0, AGENT)).isNotEqualTo(run.getCountedWatts(AGENT));
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
+  }
+
+  @Test
+  void promisesNoAdmissionOfACostlyRevisionOrAfterTheFinalRound() {
+    run.runForSeconds(50);
+    assertThat(revisePlans(90_000)).isEqualTo(Admission.IF_COST_ALLOWS);
+    run.waitUntil(run.getTruth()::isFinal);
+
+    assertThat(run.getCountedWatts(AGENT)).doesNotContain(90_000);
+    assertThat(revisePlans(1)).isEqualTo(Admission.NEXT_RUN);
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor(60 * SECOND));
+    assertThat(revisePlans(2)).isEqualTo(Admission.UNKNOWN);
+  }
+
+  private Admission revisePlans(int watts) {
+    PlanSet plans = run.submitConstantPlan(AGENT, watts);
+    var admission = run.getHost(AGENT).getNode().checkAdmission(AGENT, run.request.date(), plans);
+    run.waitUntil(admission::isDone);
+    return admission.join();
+  }
+}
