@@ -24,6 +24,12 @@ final class Committer {
   private TokenTable baseTokens = TokenTable.create(0);
 
   private long baseId;
+
+  /**
+   * Of the last round that was sent or queued. Blinding values are random, so it names the tokens.
+   */
+  private long lastBlinding;
+
   private @Nullable Queued queued;
   private @Nullable Runnable onIdle;
   private boolean isInFlight;
@@ -44,6 +50,7 @@ final class Committer {
   void setBase(RunHead head) {
     baseTokens = head.tokens();
     baseId = head.roundId();
+    lastBlinding = head.baseline().round().blinding();
   }
 
   int countCommittedJoins() {
@@ -61,7 +68,9 @@ final class Committer {
 
   /** Queues a round, which replaces one that is still queued. */
   void commitRound(long id, RoundProposal round, TokenTable tokens) {
-    queued = new Queued(id, round, tokens.copy());
+    TokenTable lastTokens = queued == null ? baseTokens : queued.tokens();
+    queued = new Queued(id, round, round.blinding() == lastBlinding ? lastTokens : tokens.copy());
+    lastBlinding = round.blinding();
     sendQueued();
   }
 

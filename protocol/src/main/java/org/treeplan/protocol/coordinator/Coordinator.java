@@ -101,6 +101,7 @@ final class Coordinator {
 
   private void repeatHeartbeat() {
     run.scheduler.schedule(HEARTBEAT_INTERVAL_NANOS, this::repeatHeartbeat);
+    Optional.ofNullable(epoch).ifPresent(Epoch::endIfFenced);
     sendHeartbeat();
   }
 

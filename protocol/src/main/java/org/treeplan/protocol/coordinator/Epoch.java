@@ -84,6 +84,14 @@ final class Epoch {
         Optional.empty());
   }
 
+  /** A deposed leader can still get an epoch granted, after which the relays ignore this one. */
+  void endIfFenced() {
+    if (!scheduler.isCancelled()
+        && run.getState().getEpoch(run.spec.key()) > grant.grant().epoch()) {
+      end("another replica has been granted a later epoch");
+    }
+  }
+
   Layout getLayout() {
     return layout;
   }

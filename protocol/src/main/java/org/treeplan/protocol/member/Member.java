@@ -77,12 +77,15 @@ public final class Member {
     if (!context.getDrops().check(iteration > lastIteration, DropReason.OUT_OF_TURN)) {
       return Optional.empty();
     }
+    // Before a restart, this agent may have answered the same poll, and a token pad must not be
+    // reused.
+    boolean isFirstPoll = lastIteration == 0;
     lastIteration = iteration;
     MemberStatus status = loadPlans(token);
     Optional<MaskedReply> reply = Optional.empty();
     if (status != MemberStatus.REFUSING) {
       masker.agreeKeys(poll);
-      reply = masker.hasKeys(poll) ? createReply(poll, token, status) : reply;
+      reply = masker.hasKeys(poll) && !isFirstPoll ? createReply(poll, token, status) : reply;
     }
     boolean isJoin =
         poll.poll().kind() != IterationKind.DRY_RUN

@@ -17,6 +17,9 @@ final class ResumptionPolicy {
   /** Lets the search absorb one sum of joins before the next. */
   private static final long JOIN_INTERVAL_MILLIS = 2_000;
 
+  /** With less time left, the search could not admit the joins that it has rejected before. */
+  private static final long MIN_RETRY_MILLIS = 5_000;
+
   private static final int MAX_FAILED_ATTEMPTS = 3;
 
   private final double significantCount;
@@ -82,7 +85,10 @@ final class ResumptionPolicy {
   /** Postpones the waiting joins by half of the remaining time, unless others arrive. */
   void recordRejection(RoleTask.Decide task) {
     rejectedCount = Math.max(attemptedCount, task.census().waitingCount());
-    retryMillis = task.millisUntilFinal() / 2;
+    retryMillis =
+        task.millisUntilFinal() / 2 > MIN_RETRY_MILLIS
+            ? task.millisUntilFinal() / 2
+            : Long.MIN_VALUE;
   }
 
   private int countPendingJoins(RoleTask.Decide task) {

@@ -62,6 +62,7 @@ public final class Root {
   private final RunSpec spec;
   private final StartPolicy start;
   private final ResumptionPolicy resumption;
+  private final CertificationPolicy certification = new CertificationPolicy();
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
@@ -129,7 +130,10 @@ public final class Root {
         search.applyJoins(approved);
       }
       case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(sums -> search.applyMoves(sums, task.census()));
+          outcome.ifPresent(
+              sums ->
+                  certification.recordMove(
+                      state == State.CERTIFYING, search.applyMoves(sums, task.census())));
       case WAITING, WARMING_UP, IDLE, FINISHED -> {}
     }
     if (task.census().returnedCount() > 0) {
@@ -152,7 +156,7 @@ public final class Root {
     if (!search.isConverged() && task.census().joinedCount() > 0) {
       return State.SEARCHING;
     }
-    if (task.census().activeCount() > 0 && search.claimCertification()) {
+    if (task.census().activeCount() > 0 && certification.claimAttempt(task.millisUntilFinal())) {
       return State.CERTIFYING;
     }
     return spec.request().finalizeWhenConverged() && !resumption.hasPendingJoins(task)

@@ -32,7 +32,6 @@ final class Search {
   private static final Logger LOG = LoggerFactory.getLogger(Search.class);
   private static final Codec<Controller.Checkpoint> CHECKPOINT =
       Codec.of(Controller.Checkpoint.class);
-  private static final int MAX_CERTIFICATION_ATTEMPTS = 3;
 
   private final RunRequest request;
   private final Controller controller;
@@ -46,8 +45,6 @@ final class Search {
   private Optional<Certificate> bound;
 
   private boolean hasUncommittedJoins;
-  private boolean isCertifying;
-  private int remainingCertifications = MAX_CERTIFICATION_ATTEMPTS;
 
   Search(RunSpec spec, RoundProposal committed) {
     request = spec.request();
@@ -106,13 +103,6 @@ final class Search {
     bound = Optional.empty();
   }
 
-  /** Returns whether an iteration that awaits everyone is needed, and counts the attempt if so. */
-  boolean claimCertification() {
-    isCertifying = remainingCertifications > 0;
-    remainingCertifications -= isCertifying ? 1 : 0;
-    return isCertifying;
-  }
-
   void applyJoins(List<SealedContent.Proposal> joins) {
     if (!joins.isEmpty()) {
       joins.forEach(this::addProposal);
@@ -122,7 +112,8 @@ final class Search {
     }
   }
 
-  void applyMoves(Collector.Outcome sums, Census census) {
+  /** Applies an iteration, and returns whether every active member has answered its signal. */
+  boolean applyMoves(Collector.Outcome sums, Census census) {
     SealedContent.Report report = sums.report();
     report.proposals().forEach(this::addProposal);
     iterationCount++;
@@ -136,39 +127,46 @@ final class Search {
             ReplyLayout.getStatistics(report.statistics()),
             census.joinedCount());
     // A late reply's regret belongs to other prices.
-    if (census.lateReplyCount() == 0 && report.memberCount() >= census.activeCount()) {
-      remainingCertifications = 0;
+    boolean isComplete =
+        census.lateReplyCount() == 0 && report.memberCount() >= census.activeCount();
+    if (isComplete) {
       bound =
           Stream.concat(bound.stream(), controller.computeCertificate(outcome).stream())
               .max(Comparator.comparingLong(Certificate::lowerBoundWatts));
-    } else if (!isCertifying) {
-      remainingCertifications = MAX_CERTIFICATION_ATTEMPTS;
     }
-    isCertifying = false;
     bound = bound.filter(proof -> proof.coveredAgentCount() >= census.activeCount());
     controller.update(outcome);
     signal = null;
+    return isComplete;
   }
 
-  /** Returns the working state if it differs from the last proposal and its cost is no worse. */
+  /**
+   * Returns the next round, if any: the working total if it is no worse than the last round, and
+   * otherwise that round's total with a changed bound.
+   */
   Optional<RoundProposal> proposeRound() {
     Objective objective = request.search().objective();
-    boolean isUnchanged =
-        Arrays.equals(total, proposed.total())
-            && bound.equals(proposed.certificate())
-            && !hasUncommittedJoins;
-    if (isUnchanged
-        || objective.computeCost(total).compareTo(objective.computeCost(proposed.total())) > 0) {
+    boolean advances =
+        (hasUncommittedJoins || !Arrays.equals(total, proposed.total()))
+            && objective.computeCost(total).compareTo(objective.computeCost(proposed.total())) <= 0;
+    long[] roundTotal = advances ? total.clone() : proposed.total();
+    hasUncommittedJoins &= !advances;
+    // Absent members are fixed at their working plans, which the last round may not have.
+    Optional<Certificate> certificate =
+        bound.filter(
+            proof ->
+                !hasUncommittedJoins
+                    && proof.lowerBoundWatts() <= Aggregate.getPeakWatts(roundTotal));
+    if (!advances && certificate.equals(proposed.certificate())) {
       return Optional.empty();
     }
-    hasUncommittedJoins = false;
     proposed =
         new RoundProposal(
-            total.clone(),
-            blinding,
+            roundTotal,
+            advances ? blinding : proposed.blinding(),
             iterationCount,
-            bound,
-            CHECKPOINT.encode(controller.getCheckpoint()));
+            certificate,
+            advances ? CHECKPOINT.encode(controller.getCheckpoint()) : proposed.checkpoint());
     return Optional.of(proposed);
   }
 

@@ -4,10 +4,12 @@ import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Call;
@@ -45,7 +47,15 @@ public final class LivenessChecker implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll relay) {
-      pollsByRun.put(relay.poll().getRun(), relay.poll());
+      // Relays ignore the polls of a deposed leader.
+      Poll newest =
+          pollsByRun.merge(
+              relay.poll().getRun(),
+              relay.poll(),
+              BinaryOperator.maxBy(Comparator.comparingLong(Poll::iteration)));
+      if (newest.iteration() != relay.poll().iteration()) {
+        return;
+      }
     } else if (message instanceof Message.Forwarded forwarded
         && Peers.isHost(to)
         && forwarded.call() instanceof Call.RoleRequest request
