@@ -19,6 +19,7 @@ import org.treeplan.cli.command.ClusterCommand;
 import org.treeplan.cli.command.DemoCommand;
 import org.treeplan.cli.command.EposCommand;
 import org.treeplan.cli.command.ExportCommand;
+import org.treeplan.cli.command.GatewayCommand;
 import org.treeplan.cli.command.GenerateCommand;
 import org.treeplan.cli.command.HomesCommand;
 import org.treeplan.cli.command.HostCommand;
@@ -67,6 +68,7 @@ public final class Main {
           ExportCommand.class,
           InitCommand.class,
           LedgerCommand.class,
+          GatewayCommand.class,
           HostCommand.class,
           EnrollCommand.class,
           BackupCommand.class,

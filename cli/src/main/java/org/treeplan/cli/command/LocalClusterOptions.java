@@ -38,6 +38,12 @@ public final class LocalClusterOptions {
       description = "Additional JVM option of every process, such as --jvm-option=-Xmx2g.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @SuppressWarnings("UnusedVariable") // There is no other mode to select.
+  @Option(
+      names = "--dial-out",
+      description = "Hosts only dial out and accept no connections, as they always do.")
+  private boolean dialsOut;
+
   /** Returns the specification, or throws if the roster is too small for {@code tree}. */
   public ClusterSpec createSpec(
       PlanDirectory plans, DeliveryDay day, TreeSettings tree, boolean enablesFaultInjection) {

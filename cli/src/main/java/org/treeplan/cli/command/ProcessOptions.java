@@ -17,7 +17,8 @@ final class ProcessOptions {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "Interface and port for connections from hosts. Default: as configured.")
+      description =
+          "Interface and port for connections from hosts. Default: as configured. A host ignores it.")
   private @Nullable String transportAddress;
 
   @Option(

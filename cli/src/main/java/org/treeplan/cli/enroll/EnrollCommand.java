@@ -25,7 +25,8 @@ import picocli.CommandLine.Spec;
       InviteCommand.class,
       JoinCommand.class,
       RenewCommand.class,
-      CredentialCommand.class
+      CredentialCommand.class,
+      GatewayAdminCommand.class
     })
 public final class EnrollCommand {
   @Spec private CommandSpec spec = CommandSpec.create();

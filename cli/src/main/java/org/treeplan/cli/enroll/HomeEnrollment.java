@@ -2,7 +2,6 @@ package org.treeplan.cli.enroll;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +27,7 @@ public record HomeEnrollment(
     Optional<AgentConfig> restoredAgent) {
   /** Generates the keys, redeems the token of {@code ledger} and writes {@code configDirectory}. */
   public HostConfig joinCluster(ApiClient ledger, X509Certificate authority, Path configDirectory)
-      throws IOException, InterruptedException, GeneralSecurityException {
+      throws IOException, InterruptedException {
     PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
     byte[] secret = restoredAgent.map(AgentConfig::secret).orElse(keys.agentSecret());
     JoinResponse response =

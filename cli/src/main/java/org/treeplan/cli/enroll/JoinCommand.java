@@ -2,9 +2,7 @@ package org.treeplan.cli.enroll;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,7 +13,6 @@ import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
-import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.run.TreeSettings;
@@ -82,13 +79,8 @@ final class JoinCommand implements Callable<Integer> {
   private @Nullable Integer minMoversFloor;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
-    if (Files.exists(configDirectory.resolve(HostConfig.FILE_NAME))
-        || Files.exists(configDirectory.resolve(LedgerConfig.FILE_NAME))) {
-      throw new IllegalArgumentException(
-          configDirectory
-              + " is already configured, and its keys are never overwritten; use a new directory");
-    }
+  public Integer call() throws IOException, InterruptedException {
+    PendingKeys.requireUnconfigured(configDirectory);
     checkApiAddress();
     EnrollmentToken token =
         EnrollmentToken.parse(

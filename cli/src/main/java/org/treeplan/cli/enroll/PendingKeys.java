@@ -8,7 +8,11 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.stream.Stream;
 import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.GatewayConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.config.Secrets;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.Certificates;
@@ -21,6 +25,16 @@ import org.treeplan.node.tls.Pem;
  */
 record PendingKeys(int version, byte[] tlsPublicKey, byte[] tlsPrivateKey, byte[] agentSecret) {
   private static final String FILE_NAME = "pending-keys.json";
+
+  static void requireUnconfigured(Path configDirectory) {
+    if (Stream.of(GatewayConfig.FILE_NAME, HostConfig.FILE_NAME, LedgerConfig.FILE_NAME)
+        .map(configDirectory::resolve)
+        .anyMatch(Files::exists)) {
+      throw new IllegalArgumentException(
+          configDirectory
+              + " is already configured, and its keys are never overwritten; use a new directory");
+    }
+  }
 
   static PendingKeys readOrCreate(Path configDirectory) throws IOException {
     Path file = configDirectory.resolve(FILE_NAME);
@@ -41,11 +55,14 @@ record PendingKeys(int version, byte[] tlsPublicKey, byte[] tlsPrivateKey, byte[
     DurableFiles.deleteRecursively(configDirectory.resolve(FILE_NAME));
   }
 
-  Credentials toCredentials(X509Certificate authority, String certificate)
-      throws GeneralSecurityException {
-    return new Credentials(
-        authority,
-        Pem.decodeCertificate(certificate),
-        KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(tlsPrivateKey)));
+  Credentials toCredentials(X509Certificate authority, String certificate) throws IOException {
+    try {
+      return new Credentials(
+          authority,
+          Pem.decodeCertificate(certificate),
+          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(tlsPrivateKey)));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("tls_private_key in " + FILE_NAME + " is not a PKCS #8 EC key", e);
+    }
   }
 }

@@ -13,6 +13,8 @@ public record ClusterManifest(
   public enum Role {
     @JsonProperty("ledger")
     LEDGER,
+    @JsonProperty("gateway")
+    GATEWAY,
     @JsonProperty("host")
     HOST
   }

@@ -33,7 +33,8 @@ public final class ProcessGroup implements Closeable {
     return process.pid();
   }
 
-  synchronized void killProcess(Path logFile) {
+  /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */
+  public synchronized void killProcess(Path logFile) {
     Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().onExit().join();
   }
 

@@ -24,4 +24,16 @@ public record ClusterConfig(List<Replica> replicas, ZoneId timeZone, int slotSec
   public List<Endpoint> listApiAddresses() {
     return replicas.stream().map(Replica::apiAddress).toList();
   }
+
+  /**
+   * Returns the name of {@code address} for a certificate, or none if its holder could pose as a
+   * replica with it.
+   */
+  public List<String> listCertifiableNames(Endpoint address) {
+    return listApiAddresses().stream()
+            .map(Endpoint::host)
+            .anyMatch(address.host()::equalsIgnoreCase)
+        ? List.of()
+        : List.of(address.host());
+  }
 }

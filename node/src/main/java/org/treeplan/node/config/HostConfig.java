@@ -10,7 +10,8 @@ import org.treeplan.core.validation.Arguments;
  * The file {@code host.json}, which lies beside the host's TLS credentials in its configuration
  * directory.
  *
- * @param transportAddress where other hosts connect; null if this host only dials out
+ * @param transportAddress the address by which {@code init} named a stand-in host; nothing listens
+ *     there
  * @param apiAddress the exact interface and port of the HTTP API
  * @param apiToken grants access to all agents of this host
  */
@@ -25,7 +26,7 @@ public record HostConfig(
     List<AgentConfig> agents) {
   public static final String FILE_NAME = "host.json";
 
-  /** The transport port. The HTTP API uses the next one. */
+  /** The port in a host's address. The HTTP API uses the next one. */
   public static final int DEFAULT_PORT = 7410;
 
   public HostConfig {

@@ -92,6 +92,19 @@ public final class EnrollmentBodies {
 
   public record CredentialList(List<CredentialView> credentials) {}
 
+  public record GatewayRequest(Endpoint address, byte[] tlsPublicKey) {
+    public GatewayRequest {
+      Arguments.requirePresent("address", address);
+      requireTlsKey("tls_public_key", tlsPublicKey);
+    }
+  }
+
+  public record GatewayResponse(int number, String certificate, ClusterConfig cluster) {}
+
+  public record GatewayView(String name, String address) {}
+
+  public record GatewayList(List<GatewayView> gateways) {}
+
   private static void requireTlsKey(String name, byte[] encodedKey) {
     Arguments.requirePresent(name, encodedKey);
     Certificates.decodePublicKey(encodedKey);

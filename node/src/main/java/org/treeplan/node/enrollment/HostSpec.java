@@ -13,7 +13,7 @@ import org.treeplan.node.config.Secrets;
 /**
  * A host to be enrolled.
  *
- * @param transportAddress where other hosts connect; null if the host only dials out
+ * @param transportAddress names the machine, for the certificate of its HTTP API
  * @param minMoversFloor the privacy floor of each of its agents
  */
 public record HostSpec(

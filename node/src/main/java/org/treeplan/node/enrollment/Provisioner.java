@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.ConfigFiles;
-import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
@@ -140,16 +139,10 @@ public final class Provisioner {
             AgentTable.of(rows)));
   }
 
-  /** Omits a name that a replica shares, with which the host could impersonate that replica. */
   private List<String> listCertificateNames(HostSpec spec) {
-    return Stream.ofNullable(spec.transportAddress())
-        .map(Endpoint::host)
-        .filter(
-            name ->
-                cluster.listApiAddresses().stream()
-                    .map(Endpoint::host)
-                    .noneMatch(name::equalsIgnoreCase))
-        .toList();
+    return spec.transportAddress() == null
+        ? List.of()
+        : cluster.listCertifiableNames(spec.transportAddress());
   }
 
   private ProvisionedHost writeHost(HostSpec spec, HostKeys keys, Registry registry) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.registry.Fingerprints;
 
 /** The HTTP routes that inject faults. Each PUT replaces the previous one; {@code {}} clears it. */
 public final class FaultRoutes {
@@ -16,6 +17,10 @@ public final class FaultRoutes {
   public FaultRoutes(RoutesConfig routes, Predicate<String> isAuthorizedToken) {
     this.routes = routes;
     this.isAuthorizedToken = isAuthorizedToken;
+  }
+
+  public FaultRoutes(RoutesConfig routes, String apiToken) {
+    this(routes, token -> Fingerprints.hashToken(token).equals(Fingerprints.hashToken(apiToken)));
   }
 
   public void registerAgentRoute(AgentFaultInjector injector) {

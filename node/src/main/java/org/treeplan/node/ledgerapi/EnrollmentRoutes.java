@@ -50,7 +50,9 @@ final class EnrollmentRoutes {
     this.clock = clock;
   }
 
-  /** Also adds the {@link DeviceRoutes} and the {@link CredentialRoutes}. */
+  /**
+   * Also adds the {@link DeviceRoutes}, the {@link GatewayRoutes} and the {@link CredentialRoutes}.
+   */
   void registerRoutes(RoutesConfig routes) {
     routes.get("/v1/agents", access.createQueryHandler(EnrollmentRoutes::createPageReader));
     routes.post("/v1/invitations", access.createOperatorHandler(this::inviteAgents));
@@ -60,6 +62,7 @@ final class EnrollmentRoutes {
     routes.delete("/v1/agents/{agent}", access.createOperatorHandler(this::removeAgent));
     new DeviceRoutes(access, cluster, authority, clock).registerRoutes(routes);
     new CredentialRoutes(access).registerRoutes(routes);
+    new GatewayRoutes(access, cluster, authority).registerRoutes(routes);
   }
 
   private static Function<Registry, AgentPage> createPageReader(Context context) {

@@ -11,7 +11,6 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.transport.EventLoopScheduler;
-import org.treeplan.protocol.registry.Fingerprints;
 
 /** Wires a host process: a {@link HostRuntime}, its HTTP server and its maintenance timer. */
 public final class HostProcess {
@@ -64,7 +63,7 @@ public final class HostProcess {
         host.getDrops(),
         routes -> {
           if (settings.enablesFaultInjection()) {
-            FaultRoutes faultRoutes = new FaultRoutes(routes, this::isHostToken);
+            FaultRoutes faultRoutes = new FaultRoutes(routes, config.apiToken());
             faultRoutes.registerAgentRoute(host.getAgentFaults());
             faultRoutes.registerLinkRoute(host.getLinkFaults());
             faultRoutes.registerTrafficRoutes(host.getTrafficMeter());
@@ -75,9 +74,5 @@ public final class HostProcess {
         config.name(),
         config.agents().size(),
         address.toHttpsUrl());
-  }
-
-  private boolean isHostToken(String token) {
-    return Fingerprints.hashToken(token).equals(Fingerprints.hashToken(config.apiToken()));
   }
 }

@@ -63,13 +63,14 @@ public final class HostRuntime {
     process.addService(DirectoryLock.acquire(dataDirectory));
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
+    HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);
     transport =
         process.addService(
             new Transport<>(
                 Codec.of(Message.class),
                 credentials,
                 scheduler,
-                new HostDirectory(config.cluster()),
+                directory,
                 TransportSettings.createDefault(),
                 linkFaults));
     HostEnvironment environment =
@@ -86,6 +87,7 @@ public final class HostRuntime {
             environment,
             config.number(),
             config.agents().stream().map(AgentConfig::toIdentity).toList());
+    node.watchGateways(directory.getStandaloneGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);

@@ -6,7 +6,6 @@ import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.fault.FaultRoutes;
@@ -89,21 +88,14 @@ public final class LedgerProcess {
     ClusterConfig.Replica replica = config.getReplica();
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
-    transport.listen(
-        settings
-            .transportAddress()
-            .map(Endpoint::toSocketAddress)
-            .orElseGet(replica.transportAddress()::toBindAddress));
+    transport.listen(settings.getTransportBindAddress(replica.transportAddress()));
     node.start();
 
     LedgerApi api =
         process.addService(
             new LedgerApi(ledger, config.cluster(), authority, log::pollHealth, clock));
     process.startHttpServer(
-        settings
-            .apiAddress()
-            .map(Endpoint::toSocketAddress)
-            .orElseGet(replica.apiAddress()::toBindAddress),
+        settings.getApiBindAddress(replica.apiAddress()),
         credentials,
         api,
         transport,

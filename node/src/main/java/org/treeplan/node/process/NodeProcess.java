@@ -24,7 +24,10 @@ import org.treeplan.node.transport.Transport;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 
-/** A running host or ledger replica: the services that it has started, closed in reverse order. */
+/**
+ * A running host, gateway or ledger replica: the services that it has started, closed in reverse
+ * order.
+ */
 public final class NodeProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 

@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.tls.Certificates;
+import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.runtime.Peers;
 
 /** Finds the replicas in the configuration. Subclasses decide on the other peers. */
 public abstract class ClusterDirectory implements PeerDirectory {
@@ -49,5 +51,14 @@ public abstract class ClusterDirectory implements PeerDirectory {
       Optional<HostRecord> host, String keyFingerprint, int firstEnrolledHost) {
     return host.filter(entry -> entry.keyFingerprint().equals(Optional.of(keyFingerprint)))
         .map(entry -> entry.number() < firstEnrolledHost ? PeerKind.OPERATOR : PeerKind.HOME);
+  }
+
+  static Optional<PeerKind> authorizeGateway(
+      List<GatewayRecord> gateways, int peer, String keyFingerprint) {
+    return gateways.stream()
+        .filter(gateway -> !Peers.isHost(peer) && Peers.getGatewayPeer(gateway.number()) == peer)
+        .findAny()
+        .filter(gateway -> gateway.keyFingerprint().equals(keyFingerprint))
+        .map(gateway -> PeerKind.OPERATOR);
   }
 }

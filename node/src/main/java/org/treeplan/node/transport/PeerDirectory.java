@@ -10,6 +10,11 @@ public interface PeerDirectory {
   /** Returns the peer numbers of the ledger replicas. */
   List<Integer> getReplicas();
 
+  /** Returns the peers at which this node, as a host, may connect. */
+  default List<Integer> getGateways() {
+    return getReplicas();
+  }
+
   /** Returns the address of {@code peer}, if this node dials it. */
   Optional<Endpoint> findAddress(int peer);
 

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.runtime.Peers;
 
 /** The directory of a replica, which reads its own copy of the registry. */
 public final class RegistryDirectory extends ClusterDirectory {
@@ -22,9 +23,11 @@ public final class RegistryDirectory extends ClusterDirectory {
   @Override
   CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
     return CompletableFuture.completedFuture(
-        authorizeHost(
-            state.readRegistry(registry -> registry.findHost(peer)),
-            keyFingerprint,
-            state.getFirstEnrolledHost()));
+        state.readRegistry(
+            registry ->
+                Peers.isHost(peer)
+                    ? authorizeHost(
+                        registry.findHost(peer), keyFingerprint, state.getFirstEnrolledHost())
+                    : authorizeGateway(registry.listGateways(), peer, keyFingerprint)));
   }
 }

@@ -167,6 +167,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     return context.directory().getReplicas();
   }
 
+  @Override
+  public List<Integer> getGateways() {
+    return context.directory().getGateways();
+  }
+
   /** Closes the connections and the scheduler, and discards queued messages. */
   @Override
   public void close() {

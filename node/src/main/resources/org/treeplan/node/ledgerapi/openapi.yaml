@@ -407,6 +407,57 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Committed"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/gateways:
+    get:
+      operationId: listGateways
+      summary: List the standalone gateways
+      responses:
+        "200":
+          description: The gateways.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  gateways:
+                    type: array
+                    items:
+                      type: object
+                      properties: {name: {type: string}, address: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/gateways/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: addGateway
+      summary: Add a standalone gateway and certify its TLS key (operator only)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [address, tls_public_key]
+              properties:
+                address: {type: string, description: "host:port at which hosts connect."}
+                tls_public_key: {type: string, description: Base64 of an X.509-encoded EC key.}
+      responses:
+        "200":
+          description: The gateway is committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  number: {type: integer}
+                  certificate: {type: string, description: PEM.}
+                  cluster: {type: object, description: "The replicas' addresses, the time zone and the slot length."}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeGateway
+      summary: Remove a standalone gateway and revoke its key (operator only)
+      responses:
+        "200": {$ref: "#/components/responses/Committed"}
+        default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}

@@ -24,6 +24,7 @@ public final class LedgerClient {
   private static final long FIRST_RETRY_NANOS = 400_000_000;
   private static final long MAX_RETRY_NANOS = 1_500_000_000;
   private static final int ATTEMPT_COUNT = 7;
+  private static final int QUEUED_ATTEMPT_COUNT = 2;
 
   private static final long LOOKUP_RETRY_NANOS = 1_000_000_000;
   private static final long BACKUP_RETRY_NANOS = 5_000_000_000L;
@@ -44,6 +45,7 @@ public final class LedgerClient {
   private long nextId;
 
   private int preferredReplicaIndex;
+  private long queueingNanos;
 
   /**
    * Creates a client that asks {@code nearestPeer} first whenever that is one of the {@code
@@ -75,6 +77,11 @@ public final class LedgerClient {
         nearestIndex >= 0 ? nearestIndex : preferredReplicaIndex,
         ATTEMPT_COUNT,
         FIRST_RETRY_NANOS);
+  }
+
+  /** Extends the wait for the first two attempts of each later request. */
+  public void setQueueingNanos(long nanos) {
+    queueingNanos = nanos;
   }
 
   /** Like {@link #call}, as a future that fails with {@link RefusedException}. */
@@ -140,7 +147,8 @@ public final class LedgerClient {
     sender.send(
         replicas.get(replicaIndex % replicas.size()), request, remainingAttempts < ATTEMPT_COUNT);
     scheduler.schedule(
-        Math.max(retryNanos, getMinRetryNanos(request.request())),
+        Math.max(retryNanos, getMinRetryNanos(request.request()))
+            + (ATTEMPT_COUNT - remainingAttempts < QUEUED_ATTEMPT_COUNT ? queueingNanos : 0),
         () ->
             sendAttempt(
                 request,

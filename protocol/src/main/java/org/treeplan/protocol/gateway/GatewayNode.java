@@ -130,7 +130,10 @@ public final class GatewayNode {
                     list.runs(),
                     list.runCount(),
                     list.ledgerTimeMillis() + ageMillis,
-                    list.backupHostCount()));
+                    list.backupHostCount(),
+                    list.revocationCount(),
+                    list.gatewayListHash(),
+                    list.hostCount()));
   }
 
   private void repeatPresence() {

@@ -27,13 +27,14 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
-import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /**
@@ -62,6 +63,7 @@ public final class HostNode implements HostQueries {
   private final BackupUploader backups;
   private final AdmissionService admissions;
   private final Map<Long, HostedRun> runs = new HashMap<>();
+  private Optional<GatewayListWatcher> gatewayWatcher = Optional.empty();
 
   /** The deliveries that wait for a run's definition. */
   private final Map<Long, List<Consumer<HostedRun>>> loadingRuns = new HashMap<>();
@@ -92,6 +94,14 @@ public final class HostNode implements HostQueries {
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
     admissions = new AdmissionService(ledger, environment.plans(), identitiesByNumber, runs);
+  }
+
+  /**
+   * Calls {@code listener} on the scheduler with each list of standalone gateways that follows
+   * {@code known}. Call it before {@link #start}.
+   */
+  public void watchGateways(List<GatewayRecord> known, Consumer<List<GatewayRecord>> listener) {
+    gatewayWatcher = Optional.of(new GatewayListWatcher(ledger, known, listener));
   }
 
   public void start() {
@@ -144,11 +154,6 @@ public final class HostNode implements HostQueries {
     return querySelections(new Query.RoundSelector(date, true, Optional.empty()));
   }
 
-  public CompletableFuture<List<HostRecord>> findHosts(int[] hosts) {
-    return callOnScheduler(
-        () -> ledger.fetchPages(hosts, Query.GetHosts::new, Reply.Hosts.class, Reply.Hosts::hosts));
-  }
-
   @Override
   public CompletableFuture<Long> findOpeningMillis(int agent, String date) {
     return callOnScheduler(() -> admissions.findOpeningMillis(agent, date));
@@ -184,6 +189,10 @@ public final class HostNode implements HostQueries {
 
   private void receiveRunList(Message.RunList list) {
     ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
+    long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
+    uplink.setQueueingNanos(queueingNanos);
+    ledger.setQueueingNanos(queueingNanos);
+    gatewayWatcher.ifPresent(watcher -> watcher.compareHash(list.gatewayListHash()));
     Set<Long> unfinished = new HashSet<>();
     for (Message.RunSummary summary : list.runs()) {
       if (summary.phase() != RunPhase.FINAL) {

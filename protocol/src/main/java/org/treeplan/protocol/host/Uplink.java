@@ -5,6 +5,7 @@ import java.util.List;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
@@ -30,6 +31,7 @@ final class Uplink {
   private boolean isAttached;
   private boolean isUrgent;
   private long chosenNanos;
+  private long queueingNanos;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
   /** Counted in ticks, so that a pause of this process is not taken for the gateway's silence. */
@@ -46,6 +48,11 @@ final class Uplink {
     gateways = network.getGateways();
     chooseGateway(gateway);
     scheduler.schedule(TICK_NANOS, this::checkGateway);
+  }
+
+  /** Extends the wait for an answer on an established connection. */
+  void setQueueingNanos(long nanos) {
+    queueingNanos = nanos;
   }
 
   int getGateway() {
@@ -97,11 +104,13 @@ final class Uplink {
     silenceNanos += TICK_NANOS;
     long probingNanos =
         silenceNanos - (!isAttached ? 0 : isUrgent ? URGENT_PROBE_NANOS : IDLE_PROBE_NANOS);
-    if (probingNanos >= timeoutNanos) {
+    if (probingNanos >= timeoutNanos + (isAttached ? queueingNanos : 0)) {
       timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
       chooseGateway(getNextGateway());
     } else if (probingNanos >= 0) {
-      send(new Message.Watch(!isAttached));
+      if (probingNanos < timeoutNanos) {
+        send(new Message.Watch(!isAttached));
+      }
     } else if (!isUrgent
         && (!gateways.equals(network.getGateways())
             || scheduler.getNanoTime() - chosenNanos > REBALANCE_NANOS)) {
@@ -124,16 +133,23 @@ final class Uplink {
     send(new Message.Watch(true));
   }
 
+  /** Adding or removing a standalone gateway changes this only for the hosts of that gateway. */
   private int getPreferredGateway() {
-    return network.getGateways().get(host % network.getGateways().size());
+    int first = listGatewaysInOrder().get(0);
+    return Peers.isReplica(first)
+        ? network.getReplicas().get(host % network.getReplicas().size())
+        : first;
+  }
+
+  private int getNextGateway() {
+    List<Integer> order = listGatewaysInOrder();
+    return order.get((order.indexOf(gateway) + 1) % order.size());
   }
 
   /** Each host has its own order, so the homes of a lost gateway spread over all others. */
-  private int getNextGateway() {
-    List<Integer> order =
-        network.getGateways().stream()
-            .sorted(Comparator.comparingLong(peer -> SplitMix.mix(SplitMix.mix(0, host), peer)))
-            .toList();
-    return order.get((order.indexOf(gateway) + 1) % order.size());
+  private List<Integer> listGatewaysInOrder() {
+    return network.getGateways().stream()
+        .sorted(Comparator.comparingLong(peer -> SplitMix.mix(SplitMix.mix(0, host), peer)))
+        .toList();
   }
 }

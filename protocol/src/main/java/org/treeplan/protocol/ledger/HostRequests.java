@@ -15,9 +15,11 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -99,14 +101,21 @@ final class HostRequests {
                                 agent.number(), agent.publicKey(), agent.dailyWattHours()))
                     .toList());
           }
+          if (query instanceof Query.GetGateways) {
+            return new Reply.Gateways(state.readRegistry(Registry::listGateways));
+          }
           if (query instanceof Query.GetHosts hosts) {
+            if (Peers.isHost(host)) {
+              throw new RefusedException(FORBIDDEN, "only a gateway may look up hosts");
+            }
             return new Reply.Hosts(
                 state.readRegistry(
                     registry ->
                         Arrays.stream(hosts.hosts())
                             .mapToObj(registry::findHost)
                             .flatMap(Optional::stream)
-                            .toList()));
+                            .toList()),
+                state.getFirstEnrolledHost());
           }
           if (query instanceof Query.GetSpec spec) {
             RunRecord run = runs.getByKey(spec.run());

@@ -15,6 +15,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
@@ -138,6 +139,7 @@ public final class LedgerNode {
   }
 
   private Message.RunList createRunList(RunCatalog runs, long nowMillis) {
+    int hostCount = state.readRegistry(Registry::getHostCount);
     return new Message.RunList(
         runs.getAll().stream()
             .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
@@ -145,7 +147,10 @@ public final class LedgerNode {
             .toList(),
         runs.getAll().size(),
         nowMillis,
-        backupPacer.countDueHosts(state.readRegistry(Registry::getHostCount), nowMillis));
+        backupPacer.countDueHosts(hostCount, nowMillis),
+        state.getRevocationCount(),
+        GatewayRecord.computeListHash(state.readRegistry(Registry::listGateways)),
+        hostCount);
   }
 
   private static Message.RunSummary summarizeRun(RunSpec spec, RunPhase phase, long nowMillis) {

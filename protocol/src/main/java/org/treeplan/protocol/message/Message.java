@@ -25,8 +25,18 @@ public sealed interface Message {
    * The unfinished runs, and the final runs whose selected plans the agents should back up.
    *
    * @param backupHostCount hosts with a lower number may upload their backups now
+   * @param revocationCount changes when a gateway must check its hosts' keys again
+   * @param gatewayListHash changes when a host must fetch the list of gateways again
+   * @param hostCount the hosts that may all send a request at the same time
    */
-  record RunList(List<RunSummary> runs, int runCount, long ledgerTimeMillis, int backupHostCount)
+  record RunList(
+      List<RunSummary> runs,
+      int runCount,
+      long ledgerTimeMillis,
+      int backupHostCount,
+      int revocationCount,
+      int gatewayListHash,
+      int hostCount)
       implements Message {}
 
   /**

@@ -14,7 +14,10 @@ public sealed interface Query extends Request {
 
   record GetAgents(int[] agents) implements Query {}
 
-  record GetHosts(int[] hosts) implements Query {}
+  /** Only a standalone gateway may ask this, to check the keys of its hosts. */
+  record GetHosts(int[] hosts) implements Linearizable {}
+
+  record GetGateways() implements Linearizable {}
 
   /**
    * Asks for the tokens of the sender's agents. The reply is {@link Reply.Done} if {@code selector}

@@ -3,6 +3,7 @@ package org.treeplan.protocol.message;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.authority.Grant;
+import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -34,7 +35,9 @@ public sealed interface Reply {
   /** The immutable, public part of an enrollment. */
   record PublicAgent(int number, byte[] publicKey, long dailyWattHours) {}
 
-  record Hosts(List<HostRecord> hosts) implements Reply {}
+  record Hosts(List<HostRecord> hosts, int firstEnrolledHost) implements Reply {}
+
+  record Gateways(List<GatewayRecord> gateways) implements Reply {}
 
   /** The tokens of the host's agents that are on the run's roster. */
   record Tokens(

@@ -19,8 +19,8 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.topology.Roster;
 
 /**
- * The replicated enrollment state: hosts, agents, invitations and API credentials. Deterministic;
- * not thread-safe. Host and agent numbers count from 0 and are never reused.
+ * The replicated enrollment state: hosts, agents, gateways, invitations and API credentials.
+ * Deterministic; not thread-safe. Host and agent numbers count from 0 and are never reused.
  */
 public final class Registry {
   /** A host and its agents, which are numbered consecutively from {@code firstAgent}. */
@@ -39,7 +39,8 @@ public final class Registry {
       List<Invitation> pendingInvitations,
       List<Invitation> closedInvitations,
       List<ApiCredential> credentials,
-      List<String> revokedCredentials) {}
+      List<String> revokedCredentials,
+      List<GatewayRecord> gateways) {}
 
   private final List<HostEntry> hosts = new ArrayList<>();
   private final NavigableMap<Integer, Integer> hostsByFirstAgent = new TreeMap<>();
@@ -49,12 +50,20 @@ public final class Registry {
   private final Set<String> revokedKeys;
   private final InvitationStore invitations;
   private final CredentialStore credentials;
+  private final GatewayStore gateways;
   private int nextAgent;
 
   public Registry() {
     this(
         new Snapshot(
-            List.of(), new BitSet(), List.of(), List.of(), List.of(), List.of(), List.of()));
+            List.of(),
+            new BitSet(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of()));
   }
 
   public Registry(Snapshot snapshot) {
@@ -62,6 +71,7 @@ public final class Registry {
     revokedKeys = new TreeSet<>(snapshot.revokedKeys());
     invitations = new InvitationStore(snapshot.pendingInvitations(), snapshot.closedInvitations());
     credentials = new CredentialStore(snapshot.credentials(), snapshot.revokedCredentials());
+    gateways = new GatewayStore(snapshot.gateways(), revokedKeys::contains);
     snapshot.hosts().forEach(this::insertHost);
   }
 
@@ -73,7 +83,8 @@ public final class Registry {
         invitations.listPending(),
         invitations.listClosed(),
         credentials.listCredentials(),
-        credentials.listRevokedHashes());
+        credentials.listRevokedHashes(),
+        gateways.listAll());
   }
 
   /** Applies {@code command}, or throws {@link RefusedException} and changes nothing. */
@@ -94,6 +105,10 @@ public final class Registry {
       rotateKey(rotate.oldFingerprint(), rotate.newFingerprint());
     } else if (command instanceof RegistryCommand.AddCredential add) {
       credentials.addCredential(add.credential());
+    } else if (command instanceof RegistryCommand.AddGateway add) {
+      if (!isKnownKey(add.keyFingerprint())) {
+        gateways.addGateway(add);
+      }
     } else {
       credentials.revokeCredential(((RegistryCommand.RevokeCredential) command).tokenHash());
     }
@@ -209,6 +224,11 @@ public final class Registry {
     return credentials.listCredentials();
   }
 
+  /** Returns the standalone gateways that are not removed, in number order. */
+  public List<GatewayRecord> listGateways() {
+    return gateways.listActive();
+  }
+
   private void addHost(RegistryCommand.AddHost command) {
     if (isKnownKey(command.keyFingerprint())) {
       return;
@@ -320,6 +340,8 @@ public final class Registry {
     if (host != null) {
       revokedKeys.add(keyFingerprint);
       updateHost(host, Optional.empty(), Optional.empty());
+    } else if (gateways.hasKey(keyFingerprint)) {
+      revokedKeys.add(keyFingerprint);
     }
   }
 
@@ -330,7 +352,9 @@ public final class Registry {
   }
 
   private boolean isKnownKey(String keyFingerprint) {
-    return hostsByKey.containsKey(keyFingerprint) || revokedKeys.contains(keyFingerprint);
+    return hostsByKey.containsKey(keyFingerprint)
+        || revokedKeys.contains(keyFingerprint)
+        || gateways.hasKey(keyFingerprint);
   }
 
   private void requireEnrollment(String agentId, boolean expected) {

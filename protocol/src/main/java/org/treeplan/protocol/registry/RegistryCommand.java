@@ -32,4 +32,8 @@ public sealed interface RegistryCommand {
   record AddCredential(ApiCredential credential) implements RegistryCommand {}
 
   record RevokeCredential(String tokenHash) implements RegistryCommand {}
+
+  /** Gives a standalone gateway the next gateway number. {@link RevokeKey} removes it. */
+  record AddGateway(String name, String address, String keyFingerprint)
+      implements RegistryCommand {}
 }

@@ -23,5 +23,15 @@ public final class Timeouts {
   /** Roles and keys are set up this long before a run's start. */
   public static final long WARM_UP_MILLIS = 30_000;
 
+  private static final long QUEUEING_NANOS_PER_HOST = 100_000;
+
   private Timeouts() {}
+
+  /**
+   * Returns how long a request may be queued when {@code hostCount} hosts send one at once. A host
+   * that retried or changed its gateway sooner would multiply the load that delays it.
+   */
+  public static long computeQueueingNanos(int hostCount) {
+    return Math.min(MAX_LATENCY_NANOS, QUEUEING_NANOS_PER_HOST * hostCount);
+  }
 }

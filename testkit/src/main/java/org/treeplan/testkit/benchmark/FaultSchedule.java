@@ -11,6 +11,9 @@ interface FaultSchedule {
   /** Called before the run opens. */
   default void injectInitialFaults() throws IOException, InterruptedException {}
 
+  /** Called with each polled status before round 0. */
+  default void injectJoiningFaults(RunView status) throws IOException, InterruptedException {}
+
   /** Called with each polled status while the run is optimizing. */
   default void injectDueFaults(RunView status) throws IOException, InterruptedException {}
 

@@ -30,7 +30,8 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
   enum Scenario {
     RUNS,
     FAULTS,
-    RECONNECT
+    RECONNECT,
+    ROLES
   }
 
   @Option(
@@ -48,7 +49,8 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
         "Default: all of these.",
         "runs: fault-free runs",
         "faults: the standard faults, and a gateway is killed",
-        "reconnect: all homes restart at once"
+        "reconnect: all homes restart at once",
+        "roles: the root and its children are processes with -Xmx64m"
       })
   private List<Scenario> scenarios = List.of(Scenario.values());
 
@@ -63,6 +65,12 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
       paramLabel = "YYYY-MM-DD",
       description = "Date of the first run; each run needs a new date (default: tomorrow).")
   private LocalDate firstDate = ClusterSpec.createNominalDay().date();
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Standalone gateways beside the replicas (default: none).")
+  private int gatewayCount;
 
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
@@ -83,6 +91,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
           FleetCluster.start(
               reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory,
               spec,
+              gatewayCount,
               cleanup);
       figures.addRun(
           "setup", Map.of("enroll_and_connect_s", (System.nanoTime() - startNanos) / 1e9));
@@ -95,6 +104,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
                 case FAULTS ->
                     measureRun(
                         cluster, workload, dates.next(), createFaults(cluster, workload, random));
+                case ROLES -> measureSmallHeapRoles(cluster, workload, dates.next());
                 case RECONNECT -> measureReconnection(cluster, workload);
               });
         }
@@ -107,9 +117,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
   private static FaultSchedule createFaults(
       FleetCluster cluster, Workload workload, Random random) {
     return new GatewayKill(
-        new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()),
-        cluster.getServers(),
-        random);
+        new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()), cluster, random);
   }
 
   private Map<String, Double> measureRun(
@@ -142,5 +150,15 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     cluster.setStoppedHomes(Set.of());
     return Map.of("all_connected_s", (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  private Map<String, Double> measureSmallHeapRoles(
+      FleetCluster cluster, Workload workload, LocalDate date)
+      throws IOException, InterruptedException {
+    SmallHeapRoles roles = new SmallHeapRoles(cluster, workload.listAgentIds());
+    Map<String, Double> figures =
+        new RunMeasurement(cluster, workload, date, roles, options).computeConvergenceFigures();
+    figures.putAll(roles.getFigures());
+    return figures;
   }
 }

@@ -8,8 +8,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
-import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.testkit.fleet.FleetCluster;
 
 /**
  * Adds to another schedule that a gateway is killed early in the optimization, until the run is
@@ -19,16 +19,16 @@ final class GatewayKill implements FaultSchedule {
   private static final int INJECTION_WINDOW_MILLIS = 2000;
 
   private final FaultSchedule otherFaults;
-  private final LocalCluster servers;
+  private final FleetCluster cluster;
   private final ProcessEntry target;
   private final Duration delay;
   private boolean isKilled;
 
   /** The target is any of the operator's processes, since each replica embeds a gateway. */
-  GatewayKill(FaultSchedule otherFaults, LocalCluster servers, Random random) {
+  GatewayKill(FaultSchedule otherFaults, FleetCluster cluster, Random random) {
     this.otherFaults = otherFaults;
-    this.servers = servers;
-    List<ProcessEntry> gateways = servers.getManifest().processes();
+    this.cluster = cluster;
+    List<ProcessEntry> gateways = cluster.listGateways();
     target = gateways.get(random.nextInt(gateways.size()));
     delay = Duration.ofMillis(random.nextInt(INJECTION_WINDOW_MILLIS));
   }
@@ -48,8 +48,8 @@ final class GatewayKill implements FaultSchedule {
             .isBefore(Instant.now())) {
       isKilled = true;
       System.out.println(
-          "Killing " + target.name() + "; the leader is " + servers.findLeader().name());
-      servers.killProcess(target);
+          "Killing " + target.name() + "; the leader is " + cluster.findLeader().name());
+      cluster.killProcess(target);
     }
   }
 
@@ -59,7 +59,7 @@ final class GatewayKill implements FaultSchedule {
       throw new IllegalStateException("the run was final before " + target.name() + " was killed");
     }
     otherFaults.clearFaults();
-    servers.restartProcess(target);
+    cluster.restartProcess(target);
   }
 
   @Override

@@ -76,6 +76,8 @@ final class RunMeasurement {
         cluster.requireAllAlive();
         if (status.startedAt() != null) {
           faults.injectDueFaults(status);
+        } else {
+          faults.injectJoiningFaults(status);
         }
         Thread.sleep(computePollIntervalMillis(status, faults));
       }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,96 +12,110 @@ import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.ExitCleanup;
-import org.treeplan.cli.local.HostShare;
-import org.treeplan.cli.local.JavaCommand;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.PortBlock;
 import org.treeplan.cli.local.ProcessGroup;
-import org.treeplan.node.config.Endpoint;
-import org.treeplan.node.enrollment.HostSpec;
 
 /**
  * The operator's processes and fleets of enrolled homes on loopback. The manifest lists each fleet
  * process as a host.
  */
 public final class FleetCluster extends ClusterClient {
-  /** Bounds the share of the homes that one garbage collection pauses. */
-  private static final int MAX_HOMES_PER_PROCESS = 8000;
-
-  private static final long BASE_HEAP_BYTES = 256 << 20;
-  private static final long HEAP_BYTES_PER_HOME = 400 << 10;
 
   private final LocalCluster servers;
-  private final ProcessGroup processes;
+  private final FleetLauncher launcher;
 
-  private FleetCluster(ClusterManifest manifest, LocalCluster servers, ProcessGroup processes)
+  private FleetCluster(ClusterManifest manifest, LocalCluster servers, FleetLauncher launcher)
       throws IOException {
     super(manifest);
     this.servers = servers;
-    this.processes = processes;
+    this.launcher = launcher;
   }
 
   /**
    * Starts or restarts the cluster in {@code directory}, with one enrolled home per agent of {@code
    * spec} and no stand-in host. Returns when every home is connected.
    */
-  public static FleetCluster start(Path directory, ClusterSpec spec, ExitCleanup cleanup)
+  public static FleetCluster start(
+      Path directory, ClusterSpec spec, int gatewayCount, ExitCleanup cleanup)
       throws IOException, InterruptedException {
     LocalCluster servers = LocalCluster.start(directory, spec.withoutHosts(), cleanup);
-    ClusterManifest manifest = servers.getManifest();
-    PortBlock ports = cleanup.addResource(PortBlock.reserveAnyBlock());
-    ProcessGroup processes = cleanup.addResource(new ProcessGroup());
-    List<String> agentIds = spec.plans().agents().stream().map(HostSpec.Agent::id).toList();
-    int shardCount =
-        1
-            + (agentIds.size() - 1)
-                / Math.min(MAX_HOMES_PER_PROCESS, FleetServeCommand.computeMaxHomeCount());
-    String homesDirectory = directory.toAbsolutePath().resolve("homes").toString();
-    List<ProcessEntry> entries = new ArrayList<>(manifest.processes());
-    for (int index = 0; index < shardCount; index++) {
-      HostShare share = HostShare.of(agentIds.size(), shardCount, index);
-      Endpoint address = ports.allocateAddress();
-      List<String> command = createCommand(spec, shardCount);
-      Collections.addAll(
-          command,
-          "--shard-index=" + index,
-          "--http-listen=" + address,
-          "--data-dir=" + homesDirectory,
-          "--credentials=" + Path.of(manifest.caCertificate()).getParent());
-      String name = "fleet-" + index;
-      Path logFile = directory.resolve(name + ".log");
-      entries.add(
-          new ProcessEntry(
-              name,
-              ClusterManifest.Role.HOST,
-              processes.startProcess(command, logFile),
-              command,
-              homesDirectory,
-              logFile.toString(),
-              address.toHttpsUrl(),
-              null,
-              agentIds.subList(share.start(), share.end())));
+
+    FleetLauncher launcher =
+        new FleetLauncher(
+            directory.toAbsolutePath(),
+            spec,
+            cleanup.addResource(PortBlock.reserveAnyBlock()),
+            cleanup.addResource(new ProcessGroup()));
+    List<ProcessEntry> entries = new ArrayList<>(servers.getManifest().processes());
+    for (int index = 0; index < gatewayCount; index++) {
+      entries.add(launcher.startGateway("gateway-" + index));
     }
+    // A home that finds its gateway still starting returns to it only after minutes.
+    waitForProcesses(entries, servers, launcher);
+    entries.addAll(launcher.startFleets());
+    return waitForProcesses(entries, servers, launcher);
+  }
+
+  private static FleetCluster waitForProcesses(
+      List<ProcessEntry> entries, LocalCluster servers, FleetLauncher launcher) throws IOException {
+    ClusterManifest manifest = servers.getManifest();
     FleetCluster cluster =
         new FleetCluster(
             new ClusterManifest(
-                manifest.version(), manifest.caCertificate(), manifest.operatorToken(), entries),
+                manifest.version(),
+                manifest.caCertificate(),
+                manifest.operatorToken(),
+                List.copyOf(entries)),
             servers,
-            processes);
-    cluster.waitUntilConnected();
+            launcher);
+    ConcurrentCalls.mapItems(entries, entries.size(), cluster::waitUntilHealthy);
     return cluster;
   }
 
-  /** Returns the operator's processes. */
-  public LocalCluster getServers() {
-    return servers;
+  /** Returns the replicas and the standalone gateways. */
+  public List<ProcessEntry> listGateways() {
+    return getManifest().processes().stream()
+        .filter(process -> process.role() != ClusterManifest.Role.HOST)
+        .toList();
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void killProcess(ProcessEntry process) {
+    if (process.role() == ClusterManifest.Role.LEDGER) {
+      servers.killProcess(process);
+    } else {
+      launcher.processes().killProcess(Path.of(process.logFile()));
+    }
+  }
+
+  /** Starts a killed process again, and waits until it serves requests. */
+  public void restartProcess(ProcessEntry process) throws IOException, InterruptedException {
+    if (process.role() == ClusterManifest.Role.LEDGER) {
+      servers.restartProcess(process);
+    } else {
+      launcher.processes().startProcess(process.command(), Path.of(process.logFile()));
+      waitUntilHealthy(process);
+    }
+  }
+
+  /**
+   * Runs a home that {@link #setStoppedHomes} has stopped in its own process, and waits for its
+   * HTTP API.
+   */
+  public ProcessEntry startHomeProcess(String agentId, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    ProcessEntry home = launcher.startHome(agentId, jvmOptions);
+    waitUntilHealthy(home);
+    return home;
   }
 
   @Override
   public void requireAllAlive() throws IOException {
     servers.requireAllAlive();
-    processes.requireAllAlive();
+    launcher.processes().requireAllAlive();
   }
 
   /**
@@ -119,7 +132,7 @@ public final class FleetCluster extends ClusterClient {
                     Objects.requireNonNull(fleet.agentIds()).stream()
                         .filter(agentIds::contains)
                         .collect(Collectors.toSet()))));
-    waitUntilConnected();
+    callHosts((fleet, client) -> waitUntilHealthy(fleet));
   }
 
   /**
@@ -131,35 +144,5 @@ public final class FleetCluster extends ClusterClient {
         .stream()
         .flatMapToLong(Arrays::stream)
         .toArray();
-  }
-
-  private void waitUntilConnected() {
-    callHosts((fleet, client) -> waitUntilHealthy(fleet));
-  }
-
-  private static List<String> createCommand(ClusterSpec spec, int shardCount) {
-    long heapMebibytes =
-        (BASE_HEAP_BYTES + HEAP_BYTES_PER_HOME * spec.plans().agents().size() / shardCount) >> 20;
-    int processorCount =
-        Math.max(
-            2, Runtime.getRuntime().availableProcessors() / (shardCount + spec.replicaCount()));
-    List<String> command =
-        JavaCommand.createCommand(
-            FleetMain.class,
-            List.of(
-                "-Xms" + heapMebibytes + "m",
-                "-Xmx" + heapMebibytes + "m",
-                "-XX:ActiveProcessorCount=" + processorCount,
-                "-XX:+UseParallelGC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"));
-    Collections.addAll(
-        command,
-        "serve",
-        "--shard-count=" + shardCount,
-        "--plans=" + spec.plans().path(),
-        "--scale=" + spec.plans().wattsPerUnit());
-    spec.listDates().forEach(date -> command.add("--date=" + date));
-    return command;
   }
 }

@@ -3,7 +3,6 @@ package org.treeplan.testkit.fleet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,16 +74,13 @@ record FleetEnrollment(ApiClient operator, PlanFileOptions planFiles, Path direc
           "agent '" + agent.id() + "' is already enrolled, but not in " + configDirectory);
     }
     EnrollmentToken token = EnrollmentToken.parse(tokenText);
-    try {
-      return new HomeEnrollment(
-              Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1),
-              agent.powerLimitWatts(),
-              TreeSettings.DEFAULT_MIN_MOVERS,
-              Optional.empty())
-          .joinCluster(operator.withToken(token.secret()), token.authority(), configDirectory);
-    } catch (GeneralSecurityException e) {
-      throw new IOException("cannot create the keys in " + configDirectory, e);
-    }
+
+    return new HomeEnrollment(
+            Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1),
+            agent.powerLimitWatts(),
+            TreeSettings.DEFAULT_MIN_MOVERS,
+            Optional.empty())
+        .joinCluster(operator.withToken(token.secret()), token.authority(), configDirectory);
   }
 
   private Path getConfigDirectory(String agentId) {

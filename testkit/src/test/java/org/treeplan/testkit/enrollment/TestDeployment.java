@@ -15,9 +15,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.treeplan.cli.Main;
@@ -43,14 +43,16 @@ final class TestDeployment implements AutoCloseable {
   private final Path root;
   private final List<String> commandPrefix = new ArrayList<>();
   private final PortBlock ports = PortBlock.reserveAnyBlock();
-  private final Map<String, ProcessGroup> processes = new HashMap<>();
+  private final Map<String, ProcessGroup> processes = new ConcurrentHashMap<>();
+
+  private int heapMebibytes = 256;
 
   TestDeployment(Path root) throws IOException {
     this.root = root;
   }
 
   /** Returns the first of three consecutive free loopback ports. */
-  String allocateAddress() throws IOException {
+  synchronized String allocateAddress() throws IOException {
     while (true) {
       Endpoint first = ports.allocateAddress();
       ports.allocateAddress();
@@ -88,11 +90,18 @@ final class TestDeployment implements AutoCloseable {
         ClockOffset.createCommandPrefix(Duration.between(Instant.now(), now).toSeconds()));
   }
 
+  /** Applies to processes that start later. */
+  void setHeapMebibytes(int mebibytes) {
+    heapMebibytes = mebibytes;
+  }
+
   void startProcess(String subcommand, String name, String... options) throws IOException {
+
     List<String> command =
         JavaCommand.createCliCommand(
             List.of(
-                "-Xmx256m",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=2"));

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.local.PlanDirectory;
@@ -22,12 +23,9 @@ class FleetIT {
   @Test
   void countsEveryHomeAfterHalfOfThemRestart() throws Exception {
     PlanDirectory plans = TestClusters.writeHomes(directory, HOME_COUNT);
+    ClusterSpec spec = TestClusters.createSpec(plans, 0, false, List.of());
     try (ExitCleanup cleanup = new ExitCleanup()) {
-      FleetCluster cluster =
-          FleetCluster.start(
-              directory.resolve("cluster"),
-              TestClusters.createSpec(plans, 0, false, List.of()),
-              cleanup);
+      FleetCluster cluster = FleetCluster.start(directory.resolve("cluster"), spec, 0, cleanup);
       cluster.setStoppedHomes(
           plans.agents().stream()
               .map(HostSpec.Agent::id)
@@ -36,7 +34,7 @@ class FleetIT {
       assertThat(cluster.fetchTransferredBytes()).hasSize(HOME_COUNT / 2);
       cluster.setStoppedHomes(Set.of());
 
-      LocalRun run = TestRuns.openRun(cluster, cluster.getServers().getSpec());
+      LocalRun run = TestRuns.openRun(cluster, spec);
       TestRuns.assertAllHomesCounted(run, plans);
     }
   }

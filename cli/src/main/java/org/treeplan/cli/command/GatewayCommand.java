@@ -1,0 +1,19 @@
+package org.treeplan.cli.command;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.treeplan.node.process.GatewayProcess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "gateway",
+    description = "Run a standalone gateway in the foreground. It stores no data.")
+public final class GatewayCommand implements Callable<Integer> {
+  @Mixin private ProcessOptions options = new ProcessOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    return ProcessOptions.serveUntilStopped(GatewayProcess.start(options.toSettings()));
+  }
+}

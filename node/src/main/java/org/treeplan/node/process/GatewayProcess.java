@@ -1,0 +1,126 @@
+package org.treeplan.node.process;
+
+import io.javalin.config.RoutesConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.GatewayConfig;
+import org.treeplan.node.fault.FaultRoutes;
+import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.http.HttpApi;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.node.transport.GatewayDirectory;
+import org.treeplan.node.transport.Transport;
+import org.treeplan.node.transport.TransportSettings;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.gateway.StandaloneGateway;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.schema.Codec;
+
+/**
+ * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores
+ * nothing.
+ */
+public final class GatewayProcess implements HttpApi {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayProcess.class);
+
+  private final EventLoopScheduler scheduler = new EventLoopScheduler();
+  private final LinkFaultInjector linkFaults = new LinkFaultInjector();
+  private final DropCounter drops = new DropCounter();
+  private final GatewayConfig config;
+  private final Credentials credentials;
+  private final Transport<Message> transport;
+  private final StandaloneGateway node;
+
+  private GatewayProcess(NodeProcess process, Path configDirectory) throws IOException {
+    process.addService(scheduler);
+    config = GatewayConfig.read(configDirectory);
+    credentials = Credentials.readForPeer(configDirectory, Peers.getGatewayPeer(config.number()));
+    GatewayDirectory directory = new GatewayDirectory(config.cluster(), this::fetchHosts);
+    transport =
+        process.addService(
+            new Transport<>(
+                Codec.of(Message.class),
+                credentials,
+                scheduler,
+                directory,
+                TransportSettings.createForGateway(),
+                linkFaults));
+    node =
+        new StandaloneGateway(
+            credentials.getPeer(),
+            scheduler,
+            transport,
+            drops,
+            new SecureRandom(),
+            () -> {
+              directory.invalidateKeys();
+              transport.reauthorizePeers();
+            });
+  }
+
+  /** Returns once the HTTP routes are served. Health is 503 until the ledger's leader answers. */
+  public static NodeProcess start(ProcessSettings settings) throws IOException {
+    return NodeProcess.start(
+        process ->
+            new GatewayProcess(process, settings.configDirectory())
+                .startServices(process, settings));
+  }
+
+  @Override
+  public void registerRoutes(RoutesConfig routes) {}
+
+  @Override
+  public String getOpenApiResource() {
+    return "/org/treeplan/node/process/gateway-openapi.yaml";
+  }
+
+  @Override
+  public CompletableFuture<?> checkHealth() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (!node.hasLeader()) {
+            throw new RefusedException(
+                RefusedException.Reason.UNAVAILABLE,
+                "the ledger's leader is unreachable, or this gateway has been removed");
+          }
+          return Map.of("status", "ok");
+        },
+        scheduler);
+  }
+
+  @Override
+  public void registerMetrics(MeterRegistry registry) {}
+
+  private void startServices(NodeProcess process, ProcessSettings settings) throws IOException {
+    transport.setDisconnectListener(node::onDisconnected);
+    transport.start(node::receive);
+    transport.listen(settings.getTransportBindAddress(config.transportAddress()));
+    node.start();
+    process.startHttpServer(
+        settings.getApiBindAddress(config.apiAddress()),
+        credentials,
+        this,
+        transport,
+        drops,
+        routes -> {
+          if (settings.enablesFaultInjection()) {
+            new FaultRoutes(routes, config.apiToken()).registerLinkRoute(linkFaults);
+          }
+        });
+    LOG.info("Gateway {} accepts hosts at {}", config.name(), config.transportAddress());
+  }
+
+  private CompletableFuture<Reply.Hosts> fetchHosts(int[] hosts) {
+    return node.fetchHosts(hosts);
+  }
+}

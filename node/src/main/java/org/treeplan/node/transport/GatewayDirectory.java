@@ -1,0 +1,97 @@
+package org.treeplan.node.transport;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.HostRecord;
+
+/**
+ * The directory of a standalone gateway. It caches nothing: each lookup is answered by a ledger
+ * query that is sent after it, and simultaneous lookups share one.
+ */
+public final class GatewayDirectory extends ClusterDirectory {
+  private record Lookup(
+      int host, String keyFingerprint, CompletableFuture<Optional<PeerKind>> result) {}
+
+  private final Function<int[], CompletableFuture<Reply.Hosts>> ledger;
+  private final Queue<Lookup> waitingLookups = new ArrayDeque<>();
+  private boolean isQuerying;
+  private long keyVersion;
+
+  /** {@code ledger} returns the records of the given hosts, and completes on the event loop. */
+  public GatewayDirectory(
+      ClusterConfig cluster, Function<int[], CompletableFuture<Reply.Hosts>> ledger) {
+    super(cluster);
+    this.ledger = ledger;
+  }
+
+  /** Marks all earlier authorizations as stale. */
+  public void invalidateKeys() {
+    keyVersion++;
+  }
+
+  @Override
+  public long getKeyVersion() {
+    return keyVersion;
+  }
+
+  @Override
+  CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
+    Lookup lookup = new Lookup(peer, keyFingerprint, new CompletableFuture<>());
+    waitingLookups.add(lookup);
+    startQueryIfIdle();
+    return lookup.result();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes of the query are handled.
+  private void startQueryIfIdle() {
+    if (isQuerying || waitingLookups.isEmpty()) {
+      return;
+    }
+    isQuerying = true;
+    List<Lookup> batch = takeLookups(Query.MAX_LOOKUP_COUNT);
+    ledger
+        .apply(batch.stream().mapToInt(Lookup::host).toArray())
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure == null) {
+                completeLookups(batch, reply);
+              } else {
+                // Failing the waiting lookups too bounds the queue while the ledger is unreachable.
+                Stream.concat(batch.stream(), takeLookups(Integer.MAX_VALUE).stream())
+                    .forEach(lookup -> lookup.result().completeExceptionally(failure));
+              }
+              isQuerying = false;
+              startQueryIfIdle();
+            });
+  }
+
+  private List<Lookup> takeLookups(int maxCount) {
+    return Stream.generate(waitingLookups::remove)
+        .limit(Math.min(maxCount, waitingLookups.size()))
+        .toList();
+  }
+
+  private static void completeLookups(List<Lookup> batch, Reply.Hosts reply) {
+    Map<Integer, HostRecord> hostsByNumber = new HashMap<>();
+    reply.hosts().forEach(host -> hostsByNumber.put(host.number(), host));
+    for (Lookup lookup : batch) {
+      lookup
+          .result()
+          .complete(
+              authorizeHost(
+                  Optional.ofNullable(hostsByNumber.get(lookup.host())),
+                  lookup.keyFingerprint(),
+                  reply.firstEnrolledHost()));
+    }
+  }
+}

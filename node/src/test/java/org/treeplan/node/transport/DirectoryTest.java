@@ -1,0 +1,81 @@
+package org.treeplan.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.Endpoint;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.GatewayRecord;
+import org.treeplan.protocol.registry.HostRecord;
+import org.treeplan.protocol.runtime.RefusedException;
+
+class DirectoryTest {
+  private static final Endpoint ADDRESS = Endpoint.createLoopback(7400);
+  private static final ClusterConfig CLUSTER =
+      new ClusterConfig(
+          List.of(new ClusterConfig.Replica(ADDRESS, ADDRESS, ADDRESS)), ZoneOffset.UTC, 900);
+
+  private final List<CompletableFuture<Reply.Hosts>> queries = new ArrayList<>();
+  private final GatewayDirectory gateway =
+      new GatewayDirectory(
+          CLUSTER,
+          hosts -> {
+            queries.add(new CompletableFuture<>());
+            return queries.get(queries.size() - 1);
+          });
+
+  @Test
+  void aGatewayAnswersALookupOnlyFromALaterQuery() {
+    var beforeRotation = gateway.authorizePeer(5, "old");
+    var afterRotation = gateway.authorizePeer(5, "old");
+    var newKey = gateway.authorizePeer(5, "new");
+
+    queries.get(0).complete(createReply("old"));
+    queries.get(1).complete(createReply("new"));
+
+    assertThat(queries).hasSize(2);
+    assertThat(beforeRotation).isCompletedWithValue(Optional.of(PeerKind.HOME));
+    assertThat(afterRotation).isCompletedWithValue(Optional.empty());
+    assertThat(newKey).isCompletedWithValue(Optional.of(PeerKind.HOME));
+  }
+
+  @Test
+  void aGatewayAuthorizesNoHostWithoutTheLedger() {
+    var lookups = List.of(gateway.authorizePeer(5, "key"), gateway.authorizePeer(6, "key"));
+    queries
+        .get(0)
+        .completeExceptionally(
+            new RefusedException(RefusedException.Reason.UNAVAILABLE, "no quorum"));
+    assertThat(lookups).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void aHostReplacesADamagedGatewayListAndChecksItsKeys(@TempDir Path directory)
+      throws IOException {
+    Files.writeString(directory.resolve("gateways.json"), "{\"version\": 1, \"gatew");
+    HostDirectory host = new HostDirectory(CLUSTER, directory);
+    assertThat(host.getGateways()).containsExactly(-1);
+    host.replaceGateways(List.of(new GatewayRecord(1, "north", ADDRESS.toString(), "key")));
+
+    HostDirectory restarted = new HostDirectory(CLUSTER, directory);
+    assertThat(restarted.getGateways()).containsExactly(-1, -1002);
+    assertThat(restarted.authorizePeer(-1002, "key").join()).isPresent();
+    assertThat(restarted.authorizePeer(-1002, "other").join()).isEmpty();
+    assertThat(restarted.authorizePeer(-1001, "key").join()).isEmpty();
+  }
+
+  private static Reply.Hosts createReply(String keyFingerprint) {
+    return new Reply.Hosts(
+        List.of(new HostRecord(5, "home", Optional.empty(), Optional.of(keyFingerprint))), 0);
+  }
+}

@@ -1,0 +1,16 @@
+package org.treeplan.protocol.registry;
+
+import java.util.List;
+
+/**
+ * A standalone gateway. Numbers count from 0 and are never reused.
+ *
+ * @param address {@code host:port} at which hosts connect
+ * @param keyFingerprint identifies its only TLS key
+ */
+public record GatewayRecord(int number, String name, String address, String keyFingerprint) {
+  /** Returns a hash by which a host detects that its copy of {@code gateways} is out of date. */
+  public static int computeListHash(List<GatewayRecord> gateways) {
+    return gateways.stream().mapToInt(gateway -> gateway.keyFingerprint.hashCode()).sum();
+  }
+}

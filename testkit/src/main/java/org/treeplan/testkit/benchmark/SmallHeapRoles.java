@@ -1,0 +1,102 @@
+package org.treeplan.testkit.benchmark;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.testkit.fleet.FleetCluster;
+
+/**
+ * Runs the root and the collectors below it as separate {@code treeplan host} processes with a heap
+ * of 64 MB. The root gets its role as the only connected home. One home stays stopped until the
+ * collectors have moved, so that the run waits.
+ */
+final class SmallHeapRoles implements FaultSchedule {
+  private static final List<String> JVM_OPTIONS =
+      List.of("-Xmx64m", "-XX:ActiveProcessorCount=1", "-XX:+ExitOnOutOfMemoryError");
+  private static final long ROLL_CALL_MILLIS = 10_000;
+
+  private final FleetCluster cluster;
+  private final List<String> agentIds;
+  private final String rootId;
+  private final Map<String, ProcessEntry> processesById = new HashMap<>();
+  private final IntSummaryStatistics collectorCounts = new IntSummaryStatistics();
+  private final Map<String, Double> figures = new TreeMap<>();
+
+  SmallHeapRoles(FleetCluster cluster, List<String> agentIds) {
+    this.cluster = cluster;
+    this.agentIds = agentIds;
+    rootId = agentIds.get(0);
+  }
+
+  @Override
+  public void injectInitialFaults() throws IOException, InterruptedException {
+    cluster.setStoppedHomes(Set.copyOf(agentIds));
+    processesById.put(rootId, cluster.startHomeProcess(rootId, JVM_OPTIONS));
+  }
+
+  @Override
+  public void injectJoiningFaults(RunView status) throws IOException, InterruptedException {
+    if (status.tree().rootAgentId() == null || processesById.size() > 1) {
+      return;
+    }
+    Set<String> stoppedIds = new HashSet<>(agentIds.subList(0, 2));
+    cluster.setStoppedHomes(stoppedIds);
+    Thread.sleep(ROLL_CALL_MILLIS);
+    List<String> collectorIds =
+        new RunClient(cluster.getLedgerClient())
+            .getRun(status.id()).tree().rootChildAgentIds().stream()
+                .filter(stoppedIds::add)
+                .toList();
+    cluster.setStoppedHomes(stoppedIds);
+    for (String id : collectorIds) {
+      processesById.put(id, cluster.startHomeProcess(id, JVM_OPTIONS));
+    }
+    cluster.setStoppedHomes(processesById.keySet());
+  }
+
+  @Override
+  public void injectDueFaults(RunView status) {
+    if (!rootId.equals(status.tree().rootAgentId())) {
+      throw new IllegalStateException(
+          "the root is agent " + status.tree().rootAgentId() + ", expected " + rootId);
+    }
+    collectorCounts.accept(
+        (int)
+            status.tree().rootChildAgentIds().stream().filter(processesById::containsKey).count());
+  }
+
+  @Override
+  public void clearFaults() throws IOException {
+    cluster.requireAllAlive();
+    figures.put("mean_64_mb_collectors", collectorCounts.getAverage());
+    for (var entry : processesById.entrySet()) {
+      figures.merge(
+          entry.getKey().equals(rootId) ? "root_resident_mb" : "collector_resident_mb",
+          readPeakResidentMegabytes(entry.getValue().pid()),
+          Math::max);
+      cluster.killProcess(entry.getValue());
+    }
+    cluster.setStoppedHomes(Set.of());
+  }
+
+  Map<String, Double> getFigures() {
+    return figures;
+  }
+
+  private static double readPeakResidentMegabytes(long pid) throws IOException {
+    return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+        .filter(line -> line.startsWith("VmHWM:"))
+        .mapToDouble(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024 / 1e6)
+        .sum();
+  }
+}
