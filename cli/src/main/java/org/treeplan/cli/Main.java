@@ -23,6 +23,7 @@ import org.treeplan.cli.command.GatewayCommand;
 import org.treeplan.cli.command.GenerateCommand;
 import org.treeplan.cli.command.HomesCommand;
 import org.treeplan.cli.command.HostCommand;
+import org.treeplan.cli.command.InputsCommand;
 import org.treeplan.cli.command.LedgerCommand;
 import org.treeplan.cli.command.RestoreCommand;
 import org.treeplan.cli.command.RunCommand;
@@ -63,6 +64,7 @@ public final class Main {
           ClusterCommand.class,
           RunCommand.class,
           ScheduleCommand.class,
+          InputsCommand.class,
           StatusCommand.class,
           HomesCommand.class,
           ExportCommand.class,

@@ -17,7 +17,7 @@ final class CostOptions {
       names = "--cost",
       paramLabel = "NAME",
       description =
-          "Global cost to minimize: peak (default), variance, target, price, rss, rss-unit-length, rss-min-max, rmse or xcorr.")
+          "Global cost to minimize: peak, variance, target, price, rss, rss-unit-length, rss-min-max, rmse or xcorr (default: price with --prices, target with --target, else peak).")
   private @Nullable String cost;
 
   @Mixin private CurveOptions curveOptions = new CurveOptions();
@@ -35,12 +35,15 @@ final class CostOptions {
           "W, kW or MW: the unit of the target, the limits and the weighted cost (default: that of the plan files, if any).")
   private @Nullable String unit;
 
+  static Optional<SeriesUnit> parseUnit(@Nullable String symbol) {
+    return Optional.ofNullable(symbol)
+        .map(text -> new SeriesUnit(PowerUnit.parse(text).getWatts(), false));
+  }
+
   void applyTo(
       RunOptions options, @Nullable Double planUnitWatts, Function<Curve, double[]> alignCurve)
       throws IOException {
-    Optional<SeriesUnit> requestedUnit =
-        Optional.ofNullable(unit)
-            .map(symbol -> new SeriesUnit(PowerUnit.parse(symbol).getWatts(), false));
+    Optional<SeriesUnit> requestedUnit = parseUnit(unit);
     Optional<SeriesUnit> planUnit =
         Optional.ofNullable(planUnitWatts).map(watts -> new SeriesUnit(watts, false));
     options.cost = cost;

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Objective;
-import org.treeplan.node.ledgerapi.RunOptions;
+import org.treeplan.node.ledgerapi.DailyInputs;
 import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
@@ -73,7 +73,7 @@ final class CurveOptions {
 
   /** The units are those of {@link Curve#parseWatts}; {@code alignCurve} yields a run's slots. */
   void applyTo(
-      RunOptions options,
+      DailyInputs options,
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
       Function<Curve, double[]> alignCurve)

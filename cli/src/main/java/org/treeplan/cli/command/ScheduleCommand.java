@@ -3,9 +3,11 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
+import org.treeplan.cli.client.RunClient;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.RunOptions;
@@ -46,7 +48,19 @@ public final class ScheduleCommand {
     DailySchedule.View calendar = sendRequest(client.createClient(), "GET", null);
     DeliveryDay tomorrow = calendar.createDay(LocalDate.now(calendar.timeZone()).plusDays(1));
     settings.applyTo(options, null, curve -> curve.alignToWallClock(tomorrow));
-    printResponse(client, "PUT", new DailySchedule(openAt, startAt, cutoff, options));
+    DailySchedule.Occurrence next =
+        Objects.requireNonNull(
+            printResponse(client, "PUT", new DailySchedule(openAt, startAt, cutoff, options))
+                .nextRun());
+    new RunClient(client.createClient())
+        .listRuns(next.date()).stream()
+            .filter(run -> run.startedAt() != null)
+            .findFirst()
+            .ifPresent(
+                run ->
+                    new StatusPrinter(spec.commandLine().getOut())
+                        .printRow(
+                            "Note", "run " + run.id() + " has started and keeps its settings"));
   }
 
   @Command(name = "show", description = "Print the schedule and its next run.")
@@ -64,9 +78,11 @@ public final class ScheduleCommand {
     return api.sendJson(method, "/v1/schedule", body, DailySchedule.View.class);
   }
 
-  private void printResponse(ClientOptions client, String method, @Nullable DailySchedule body)
+  private DailySchedule.View printResponse(
+      ClientOptions client, String method, @Nullable DailySchedule body)
       throws IOException, InterruptedException {
-    new StatusPrinter(spec.commandLine().getOut())
-        .printSchedule(sendRequest(client.createClient(), method, body));
+    DailySchedule.View view = sendRequest(client.createClient(), method, body);
+    new StatusPrinter(spec.commandLine().getOut()).printSchedule(view);
+    return view;
   }
 }

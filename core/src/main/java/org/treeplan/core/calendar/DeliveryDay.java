@@ -36,6 +36,11 @@ public record DeliveryDay(LocalDate date, ZoneId timeZone, int slotSeconds) {
     return computeDaySeconds(date, timeZone) != Duration.ofDays(1).toSeconds();
   }
 
+  /** Returns the slot count of a 24-hour day. */
+  public int getWallClockSlotCount() {
+    return (int) (Duration.ofDays(1).toSeconds() / slotSeconds);
+  }
+
   /** Returns the slot of a 24-hour day that has the same local time as {@code slot}. */
   public int getWallClockSlot(int slot) {
     Instant start = getStart().plusSeconds((long) slot * slotSeconds);

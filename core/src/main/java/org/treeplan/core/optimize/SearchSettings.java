@@ -47,11 +47,13 @@ public record SearchSettings(
   }
 
   public SearchSettings withAgentCount(int agentCount) {
-    Weights old = objective.weights();
-    return new SearchSettings(
-        objective.withWeights(new Weights(old.alpha(), old.beta(), old.unitWatts(), agentCount)),
-        maxIterations,
-        comfortPhase,
-        method);
+    Weights weights = objective.weights();
+    return withObjective(
+        objective.withWeights(
+            new Weights(weights.alpha(), weights.beta(), weights.unitWatts(), agentCount)));
+  }
+
+  public SearchSettings withObjective(Objective newObjective) {
+    return new SearchSettings(newObjective, maxIterations, comfortPhase, method);
   }
 }

@@ -60,7 +60,7 @@ public record DailySchedule(
         : createOccurrence(today.plusDays(1), timeZone);
   }
 
-  private Occurrence createOccurrence(LocalDate runDay, ZoneId timeZone) {
+  Occurrence createOccurrence(LocalDate runDay, ZoneId timeZone) {
     Function<LocalTime, ZonedDateTime> resolveTime = time -> runDay.atTime(time).atZone(timeZone);
     ZonedDateTime end = resolveTime.apply(cutoff);
     ZonedDateTime start =

@@ -21,7 +21,7 @@ record LedgerMetrics(MeterRegistry registry, Ledger ledger, RunScheduler schedul
     addGauge(
         "schedule.overdue",
         "1 if the scheduled run should be open but is not",
-        () -> scheduler.findDueRequest(state).isPresent() ? 1 : 0);
+        () -> scheduler.isOverdue(state) ? 1 : 0);
     addRunGauge("final", "1 if it is final", run -> run.isFinal() ? 1 : 0);
     addRunGauge("cutoff.timestamp.seconds", "cutoff", run -> run.cutoff().toEpochSecond());
     addRunGauge("round", "latest committed round", RunView::latestRound);

@@ -3,36 +3,17 @@ package org.treeplan.node.ledgerapi;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.core.cost.Limits;
-import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** The optional settings of a run, as JSON. A null field takes its default. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public class RunOptions {
-  public @Nullable String cost;
-
-  @JsonSetter(contentNulls = Nulls.FAIL)
-  public long @Nullable [] targetWatts;
-
-  @JsonSetter(contentNulls = Nulls.FAIL)
-  public double @Nullable [] prices;
-
+public class RunOptions extends DailyInputs {
   public @Nullable Double alpha;
   public @Nullable Double beta;
   public @Nullable Double costUnitWatts;
-
-  @JsonSetter(contentNulls = Nulls.FAIL)
-  public long @Nullable [] lowerLimitWatts;
-
-  @JsonSetter(contentNulls = Nulls.FAIL)
-  public long @Nullable [] upperLimitWatts;
 
   public @Nullable Boolean classic;
   public @Nullable Boolean reshuffle;
@@ -73,7 +54,7 @@ public class RunOptions {
   }
 
   public SearchSettings createSearchSettings() {
-    SearchSettings defaults = SearchSettings.create(createObjective());
+    SearchSettings defaults = SearchSettings.create(createObjective(createWeights()));
     return new SearchSettings(
         defaults.objective(),
         requireNonNullElse(maxIterations, defaults.maxIterations()),
@@ -81,33 +62,12 @@ public class RunOptions {
         selectMethod());
   }
 
-  private Objective createObjective() {
-    String name = requireNonNullElse(cost, "peak");
-    if (name.equals("price") ? targetWatts != null : prices != null) {
-      throw new IllegalArgumentException(
-          "cost \"" + name + "\" takes no " + (name.equals("price") ? "target" : "prices"));
-    }
-    long[] absent = new long[0];
-    return new Objective(
-        name,
-        prices == null
-            ? requireNonNullElse(targetWatts, absent)
-            : Arrays.stream(prices).mapToLong(RunOptions::convertPrice).toArray(),
-        new Weights(
-            requireNonNullElse(alpha, 0.0),
-            requireNonNullElse(beta, 0.0),
-            requireNonNullElse(costUnitWatts, Weights.NONE.unitWatts()),
-            Weights.NONE.agentCount()),
-        new Limits(
-            requireNonNullElse(lowerLimitWatts, absent),
-            requireNonNullElse(upperLimitWatts, absent)));
-  }
-
-  private static long convertPrice(double price) {
-    if (!Double.isFinite(price)) {
-      throw new IllegalArgumentException("prices contains " + price + ", expected finite numbers");
-    }
-    return Math.round(price * Objective.PRICE_SCALE);
+  private Weights createWeights() {
+    return new Weights(
+        requireNonNullElse(alpha, 0.0),
+        requireNonNullElse(beta, 0.0),
+        requireNonNullElse(costUnitWatts, Weights.NONE.unitWatts()),
+        Weights.NONE.agentCount());
   }
 
   private SearchSettings.Method selectMethod() {

@@ -3,14 +3,22 @@ package org.treeplan.node.ledgerapi;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
@@ -39,46 +47,83 @@ final class RunRequests {
   /** Throws an {@code INVALID} refusal that names the field of {@code body} that is wrong. */
   static RunRequest createRequest(
       OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
+    return refuseInvalid(() -> convertBody(body, nonce, cluster, now));
+  }
+
+  /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
+  static Optional<RunRequest> reviseRequest(RunRequest request, DailyInputs change, Instant now) {
+    Objective previous = request.search().objective();
+    DailyInputs inputs = DailyInputs.of(previous);
+    inputs.applyOverrides(change);
+    Objective objective = inputs.createObjective(previous.weights());
+    if (Json.format(DailyInputs.of(objective)).equals(Json.format(DailyInputs.of(previous)))) {
+      return Optional.empty();
+    }
+    Instant joinDeadline = computeJoinDeadline(now, Instant.ofEpochMilli(request.cutoffMillis()));
+    return Optional.of(
+        request.withSearch(
+            request.search().withObjective(objective),
+            Math.max(request.startAtMillis(), joinDeadline.toEpochMilli())));
+  }
+
+  /** Returns the run that the request with {@code nonce} has opened. */
+  static Optional<RunStatus> findRun(LedgerState state, long nonce) {
+    return state.listRuns().stream()
+        .filter(run -> run.request().nonce() == nonce && run.phase() != RunPhase.ABANDONED)
+        .findAny();
+  }
+
+  static DeliveryDay createDay(LocalDate date, ClusterConfig cluster) {
+    return refuseInvalid(() -> new DeliveryDay(date, cluster.timeZone(), cluster.slotSeconds()));
+  }
+
+  /**
+   * Converts an {@link IllegalArgumentException} of {@code action} to an {@code INVALID} refusal.
+   */
+  static <T> T refuseInvalid(Supplier<T> action) {
     try {
-      if (body.date == null || body.cutoff == null) {
-        throw new IllegalArgumentException(
-            (body.date == null ? "date" : "cutoff") + ": required field is missing");
-      }
-      if (body.date.getYear() < 1970 || body.date.getYear() > 9999) {
-        throw new IllegalArgumentException(
-            "date is " + body.date + ", expected a year from 1970 to 9999");
-      }
-      Instant cutoff = body.cutoff.toInstant();
-      if (cutoff.isBefore(Instant.EPOCH) || cutoff.isAfter(now.plus(MAX_RUN_DURATION))) {
-        throw new IllegalArgumentException(
-            "cutoff is "
-                + body.cutoff
-                + ", expected an instant in the next "
-                + MAX_RUN_DURATION.toDays()
-                + " days");
-      }
-      DeliveryDay day = new DeliveryDay(body.date, cluster.timeZone(), cluster.slotSeconds());
-      int slotCount = Objects.requireNonNullElse(body.slotCount, day.getSlotCount());
-      boolean followsCalendar = slotCount == day.getSlotCount();
-      SearchSettings search = body.createSearchSettings();
-      search.objective().validate(slotCount);
-      return new RunRequest(
-          nonce,
-          body.date.toString(),
-          cluster.timeZone().getId(),
-          day.getStart().toEpochMilli(),
-          followsCalendar ? day.slotSeconds() : SECONDS_PER_DAY / slotCount,
-          followsCalendar
-              ? StandardProfile.createShape(day)
-              : StandardProfile.createShape(slotCount),
-          selectStartAt(body, now, cutoff).toEpochMilli(),
-          cutoff.toEpochMilli(),
-          body.finalize == OpenRunBody.Finalization.CONVERGED,
-          body.createTreeSettings(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
-          search);
+      return action.get();
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.INVALID, String.valueOf(e.getMessage()));
     }
+  }
+
+  private static RunRequest convertBody(
+      OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
+    if (body.date == null || body.cutoff == null) {
+      throw new IllegalArgumentException(
+          (body.date == null ? "date" : "cutoff") + ": required field is missing");
+    }
+    if (body.date.getYear() < 1970 || body.date.getYear() > 9999) {
+      throw new IllegalArgumentException(
+          "date is " + body.date + ", expected a year from 1970 to 9999");
+    }
+    Instant cutoff = body.cutoff.toInstant();
+    if (cutoff.isBefore(Instant.EPOCH) || cutoff.isAfter(now.plus(MAX_RUN_DURATION))) {
+      throw new IllegalArgumentException(
+          "cutoff is "
+              + body.cutoff
+              + ", expected an instant in the next "
+              + MAX_RUN_DURATION.toDays()
+              + " days");
+    }
+    DeliveryDay day = createDay(body.date, cluster);
+    int slotCount = Objects.requireNonNullElse(body.slotCount, day.getSlotCount());
+    boolean followsCalendar = slotCount == day.getSlotCount();
+    SearchSettings search = body.createSearchSettings();
+    search.objective().validate(slotCount);
+    return new RunRequest(
+        nonce,
+        body.date.toString(),
+        cluster.timeZone().getId(),
+        day.getStart().toEpochMilli(),
+        followsCalendar ? day.slotSeconds() : SECONDS_PER_DAY / slotCount,
+        followsCalendar ? StandardProfile.createShape(day) : StandardProfile.createShape(slotCount),
+        selectStartAt(body, now, cutoff).toEpochMilli(),
+        cutoff.toEpochMilli(),
+        body.finalize == OpenRunBody.Finalization.CONVERGED,
+        body.createTreeSettings(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
+        search);
   }
 
   private static Instant selectStartAt(OpenRunBody body, Instant now, Instant cutoff) {

@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.time.InstantSource;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -17,10 +18,10 @@ import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -57,10 +58,31 @@ final class RunRoutes {
     OpenRunBody body = Requests.readJson(context, OpenRunBody.class);
     // A key that is reused with another body must not return the first body's run.
     long nonce = RunRequests.deriveNonce(key + Json.format(body));
-    return ledger
-        .execute(
-            new Command.OpenRun(RunRequests.createRequest(body, nonce, cluster, clock.instant())))
-        .thenApply(reply -> new OpenRunBody.Opened(((Reply.Opened) reply).id()));
+    return StoredSettings.commitUpdate(
+            ledger,
+            state ->
+                new Command.Reconfigure(
+                    state.getRevision(),
+                    List.of(),
+                    RunRequests.findRun(state, nonce).isPresent()
+                        ? List.of()
+                        : List.of(createRequest(state, body, nonce))))
+        .thenCompose(
+            done ->
+                ledger.read(
+                    state ->
+                        new OpenRunBody.Opened(
+                            RunRequests.findRun(state, nonce).orElseThrow().id())));
+  }
+
+  /** The fields of {@code body} override the inputs that are stored for its date. */
+  private RunRequest createRequest(LedgerState state, OpenRunBody body, long nonce) {
+    DailyInputs inputs =
+        body.date == null ? new DailyInputs() : StoredSettings.getInputs(state, body.date);
+    inputs.applyOverrides(body);
+    OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
+    completed.applyOverrides(inputs);
+    return RunRequests.createRequest(completed, nonce, cluster, clock.instant());
   }
 
   private void listRuns(Context context) {

@@ -83,7 +83,7 @@ public final class Curve {
     if (hasDates()) {
       List<LocalDate> dates = listDates(day);
       throw InputErrors.createError(
-          "the rows are dated %s to %s, expected a file without dates, which applies to every day"
+          "the rows are dated %s to %s, expected a file without dates, which applies to every day; 'treeplan inputs set' takes a dated file"
               .formatted(dates.get(0), dates.get(dates.size() - 1)));
     }
     if (!isLocalTime(day)) {

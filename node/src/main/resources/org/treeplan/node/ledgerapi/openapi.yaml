@@ -169,6 +169,31 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Schedule"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/inputs/{date}:
+    parameters:
+      - {name: date, in: path, required: true, schema: {type: string, format: date}}
+    get:
+      operationId: getInputs
+      summary: Get the prices, target and limits of one delivery day
+      responses:
+        "200": {$ref: "#/components/responses/Inputs"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: setInputs
+      summary: Set the given inputs and keep the others (operator only)
+      description: Also applies to the date's open run. Responds 409 once that run has started.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Inputs"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: clearInputs
+      summary: Return the date to the schedule's settings (operator only)
+      responses:
+        "200": {$ref: "#/components/responses/Inputs"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/replicas:
     get:
       operationId: listReplicas
@@ -513,7 +538,19 @@ components:
                   open_at: {type: string, format: date-time}
                   start_at: {type: string, format: date-time}
                   cutoff: {type: string, format: date-time}
+    Inputs:
+      description: The inputs that are set for the date.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}
   schemas:
+    Inputs:
+      type: object
+      description: Each array has one value per slot of the date.
+      properties:
+        cost: {type: string, description: "By default, the cost that the prices or the target imply."}
+        target_watts: {$ref: "#/components/schemas/Watts"}
+        prices: {type: array, items: {type: number}}
+        lower_limit_watts: {$ref: "#/components/schemas/Watts"}
+        upper_limit_watts: {$ref: "#/components/schemas/Watts"}
     Invitation:
       type: object
       properties:
@@ -526,7 +563,7 @@ components:
       properties:
         cost:
           type: string
-          default: peak
+          description: By default price with prices, target with target_watts, and otherwise peak.
           examples: [peak, variance, target, price, rss, rss-unit-length, rss-min-max, rmse, xcorr]
         target_watts: {$ref: "#/components/schemas/Watts", description: "For target, rss, rmse and xcorr."}
         prices: {type: array, items: {type: number}, description: "For price: one per slot."}
@@ -570,7 +607,7 @@ components:
         finalize: {enum: [cutoff, converged], default: cutoff}
     Schedule:
       type: object
-      description: Ascending local times on the day before each delivery day.
+      description: Ascending local times on the day before each delivery day. Curves span 24 wall-clock hours.
       required: [open_at, start_at, cutoff]
       properties:
         open_at: {type: string, examples: ["12:00"]}

@@ -10,7 +10,9 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
@@ -50,6 +52,10 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
           900);
 
   volatile boolean hasQuorum = true;
+
+  /** Runs once, between the creation of a command and its entry in the log. */
+  final AtomicReference<Runnable> beforeNextAppend = new AtomicReference<>(() -> {});
+
   TestServer server;
   private volatile Instant now = Instant.parse("2027-01-11T09:00:00+01:00");
   private Ledger ledger;
@@ -89,6 +95,10 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   JsonNode getJson(String path) {
     return TestServer.readSuccess(server.sendRequest("GET", path, READER_TOKEN, ""));
+  }
+
+  Objective getObjective(String runId) {
+    return ledger.getLocalState().getRun(runId).request().search().objective();
   }
 
   List<String> listRunIds(String query) {
@@ -139,6 +149,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   @Override
   public CompletableFuture<byte[]> append(byte[] command) {
+    beforeNextAppend.getAndSet(() -> {}).run();
     return awaitReadBarrier()
         .thenApply(unused -> ledger.getLocalState().apply(command, now.toEpochMilli()));
   }

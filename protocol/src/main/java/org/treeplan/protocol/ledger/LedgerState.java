@@ -3,6 +3,7 @@ package org.treeplan.protocol.ledger;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ import org.treeplan.protocol.topology.RosterIndex;
  * Ledger#read} makes them linearizable.
  */
 public final class LedgerState implements ReplicatedLog.StateMachine {
+
+  private static final String REVISION_KEY = "revision.v1";
 
   private final Map<String, String> settings = new TreeMap<>();
 
@@ -115,9 +118,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     snapshot.runs().forEach(runs::add);
   }
 
-  /** Returns all runs, oldest first. */
+  /** Returns the newest run of each id, oldest first. */
   public synchronized List<RunStatus> listRuns() {
-    return runs.getAll().stream().map(this::getStatus).toList();
+    Map<String, RunRecord> runsById = new HashMap<>();
+    runs.getAll().forEach(run -> runsById.put(run.getSpec().id(), run));
+    return runsById.values().stream()
+        .map(this::getStatus)
+        .sorted(Comparator.comparingInt(RunStatus::number))
+        .toList();
   }
 
   /** Returns a run, or throws {@link RefusedException}. */
@@ -216,6 +224,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return Optional.ofNullable(settings.get(key));
   }
 
+  public synchronized List<String> listSettingKeys() {
+    return List.copyOf(settings.keySet());
+  }
+
+  /** Returns the number of applied {@link Command.Reconfigure} commands. */
+  public synchronized long getRevision() {
+    return Long.parseLong(settings.getOrDefault(REVISION_KEY, "0"));
+  }
+
   synchronized <T> T readRuns(Function<RunCatalog, T> reader) {
     return reader.apply(runs);
   }
@@ -252,8 +269,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       registry.apply(administer.command(), nowMillis);
       revocationCount = registry.getRevocationCount();
     } else if (command instanceof Command.PutSetting setting) {
-      settings.compute(
-          setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
+      putSetting(setting);
+    } else if (command instanceof Command.Reconfigure change) {
+      applyReconfigure(change, nowMillis);
     } else if (command instanceof Command.FinalizeIfDue due) {
       runs.getByKey(due.run()).finalizeIfDue(nowMillis);
     } else if (command instanceof Command.Format3 legacy) {
@@ -277,6 +295,27 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     RunRecord run = runs.openRun(request, registry, validateRoster, nowMillis);
     runs.applyRetention(nowMillis);
     return new Reply.Opened(run.getSpec().id());
+  }
+
+  private void applyReconfigure(Command.Reconfigure change, long nowMillis) {
+    if (change.revision() != getRevision()) {
+      throw new RefusedException(
+          RefusedException.Reason.CONFLICT,
+          "revision is " + change.revision() + ", expected " + getRevision());
+    }
+    runs.replaceRuns(
+        change.requests(),
+        registry,
+        (request, roster) -> validateRoster(request, roster),
+        nowMillis);
+    runs.applyRetention(nowMillis);
+    change.settings().forEach(this::putSetting);
+    settings.put(REVISION_KEY, Long.toString(change.revision() + 1));
+  }
+
+  private void putSetting(Command.PutSetting setting) {
+    settings.compute(
+        setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
   }
 
   private void applyFenced(Command.Fenced command, long nowMillis) {

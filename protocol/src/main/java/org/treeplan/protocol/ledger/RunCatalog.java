@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -105,20 +106,51 @@ final class RunCatalog {
   /** Opens a run over the current roster, or returns the run that this request opened before. */
   RunRecord openRun(
       RunRequest request, Registry registry, Consumer<Roster> validateRoster, long nowMillis) {
-    Optional<RunRecord> existing =
-        findNewest(
-            run ->
-                run.getSpec().request().nonce() == request.nonce()
-                    && run.getPhase() != RunPhase.ABANDONED);
+    Optional<RunRecord> existing = findByNonce(request.nonce());
     if (existing.isPresent()) {
       return existing.get();
     }
     Roster roster = registry.createRoster();
     validateRequest(request, nowMillis);
     validateRoster.accept(roster);
+    return addRun(request, roster, registry, nowMillis);
+  }
+
+  /**
+   * Opens all {@code requests} or none. A run's specification is immutable, so a joining run with
+   * the same nonce is abandoned, and its id passes to a run with a new key.
+   */
+  void replaceRuns(
+      List<RunRequest> requests,
+      Registry registry,
+      BiConsumer<RunRequest, Roster> validateRoster,
+      long nowMillis) {
+    Roster roster = registry.createRoster();
+    for (RunRequest request : requests) {
+      if (findByNonce(request.nonce())
+          .filter(run -> run.getPhase() != RunPhase.JOINING)
+          .isPresent()) {
+        throw new RefusedException(CONFLICT, "the run for " + request.date() + " has started");
+      }
+      validateRequest(request, nowMillis);
+      validateRoster.accept(request, roster);
+    }
+    requests.forEach(request -> addRun(request, roster, registry, nowMillis));
+  }
+
+  private Optional<RunRecord> findByNonce(long nonce) {
+    return findNewest(
+        run -> run.getSpec().request().nonce() == nonce && run.getPhase() != RunPhase.ABANDONED);
+  }
+
+  private RunRecord addRun(RunRequest request, Roster roster, Registry registry, long nowMillis) {
+    Optional<RunRecord> replaced = findByNonce(request.nonce());
+    replaced.ifPresent(RunRecord::abandonRun);
     long earlierCount =
         getAll().stream()
             .filter(run -> run.getSpec().request().date().equals(request.date()))
+            .map(run -> run.getSpec().id())
+            .distinct()
             .count();
     int number = runsByKey.size() + 1;
     RunRecord run =
@@ -127,8 +159,10 @@ final class RunCatalog {
                 new RunSpec(
                     (nowMillis << 20) + number,
                     number,
-                    request.date() + "-" + (earlierCount + 1),
-                    earlierCount > 0 || isRestored,
+                    replaced
+                        .map(previous -> previous.getSpec().id())
+                        .orElse(request.date() + "-" + (earlierCount + 1)),
+                    replaced.map(RunRecord::needsJoinCover).orElse(earlierCount > 0 || isRestored),
                     nowMillis,
                     request.withAgentCount(roster.getAgentCount()),
                     roster),
@@ -179,7 +213,9 @@ final class RunCatalog {
               + " is not after the ledger's time, "
               + Instant.ofEpochMilli(nowMillis));
     }
-    if (getAll().stream().filter(run -> run.getPhase().isActive()).count() >= MAX_UNFINISHED_RUNS) {
+    if (findByNonce(request.nonce()).isEmpty()
+        && getAll().stream().filter(run -> run.getPhase().isActive()).count()
+            >= MAX_UNFINISHED_RUNS) {
       throw new RefusedException(
           CONFLICT,
           MAX_UNFINISHED_RUNS

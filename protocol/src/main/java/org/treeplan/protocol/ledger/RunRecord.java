@@ -362,7 +362,12 @@ final class RunRecord {
         history.findLatest().map(RunHistory.Entry::id).orElse(0L),
         tokens,
         homeSeedShare,
-        hasOpenedJoins || spec.repeat() || !history.joinBatches().isEmpty());
+        needsJoinCover());
+  }
+
+  /** Returns whether a sum of joins for this date may have been opened. */
+  boolean needsJoinCover() {
+    return hasOpenedJoins || spec.repeat() || !history.joinBatches().isEmpty();
   }
 
   StandardProfiles getProfiles() {

@@ -21,6 +21,13 @@ public sealed interface Command extends Request {
   /** Stores an operator setting; an empty {@code value} removes it. */
   record PutSetting(String key, String value) implements Command {}
 
+  /**
+   * Stores {@code settings} and opens {@code requests} atomically, unless the ledger's revision has
+   * changed. A request with the nonce of a joining run replaces that run and takes its id.
+   */
+  record Reconfigure(long revision, List<PutSetting> settings, List<RunRequest> requests)
+      implements Command {}
+
   /** Finalizes a run if the leader's time stamp says that it is due. */
   record FinalizeIfDue(long run) implements Command {}
 

@@ -57,11 +57,11 @@ public record RunRequest(
   }
 
   public RunRequest withFixedStart() {
-    return copyWith(profileShape, search, true);
+    return copyWith(startAtMillis, profileShape, search, true);
   }
 
   public RunRequest withAgentCount(int agentCount) {
-    return copyWith(profileShape, search.withAgentCount(agentCount), waitsForStart);
+    return copyWith(startAtMillis, profileShape, search.withAgentCount(agentCount), waitsForStart);
   }
 
   public int getSlotCount() {
@@ -69,10 +69,15 @@ public record RunRequest(
   }
 
   public RunRequest withProfileShape(int[] shape) {
-    return copyWith(shape, search, waitsForStart);
+    return copyWith(startAtMillis, shape, search, waitsForStart);
   }
 
-  private RunRequest copyWith(int[] shape, SearchSettings settings, boolean hasFixedStart) {
+  public RunRequest withSearch(SearchSettings newSearch, long newStartAtMillis) {
+    return copyWith(newStartAtMillis, profileShape, newSearch, waitsForStart);
+  }
+
+  private RunRequest copyWith(
+      long startMillis, int[] shape, SearchSettings settings, boolean hasFixedStart) {
     return new RunRequest(
         nonce,
         date,
@@ -80,7 +85,7 @@ public record RunRequest(
         dayStartMillis,
         slotSeconds,
         shape,
-        startAtMillis,
+        startMillis,
         cutoffMillis,
         finalizeWhenConverged,
         tree,

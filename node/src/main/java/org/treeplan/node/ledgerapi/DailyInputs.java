@@ -1,0 +1,126 @@
+package org.treeplan.node.ledgerapi;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
+
+/** The cost function and the per-slot values of a run, as JSON. A null field is not set. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public class DailyInputs {
+  public @Nullable String cost;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public long @Nullable [] targetWatts;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public double @Nullable [] prices;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public long @Nullable [] lowerLimitWatts;
+
+  @JsonSetter(contentNulls = Nulls.FAIL)
+  public long @Nullable [] upperLimitWatts;
+
+  static DailyInputs of(Objective objective) {
+    DailyInputs inputs = new DailyInputs();
+    inputs.cost = objective.name();
+    if (objective.name().equals("price")) {
+      inputs.prices =
+          Arrays.stream(objective.curve())
+              .mapToDouble(price -> (double) price / Objective.PRICE_SCALE)
+              .toArray();
+    } else {
+      inputs.targetWatts = convertEmptyToNull(objective.curve());
+    }
+    inputs.lowerLimitWatts = convertEmptyToNull(objective.limits().lowerWatts());
+    inputs.upperLimitWatts = convertEmptyToNull(objective.limits().upperWatts());
+    return inputs;
+  }
+
+  /**
+   * Replaces the fields that {@code overrides} sets. Another cost drops the prices or target, and
+   * another kind of curve drops the cost.
+   */
+  void applyOverrides(DailyInputs overrides) {
+    if (overrides.prices != null
+        || overrides.targetWatts != null
+        || (overrides.cost != null && !overrides.cost.equals(selectCost()))) {
+      boolean keepsCost =
+          overrides.cost == null && overrides.targetWatts != null && targetWatts != null;
+      cost = keepsCost ? cost : overrides.cost;
+      prices = overrides.prices;
+      targetWatts = overrides.targetWatts;
+    }
+    if (overrides.lowerLimitWatts != null) {
+      lowerLimitWatts = overrides.lowerLimitWatts;
+    }
+    if (overrides.upperLimitWatts != null) {
+      upperLimitWatts = overrides.upperLimitWatts;
+    }
+  }
+
+  /** Maps each curve of 24 wall-clock hours to the slots of {@code day}. */
+  void alignToDay(DeliveryDay day) {
+    if (prices != null && prices.length == day.getWallClockSlotCount()) {
+      double[] values = prices;
+      prices = streamWallClockSlots(day).mapToDouble(slot -> values[slot]).toArray();
+    }
+    targetWatts = alignWatts(targetWatts, day);
+    lowerLimitWatts = alignWatts(lowerLimitWatts, day);
+    upperLimitWatts = alignWatts(upperLimitWatts, day);
+  }
+
+  Objective createObjective(Weights weights) {
+    String name = selectCost();
+    if (name.equals("price") ? targetWatts != null : prices != null) {
+      throw new IllegalArgumentException(
+          "cost \"" + name + "\" takes no " + (name.equals("price") ? "target" : "prices"));
+    }
+    long[] absent = new long[0];
+    return new Objective(
+        name,
+        prices == null
+            ? requireNonNullElse(targetWatts, absent)
+            : Arrays.stream(prices).mapToLong(DailyInputs::convertPrice).toArray(),
+        weights,
+        new Limits(
+            requireNonNullElse(lowerLimitWatts, absent),
+            requireNonNullElse(upperLimitWatts, absent)));
+  }
+
+  /** Returns {@code cost}, or else the cost that the curve implies. */
+  private String selectCost() {
+    return requireNonNullElse(
+        cost, prices != null ? "price" : targetWatts != null ? "target" : "peak");
+  }
+
+  private static long @Nullable [] alignWatts(long @Nullable [] watts, DeliveryDay day) {
+    return watts == null || watts.length != day.getWallClockSlotCount()
+        ? watts
+        : streamWallClockSlots(day).mapToLong(slot -> watts[slot]).toArray();
+  }
+
+  private static IntStream streamWallClockSlots(DeliveryDay day) {
+    return IntStream.range(0, day.getSlotCount()).map(day::getWallClockSlot);
+  }
+
+  private static long @Nullable [] convertEmptyToNull(long[] values) {
+    return values.length == 0 ? null : values;
+  }
+
+  private static long convertPrice(double price) {
+    if (!Double.isFinite(price)) {
+      throw new IllegalArgumentException("prices contains " + price + ", expected finite numbers");
+    }
+    return Math.round(price * Objective.PRICE_SCALE);
+  }
+}

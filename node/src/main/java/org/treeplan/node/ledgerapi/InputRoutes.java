@@ -1,0 +1,159 @@
+package org.treeplan.node.ledgerapi;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.treeplan.core.cost.Weights;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
+/**
+ * The routes of one date's inputs. One ledger entry stores a change and applies it to the date's
+ * joining runs, so an accepted change cannot miss the start. See journal/0126-daily-inputs.md.
+ */
+record InputRoutes(
+    Ledger ledger, RunScheduler scheduler, ClusterConfig cluster, InstantSource clock) {
+  private static final String PATH = "/v1/inputs/{date}";
+
+  void registerRoutes(RoutesConfig routes) {
+    LedgerAccess access = new LedgerAccess(ledger);
+    routes.get(
+        PATH,
+        context -> {
+          LocalDate date = parseDate(context);
+          Requests.sendJson(
+              context,
+              access.readState(
+                  context, Role.READ_ONLY, state -> StoredSettings.getInputs(state, date)));
+        });
+    routes.patch(
+        PATH,
+        context ->
+            Requests.sendJson(context, access.runAsOperator(context, () -> setInputs(context))));
+    routes.delete(
+        PATH,
+        context ->
+            Requests.sendJson(
+                context,
+                access.runAsOperator(context, () -> commitChange(context, this::createRemoval))));
+  }
+
+  private static LocalDate parseDate(Context context) {
+    return Requests.parseDate("date", context.pathParam("date"));
+  }
+
+  private CompletableFuture<DailyInputs> setInputs(Context context) {
+    DailyInputs change = Requests.readJson(context, DailyInputs.class);
+    return commitChange(
+        context,
+        (state, date) -> RunRequests.refuseInvalid(() -> createUpdate(state, date, change)));
+  }
+
+  private CompletableFuture<DailyInputs> commitChange(
+      Context context, BiFunction<LedgerState, LocalDate, Command.Reconfigure> createCommand) {
+    LocalDate date = parseDate(context);
+    LocalDate today = getToday();
+    if (date.isBefore(today) || date.isAfter(today.plusYears(1))) {
+      throw new RefusedException(
+          Reason.INVALID,
+          "date is %s, expected %s to %s".formatted(date, today, today.plusYears(1)));
+    }
+    return StoredSettings.commitUpdate(ledger, state -> createCommand.apply(state, date))
+        .thenCompose(done -> ledger.read(state -> StoredSettings.getInputs(state, date)));
+  }
+
+  private Command.Reconfigure createUpdate(LedgerState state, LocalDate date, DailyInputs change) {
+    List<RunRequest> joining = listJoiningRuns(state, date);
+    DailyInputs inputs = StoredSettings.getInputs(state, date);
+    inputs.applyOverrides(change);
+    scheduler
+        .findSchedule(state, date)
+        .ifPresentOrElse(
+            schedule -> scheduler.createRequest(schedule, date, inputs),
+            () ->
+                inputs
+                    .createObjective(Weights.NONE)
+                    .validate(RunRequests.createDay(date, cluster).getSlotCount()));
+    Stream<Command.PutSetting> expired =
+        StoredSettings.streamInputDates(state)
+            .filter(getToday()::isAfter)
+            .map(past -> StoredSettings.encodeInputs(past, null));
+    return new Command.Reconfigure(
+        state.getRevision(),
+        Stream.concat(expired, Stream.of(StoredSettings.encodeInputs(date, inputs))).toList(),
+        joining.stream()
+            .flatMap(
+                request -> RunRequests.reviseRequest(request, change, clock.instant()).stream())
+            .toList());
+  }
+
+  private Command.Reconfigure createRemoval(LedgerState state, LocalDate date) {
+    boolean hasInputs = StoredSettings.streamInputDates(state).anyMatch(date::equals);
+    return new Command.Reconfigure(
+        state.getRevision(),
+        List.of(StoredSettings.encodeInputs(date, null)),
+        hasInputs
+            ? listJoiningRuns(state, date).stream()
+                .map(request -> revertToSchedule(state, date, request))
+                .toList()
+            : List.of());
+  }
+
+  private RunRequest revertToSchedule(LedgerState state, LocalDate date, RunRequest request) {
+    return scheduler
+        .findSchedule(state, date)
+        .map(schedule -> scheduler.createRequest(schedule, date, new DailyInputs()))
+        .filter(scheduled -> scheduled.nonce() == request.nonce())
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    Reason.CONFLICT,
+                    "an open run for "
+                        + date
+                        + " has no schedule to revert to; set other inputs instead"));
+  }
+
+  /** Refuses a date whose runs have all started, since no run would use the change. */
+  private List<RunRequest> listJoiningRuns(LedgerState state, LocalDate date) {
+    List<RunStatus> runs =
+        state.listRuns().stream()
+            .filter(
+                run ->
+                    run.request().date().equals(date.toString())
+                        && run.phase() != RunPhase.ABANDONED)
+            .toList();
+    List<RunRequest> joining =
+        runs.stream()
+            .filter(run -> run.phase() == RunPhase.JOINING)
+            .map(RunStatus::request)
+            .toList();
+    boolean opensLater =
+        scheduler.findSchedule(state, date).isPresent()
+            && RunScheduler.findScheduledRun(state, date).isEmpty();
+    if (!runs.isEmpty() && joining.isEmpty() && !opensLater) {
+      throw new RefusedException(
+          Reason.CONFLICT,
+          "run %s has started, so its inputs are fixed; pass the new ones to 'treeplan run --date %s'"
+              .formatted(runs.get(runs.size() - 1).id(), date));
+    }
+    return joining;
+  }
+
+  private LocalDate getToday() {
+    return LocalDate.ofInstant(clock.instant(), cluster.timeZone());
+  }
+}

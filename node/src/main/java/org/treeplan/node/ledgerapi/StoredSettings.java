@@ -1,0 +1,78 @@
+package org.treeplan.node.ledgerapi;
+
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** The schedule and the inputs of each date in the ledger. Keys hold the version of the JSON. */
+final class StoredSettings {
+  private static final String SCHEDULE_KEY = "schedule.v1";
+  private static final String INPUTS_PREFIX = "inputs.v1.";
+
+  private StoredSettings() {}
+
+  static Optional<DailySchedule> findSchedule(LedgerState state) {
+    return findValue(state, SCHEDULE_KEY, DailySchedule.class);
+  }
+
+  static DailyInputs getInputs(LedgerState state, LocalDate date) {
+    return findValue(state, INPUTS_PREFIX + date, DailyInputs.class).orElseGet(DailyInputs::new);
+  }
+
+  static Stream<LocalDate> streamInputDates(LedgerState state) {
+    return state.listSettingKeys().stream()
+        .filter(key -> key.startsWith(INPUTS_PREFIX))
+        .map(key -> LocalDate.parse(key.substring(INPUTS_PREFIX.length())));
+  }
+
+  static Command.PutSetting encodeSchedule(@Nullable DailySchedule schedule) {
+    return new Command.PutSetting(SCHEDULE_KEY, schedule == null ? "" : Json.format(schedule));
+  }
+
+  static Command.PutSetting encodeInputs(LocalDate date, @Nullable DailyInputs inputs) {
+    return new Command.PutSetting(INPUTS_PREFIX + date, inputs == null ? "" : Json.format(inputs));
+  }
+
+  /** Derives a command from the latest state and commits it; repeats if the state has changed. */
+  static CompletableFuture<Void> commitUpdate(
+      Ledger ledger, Function<LedgerState, Command.Reconfigure> createCommand) {
+    return ledger
+        .read(createCommand)
+        .thenCompose(
+            command ->
+                ledger
+                    .execute(command)
+                    .thenAccept(reply -> {})
+                    .exceptionallyCompose(
+                        failure ->
+                            isStale(ledger, command, failure)
+                                .thenCompose(
+                                    stale ->
+                                        stale
+                                            ? commitUpdate(ledger, createCommand)
+                                            : CompletableFuture.failedFuture(failure))));
+  }
+
+  private static CompletableFuture<Boolean> isStale(
+      Ledger ledger, Command.Reconfigure command, Throwable failure) {
+    return failure.getCause() instanceof RefusedException refusal
+            && refusal.getReason() == RefusedException.Reason.CONFLICT
+        ? ledger.read(state -> state.getRevision() != command.revision())
+        : CompletableFuture.completedFuture(false);
+  }
+
+  private static <T> Optional<T> findValue(LedgerState state, String key, Class<T> type) {
+    return state
+        .findSetting(key)
+        .map(json -> Json.parse(json.getBytes(StandardCharsets.UTF_8), type));
+  }
+}

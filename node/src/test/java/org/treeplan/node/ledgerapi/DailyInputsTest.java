@@ -1,0 +1,182 @@
+package org.treeplan.node.ledgerapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.http.TestServer.assertProblem;
+import static org.treeplan.node.http.TestServer.readSuccess;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
+
+/** Which prices, targets and limits a run gets from the schedule and from its date. */
+class DailyInputsTest {
+  private static final String PATH = "/v1/inputs/2027-01-12";
+  private static final String RUN_ID = "2027-01-12-1";
+  private static final String OPEN_AT = "2027-01-11T12:00:00+01:00";
+
+  /** No home joins, so round 0 is committed only then. */
+  private static final String CUTOFF = "2027-01-11T15:00:00+01:00";
+
+  @AutoClose private final TestReplica replica = new TestReplica();
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-03-28,8,12,price,prices,1000000",
+    "2027-03-28,8,12,target,target_watts,1",
+    "2027-10-31,12,8,price,prices,1000000",
+    "2027-10-31,12,8,target,target_watts,1"
+  })
+  void followsTheWallClockOnATransitionDay(
+      LocalDate date, int endSlot, int resumeSlot, String cost, String field, long scale) {
+    String slots = Arrays.toString(LongStream.range(0, 96).toArray());
+    readSuccess(
+        putSchedule(
+            "'cost': '%s', '%s': %s, 'lower_limit_watts': %s, 'upper_limit_watts': %s"
+                .formatted(cost, field, slots, slots, slots)));
+    replica.advanceClock(date.minusDays(1) + "T11:30:00Z");
+
+    long[] expected =
+        LongStream.concat(LongStream.range(0, endSlot), LongStream.range(resumeSlot, 96)).toArray();
+    Objective objective = replica.getObjective(date + "-1");
+    assertThat(Arrays.stream(objective.curve()).map(value -> value / scale).toArray())
+        .isEqualTo(expected);
+    assertThat(objective.limits().lowerWatts()).isEqualTo(expected);
+    assertThat(objective.limits().upperWatts()).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesAScheduleThatFitsOnlyTheNextDay() {
+    replica.advanceClock("2027-03-27T09:00:00+01:00");
+    String limit = "'upper_limit_watts': " + Collections.nCopies(92, 5);
+    assertProblem(putSchedule(limit), 400, "92 values, expected 96");
+    readSuccess(replica.sendRequest("PATCH", "/v1/inputs/2027-03-28", "{" + limit + "}"));
+  }
+
+  @Test
+  void reportsAStoredScheduleThatCannotOpen() {
+    String json = formatSchedule("'upper_limit_watts': [1]").replace('\'', '"');
+    replica.append(LedgerFormat.encodeCommand(new Command.PutSetting("schedule.v1", json))).join();
+    replica.advanceClock(OPEN_AT);
+    assertThat(replica.sendRequest("GET", "/metrics", "").body())
+        .contains("treeplan_schedule_overdue 1.0");
+    assertThat(replica.getJson("/v1/schedule").get("problem").asText()).contains("expected 96");
+  }
+
+  @Test
+  void appliesAScheduleChangeToTheOpenRun() {
+    readSuccess(putSchedule("'cost': 'price', " + formatCurve("prices", 1)));
+    replica.advanceClock(OPEN_AT);
+    readSuccess(putSchedule("'cost': 'price', " + formatCurve("prices", 2)));
+    replica.advanceClock(CUTOFF);
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2_000_000);
+    assertThat(replica.getJson("/v1/runs").findValuesAsText("state")).containsExactly("final");
+  }
+
+  @Test
+  void combinesInputsFromBeforeAndAfterOpeningOnTheirDateOnly() throws IOException {
+    readSuccess(putSchedule(formatCurve("lower_limit_watts", 3)));
+    readSuccess(patchInputs("upper_limit_watts", 7));
+    replica.restartFromSnapshot();
+    replica.advanceClock(OPEN_AT);
+    readSuccess(patchInputs("prices", 2));
+    replica.restartFromSnapshot();
+    replica.advanceClock("2027-01-12T12:00:00+01:00");
+
+    Objective objective = replica.getObjective(RUN_ID);
+    assertThat(objective.curve()).containsOnly(2_000_000);
+    assertThat(objective.limits().lowerWatts()).containsOnly(3);
+    assertThat(objective.limits().upperWatts()).containsOnly(7);
+    assertThat(replica.listRunIds("")).containsExactly("2027-01-13-1", RUN_ID);
+    assertThat(replica.getObjective("2027-01-13-1").name()).isEqualTo("peak");
+    assertThat(replica.getObjective("2027-01-13-1").limits().upperWatts()).isEmpty();
+  }
+
+  @Test
+  void givesAManualRunTheInputsThatItDoesNotSet() {
+    readSuccess(patchInputs("prices", 2));
+    readSuccess(patchInputs("upper_limit_watts", 7));
+    String body =
+        "{'date': '2027-01-12', 'cutoff': '%s', %s}"
+            .formatted(CUTOFF, formatCurve("upper_limit_watts", 9));
+    readSuccess(replica.sendRequest("POST", "/v1/runs", body));
+    readSuccess(patchInputs("lower_limit_watts", 1));
+
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2_000_000);
+    assertThat(replica.getObjective(RUN_ID).limits().lowerWatts()).containsOnly(1);
+    assertThat(replica.getObjective(RUN_ID).limits().upperWatts()).containsOnly(9);
+    assertProblem(replica.sendRequest("DELETE", PATH, ""), 409, "no schedule");
+    assertThat(replica.sendRequest("POST", "/v1/runs", body).body()).contains("2027-01-12-2");
+  }
+
+  @Test
+  void revertsTheOpenRunToTheSchedule() {
+    readSuccess(putSchedule("'cost': 'rss', " + formatCurve("target_watts", 1)));
+    readSuccess(patchInputs("target_watts", 2));
+    replica.advanceClock(OPEN_AT);
+    assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("rss");
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2);
+    assertThat(readSuccess(replica.sendRequest("DELETE", PATH, ""))).isEmpty();
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(1);
+  }
+
+  @Test
+  void appliesInputsThatRaceWithTheOpening() {
+    readSuccess(putSchedule(""));
+    replica.beforeNextAppend.set(() -> replica.advanceClock(OPEN_AT));
+    readSuccess(patchInputs("prices", 2));
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2_000_000);
+  }
+
+  @Test
+  void refusesInputsThatRaceWithTheStartOrFollowIt() {
+    readSuccess(putSchedule(""));
+    replica.advanceClock(OPEN_AT);
+    replica.beforeNextAppend.set(() -> replica.advanceClock(CUTOFF));
+    assertProblem(patchInputs("prices", 2), 409, "has started");
+    assertProblem(patchInputs("prices", 2), 409, RUN_ID + " has started");
+    assertThat(replica.getJson(PATH)).isEmpty();
+    assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("peak");
+  }
+
+  @Test
+  void refusesInputsThatNoRunCouldUse() {
+    readSuccess(patchInputs("upper_limit_watts", 7));
+    assertProblem(putSchedule(formatCurve("lower_limit_watts", 8)), 400, "inputs of 2027-01-12");
+    readSuccess(putSchedule(formatCurve("lower_limit_watts", 3)));
+    assertProblem(patchInputs("upper_limit_watts", 2), 400, "exceeds the upper limit");
+    assertProblem(replica.sendRequest("PATCH", PATH, "{'prices': [1]}"), 400, "expected 96");
+    assertProblem(replica.sendRequest("PATCH", "/v1/inputs/2027-01-10", "{}"), 400, "date is");
+    assertProblem(
+        replica.server.sendRequest("PATCH", PATH, TestReplica.READER_TOKEN, "{}"),
+        403,
+        "read-only");
+    assertThat(replica.getJson(PATH).at("/upper_limit_watts/0").asInt()).isEqualTo(7);
+  }
+
+  private HttpResponse<String> patchInputs(String field, int value) {
+    return replica.sendRequest("PATCH", PATH, "{" + formatCurve(field, value) + "}");
+  }
+
+  private HttpResponse<String> putSchedule(String options) {
+    return replica.sendRequest("PUT", "/v1/schedule", formatSchedule(options));
+  }
+
+  private static String formatSchedule(String options) {
+    return "{'open_at': '12:00', 'start_at': '14:30', 'cutoff': '15:00', 'options': {%s}}"
+        .formatted(options);
+  }
+
+  private static String formatCurve(String field, int value) {
+    return "'" + field + "': " + Collections.nCopies(96, value);
+  }
+}
