@@ -32,3 +32,10 @@ The state machine still parses no JSON and knows no calendar. `DailyInputsTest` 
 A schedule's curves are 24 wall-clock hours, and the skipped or repeated hour is dropped or repeated when the request is built.
 So schedules stored earlier work unchanged. A date's inputs hold that date's own slots. A new schedule is validated
 against an ordinary day, the transition days of the next year and every stored date.
+
+## Homes that stayed at a costlier plan
+
+The first cluster test ended with 190 of 200 equal homes at the cheapest plan. I suspected the replacement, but two plain
+runs with the same prices gave 200 and 183. The randomized damping lets most homes move in one iteration, and fewer than
+`min_movers` remain, whose sum is never opened. Damping prevents overshoot, which a price without limits or `alpha` does not
+have: each home's best plan is independent of the others. Such a run is now undamped.

@@ -46,6 +46,11 @@ public record Objective(String name, long[] curve, Weights weights, Limits limit
     return getCostFunction().isPeak() && weights.isZero() && limits.isEmpty();
   }
 
+  /** Returns whether each agent's best plan is independent of the other agents' plans. */
+  public boolean isSeparable() {
+    return name.equals("price") && weights.alpha() == 0 && limits.isEmpty();
+  }
+
   /** Returns the exact cost of a total in the {@link Aggregate} layout. */
   public Cost computeCost(long[] aggregate) {
     CostFunction function = getCostFunction();

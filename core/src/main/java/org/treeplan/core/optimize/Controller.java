@@ -98,6 +98,12 @@ public final class Controller {
     damping =
         checkpoint
             .map(Checkpoint::damping)
+            // A separable cost cannot overshoot; damping would leave fewer than minMovers unmoved.
+            .or(
+                () ->
+                    settings.objective().isSeparable()
+                        ? Optional.of(MIN_DAMPING)
+                        : Optional.empty())
             .orElse(function.isPeak() ? initialGains.initialDamping() : INITIAL_SMOOTH_DAMPING);
     maxMoverCount = checkpoint.map(Checkpoint::maxMoverCount).orElse(0);
   }

@@ -117,6 +117,22 @@ class ObjectiveSearchTest {
     assertThat(costs[1]).isLessThan(0.9 * costs[0]);
   }
 
+  @Test
+  void movesEveryAgentToItsCheapestPlan() {
+    List<PlanSet> plans = Collections.nCopies(200, createHome(Optional.empty()));
+    for (int price = 0; price < 20; price++) {
+      Objective objective = Objective.of("price", 20, 20, 20, price, 20, 20, 20, 20);
+      var model =
+          new SearchModel(
+              plans,
+              plans.size(),
+              SearchSettings.create(objective),
+              TreeSettings.create(12, 100, 32, 1));
+      model.runUntilConverged();
+      assertThat(model.getCommittedSelections()).as("price %s", price).containsOnly(3);
+    }
+  }
+
   private static SearchModel solvePlans(List<PlanSet> plans, Objective objective, Method method) {
     SearchSettings search = new SearchSettings(objective, 150, true, method);
     SearchModel model =
