@@ -234,15 +234,15 @@ final class Epoch {
             layout,
             tokens,
             poll,
-            run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()));
-    long startNanos = scheduler.getNanoTime();
+            run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
+            scheduler.getNanoTime());
     iteration =
         new Iteration(
             context,
             new ReportTree(context, order.signal(), root),
             joinGate,
             hasRounds ? run.attendance.getCoverParticipants().countAll() : 0,
-            () -> finishIteration(scheduler.getNanoTime() - startNanos));
+            () -> finishIteration(scheduler.getNanoTime() - context.startNanos()));
     iteration.start();
   }
 

@@ -26,7 +26,16 @@ record IterationContext(
     Layout layout,
     TokenTable tokens,
     Poll poll,
-    Message.RelayRules rules) {
+    Message.RelayRules rules,
+    long startNanos) {
+  /**
+   * Returns how long a step may wait. All steps of an iteration share one and a half full waits.
+   */
+  long getWaitNanos() {
+    long remainingNanos = rules.waitNanos() * 3 / 2 - (scheduler.getNanoTime() - startNanos);
+    return Math.max(0, Math.min(rules.waitNanos(), remainingNanos));
+  }
+
   Scope createScope(int cohort) {
     return new Scope(poll.iteration(), poll.layout(), cohort);
   }
@@ -36,7 +45,7 @@ record IterationContext(
       List<RoleCalls.Assignment> assignments,
       Class<T> resultType,
       Consumer<List<Optional<T>>> onResults) {
-    calls.callAll(step, assignments, resultType, rules.waitNanos(), onResults);
+    calls.callAll(step, assignments, resultType, getWaitNanos(), onResults);
   }
 
   /**

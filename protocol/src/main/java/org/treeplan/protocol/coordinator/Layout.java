@@ -109,7 +109,7 @@ final class Layout {
   /**
    * Replaces a cohort's failed holders one by one. Returns its team, or none if that is incomplete.
    */
-  List<Party> prepareHolders(int cohort) {
+  List<Party> prepareHolders(int cohort, boolean needsThem) {
     List<Party> team = new ArrayList<>();
     for (Seat seat : seats.get(cohort)) {
       if (seat.agent == VACANT || needsReplacement(cohort, seat.agent)) {
@@ -123,10 +123,16 @@ final class Layout {
         seat.keyId = keyId;
         seat.deliveredKeyIds = new int[members[cohort].length];
       }
-      if (keyId == 0) {
+      // A holder of members that have not joined gets few tasks, so its answers as a member count
+      // too.
+      if (needsThem
+          && (keyId == 0
+              || (!run.attendance.isPrompt(seat.agent)
+                  && run.hasVerdict(seat.agent, FailureDetector::isSuspected)))) {
         run.getDetector(CoordinatedRun.Step.CHECK)
             .recordMiss(seat.agent, run.scheduler.getNanoTime());
-      } else {
+      }
+      if (keyId != 0) {
         team.add(run.attendance.getParty(seat.agent));
       }
     }

@@ -98,7 +98,7 @@ final class PollStep {
     List<Party> holders =
         poll.kind() == IterationKind.ROLL_CALL && !poll.hasRounds()
             ? List.of()
-            : context.layout().prepareHolders(cohort);
+            : context.layout().prepareHolders(cohort, poll.kind() != IterationKind.ROLL_CALL);
     holdersByCohort.put(cohort, holders);
     List<IntStream.Builder> agentsByGateway =
         Stream.generate(IntStream::builder).limit(gateways.length).toList();

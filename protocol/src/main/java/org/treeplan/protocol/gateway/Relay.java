@@ -59,6 +59,8 @@ final class Relay {
       member.holdAnswer(answer);
       if (member.row != null) {
         Objects.requireNonNull(current).receiveAnswer(member.row);
+      } else {
+        requestingAgents.set(answer.member().agent());
       }
     }
   }

@@ -69,23 +69,23 @@ public final class Member {
   }
 
   /**
-   * Returns the answer, or empty if this or a later poll has been answered. The iteration is the
-   * nonce of the masks, so it must never be answered twice.
+   * Returns the answer, or empty if a later poll has been answered. The iteration is the nonce of
+   * the masks, so a repeated poll gets only the status, which ends the wait for a lost reply.
    */
   public Optional<Message.MemberAnswer> answerPoll(MemberPoll poll, Token token) {
     long iteration = poll.poll().iteration();
-    if (!context.getDrops().check(iteration > lastIteration, DropReason.OUT_OF_TURN)) {
+    if (!context.getDrops().check(iteration >= lastIteration, DropReason.OUT_OF_TURN)) {
       return Optional.empty();
     }
     // Before a restart, this agent may have answered the same poll, and a token pad must not be
     // reused.
-    boolean isFirstPoll = lastIteration == 0;
+    boolean mayBeRepeated = lastIteration == 0 || lastIteration == iteration;
     lastIteration = iteration;
     MemberStatus status = loadPlans(token);
     Optional<MaskedReply> reply = Optional.empty();
     if (status != MemberStatus.REFUSING) {
       masker.agreeKeys(poll);
-      reply = masker.hasKeys(poll) && !isFirstPoll ? createReply(poll, token, status) : reply;
+      reply = masker.hasKeys(poll) && !mayBeRepeated ? createReply(poll, token, status) : reply;
     }
     boolean isJoin =
         poll.poll().kind() != IterationKind.DRY_RUN

@@ -20,7 +20,10 @@ final class ResumptionPolicy {
   /** With less time left, the search could not admit the joins that it has rejected before. */
   private static final long MIN_RETRY_MILLIS = 5_000;
 
-  private static final int MAX_FAILED_ATTEMPTS = 3;
+  /** After this many sums that could not be opened, a run no longer waits for their joins. */
+  private static final int MAX_FAILED_ATTEMPTS = 5;
+
+  private static final long FIRST_BACKOFF_MILLIS = 250;
 
   private final double significantCount;
   private final long windowMillis;
@@ -61,11 +64,11 @@ final class ResumptionPolicy {
   }
 
   boolean hasPendingJoins(RoleTask.Decide task) {
-    return countPendingJoins(task) > 0;
+    return countPendingJoins(task) > 0 && failedAttemptCount < MAX_FAILED_ATTEMPTS;
   }
 
   boolean hasRejectedJoins() {
-    return rejectedCount > 0;
+    return rejectedCount > 0 || failedAttemptCount >= MAX_FAILED_ATTEMPTS;
   }
 
   void recordJoinAttempt(RoleTask.Decide task, boolean wasOpened) {
@@ -73,13 +76,10 @@ final class ResumptionPolicy {
       attemptedCount += task.census().waitingCount();
       rejectedCount = 0;
       failedAttemptCount = 0;
-    } else if (task.census().canRetryJoin()) {
-      return;
-    } else if (++failedAttemptCount >= MAX_FAILED_ATTEMPTS) {
-      failedAttemptCount = 0;
-      recordRejection(task);
+      nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
+    } else if (!task.census().canRetryJoin()) {
+      nextJoinMillis = task.millisUntilFinal() - (FIRST_BACKOFF_MILLIS << failedAttemptCount++);
     }
-    nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
   }
 
   /** Postpones the waiting joins by half of the remaining time, unless others arrive. */

@@ -18,6 +18,7 @@ public final class ReplyWindow {
   private final AdaptiveTimeout timeout;
   private final int expectedCount;
   private final int quorum;
+  private final boolean expectsAnswers;
   private final Runnable onClosed;
   private final long startNanos;
   private long lastAnswerNanos;
@@ -38,6 +39,7 @@ public final class ReplyWindow {
     this.expectedCount = expectedCount;
     this.quorum = Math.max(1, (int) Math.ceil(quorum));
     this.onClosed = onClosed;
+    expectsAnswers = quorum > 0;
     startNanos = scheduler.getNanoTime();
     lastAnswerNanos = startNanos;
     maxSilenceNanos = expectedCount == 0 ? 0 : timeout.getNanos();
@@ -79,7 +81,7 @@ public final class ReplyWindow {
       scheduler.schedule(remainingNanos, this::checkSilence);
       return;
     }
-    if (answerCount == 0 && expectedCount > 0) {
+    if (answerCount == 0 && expectsAnswers) {
       timeout.recordExpiry();
     }
     close();
