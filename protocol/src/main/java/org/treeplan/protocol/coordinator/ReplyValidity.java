@@ -35,6 +35,11 @@ final class ReplyValidity {
 
   private static boolean haveEquivalentReplies(Poll first, Poll second) {
     return (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
-        && (first.hasRounds() || first.coverShare() == second.coverShare());
+        && (first.hasRounds() || haveSimilarCover(first.coverShare(), second.coverShare()));
+  }
+
+  /** The share varies with the joiner count, which must not void the joins of slow homes. */
+  private static boolean haveSimilarCover(double first, double second) {
+    return (first < 1) == (second < 1) && second <= 1.25 * first;
   }
 }

@@ -153,7 +153,9 @@ final class RoleCalls {
               scheduler,
               detector.getTimeout(),
               missingByIndex.size(),
-              run.spec.request().tree().closeFraction() * unsuspectedCount,
+              Math.max(
+                  missingByIndex.size() / 2.0,
+                  run.spec.request().tree().closeFraction() * unsuspectedCount),
               () -> {
                 missingByIndex
                     .values()

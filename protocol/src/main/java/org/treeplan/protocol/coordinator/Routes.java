@@ -24,13 +24,13 @@ final class Routes {
     this.scheduler = scheduler;
   }
 
-  /** A host that two gateways report belongs to the one that it has chosen last. */
+  /** A host that two gateways report belongs to the one that has heard from it last. */
   void recordPresence(int gateway, Message.Presence presence) {
     Report previous =
         reportsByGateway.put(gateway, new Report(presence.hosts(), scheduler.getNanoTime()));
     BitSet changed = previous == null ? new BitSet() : previous.hosts();
     changed.xor(presence.hosts());
-    changed.or(presence.attachedHosts());
+    changed.or(presence.activeHosts());
     if (changed.length() > gatewaysByHost.length) {
       gatewaysByHost = Arrays.copyOf(gatewaysByHost, 2 * changed.length());
     }

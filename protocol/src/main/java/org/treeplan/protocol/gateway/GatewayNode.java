@@ -28,7 +28,7 @@ public final class GatewayNode {
   private final DropCounter drops;
   private final BitSet hosts = new BitSet();
   private final Map<Long, Relay> relays = new HashMap<>();
-  private BitSet attachedHosts = new BitSet();
+  private BitSet activeHosts = new BitSet();
   private Message.@Nullable RunList runList;
   private long runListNanos;
   private boolean isPresenceScheduled;
@@ -45,9 +45,10 @@ public final class GatewayNode {
   }
 
   public void receiveFromHost(int host, Message message) {
+    activeHosts.set(host);
     if (!hosts.get(host) || (message instanceof Message.Watch watch && watch.isFirst())) {
       hosts.set(host);
-      attachedHosts.set(host);
+
       schedulePresence();
     }
     if (message instanceof Message.MemberAnswer answer) {
@@ -93,7 +94,7 @@ public final class GatewayNode {
   public void onDisconnected(int peer) {
     if (Peers.isHost(peer) && hosts.get(peer)) {
       hosts.clear(peer);
-      attachedHosts.clear(peer);
+      activeHosts.clear(peer);
       schedulePresence();
     }
   }
@@ -153,10 +154,10 @@ public final class GatewayNode {
     network.createSoftwareReport().map(Message.Software::new).ifPresent(this::sendToReplicas);
     Message presence =
         hasLeader()
-            ? new Message.Presence(hosts, attachedHosts)
+            ? new Message.Presence(hosts, activeHosts)
             : new Message.Presence(new BitSet(), new BitSet());
     sendToReplicas(presence);
-    attachedHosts = new BitSet();
+    activeHosts = new BitSet();
   }
 
   private void sendToReplicas(Message message) {

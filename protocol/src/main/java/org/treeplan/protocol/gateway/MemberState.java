@@ -1,6 +1,7 @@
 package org.treeplan.protocol.gateway;
 
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.timing.Timeouts;
 
@@ -17,6 +18,7 @@ final class MemberState {
 
   boolean isSilent;
   long answeredIteration;
+  MemberStatus status = MemberStatus.UNKNOWN;
 
   /** An answer that is not in a released sum yet. */
   Message.@Nullable MemberAnswer heldAnswer;
@@ -52,6 +54,7 @@ final class MemberState {
   void holdAnswer(Message.MemberAnswer answer) {
     heldAnswer = answer;
     answeredIteration = answer.iteration();
+    status = answer.status();
     summedCount = 0;
     isSilent = false;
   }

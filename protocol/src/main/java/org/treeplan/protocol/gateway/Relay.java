@@ -62,6 +62,8 @@ final class Relay {
       } else {
         requestingAgents.set(answer.member().agent());
       }
+    } else if (answer.iteration() == member.answeredIteration && answer.status() != member.status) {
+      requestingAgents.set(answer.member().agent());
     }
   }
 

@@ -56,9 +56,9 @@ public sealed interface Message {
   /**
    * Gateway to every replica: the hosts that it serves. The leader answers with a {@link RunList}.
    *
-   * @param attachedHosts those that have chosen this gateway since the previous message
+   * @param activeHosts those that have sent anything since the previous message
    */
-  record Presence(BitSet hosts, BitSet attachedHosts) implements Message {}
+  record Presence(BitSet hosts, BitSet activeHosts) implements Message {}
 
   /** Gateway to every replica, with each {@link Presence}. */
   record Software(SoftwareReport report) implements Message {}

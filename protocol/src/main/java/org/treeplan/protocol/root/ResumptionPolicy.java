@@ -78,7 +78,14 @@ final class ResumptionPolicy {
       failedAttemptCount = 0;
       nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
     } else if (!task.census().canRetryJoin()) {
-      nextJoinMillis = task.millisUntilFinal() - (FIRST_BACKOFF_MILLIS << failedAttemptCount++);
+      long maxBackoffMillis =
+          Math.max(JOIN_INTERVAL_MILLIS, 10 * windowMillis / DAILY_ITERATION_COUNT);
+      nextJoinMillis =
+          task.millisUntilFinal()
+              - (long)
+                  Math.min(
+                      maxBackoffMillis,
+                      Math.scalb((double) FIRST_BACKOFF_MILLIS, failedAttemptCount++));
     }
   }
 

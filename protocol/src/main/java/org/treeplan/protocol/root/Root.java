@@ -190,7 +190,11 @@ public final class Root {
               IterationKind.DRY_RUN,
               search.createSignal(),
               Math.min(fullWaitNanos, untilStartNanos / 4));
-      case JOINING -> createOrder(IterationKind.JOIN, search.createJoinSignal(), fullWaitNanos);
+      case JOINING ->
+          createOrder(
+              IterationKind.JOIN,
+              search.createJoinSignal(),
+              Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
       case SEARCHING -> createOrder(IterationKind.MOVE, search.createSignal(), waitNanos);
       case ADMITTING -> createOrder(IterationKind.JOIN, search.createSignal(), waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.root;
 
+import java.util.concurrent.TimeUnit;
 import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunSpec;
@@ -36,6 +37,13 @@ final class StartPolicy {
             && (isMajority(census.waitingCount()) || isPastHalfOfWindow)
         ? Root.State.JOINING
         : Root.State.WAITING;
+  }
+
+  /** Slow homes are awaited at the start. If round 0 is overdue, they join afterwards instead. */
+  static long getJoinWaitNanos(RoleTask.Decide task) {
+    return Math.max(
+        2 * Timeouts.REPOLL_NANOS,
+        Timeouts.MAX_LATENCY_NANOS + TimeUnit.MILLISECONDS.toNanos(task.millisUntilStart()));
   }
 
   private boolean isMajority(int count) {
