@@ -84,8 +84,10 @@ public final class Pem {
     DurableFiles.writeAtomically(file, text.getBytes(StandardCharsets.US_ASCII));
   }
 
-  private static X509Certificate parseCertificate(byte[] text) throws CertificateException {
+  /** Parses a certificate in PEM or DER. */
+  public static X509Certificate parseCertificate(byte[] encoded) throws CertificateException {
     return (X509Certificate)
-        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(text));
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(encoded));
   }
 }

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.runtime.FatalErrors;
 import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Pem;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.runtime.Peers;
 
@@ -161,16 +163,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void userEventTriggered(ChannelHandlerContext handlerContext, Object event)
-      throws SSLPeerUnverifiedException {
+      throws SSLPeerUnverifiedException, CertificateException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      // The session would retain its own certificate in parsed form, which takes 6 KB.
       X509Certificate certificate =
-          (X509Certificate)
+          Pem.parseCertificate(
               channel
                   .pipeline()
                   .get(SslHandler.class)
                   .engine()
                   .getSession()
-                  .getPeerCertificates()[0];
+                  .getPeerCertificates()[0]
+                  .getEncoded());
       peer = Certificates.getPeer(certificate);
       keyFingerprint = Fingerprints.hashBytes(certificate.getPublicKey().getEncoded());
       if (dialedPeer.orElse(peer) == peer) {

@@ -85,7 +85,7 @@ final class Uplink {
   void suspectGateway() {
     if (!isUrgent) {
       isUrgent = true;
-      silenceNanos = isAttached ? URGENT_PROBE_NANOS - TICK_NANOS : silenceNanos;
+      silenceNanos = isAttached ? getProbeDelayNanos() - TICK_NANOS : silenceNanos;
     }
   }
 
@@ -102,8 +102,7 @@ final class Uplink {
   private void checkGateway() {
     scheduler.schedule(TICK_NANOS, this::checkGateway);
     silenceNanos += TICK_NANOS;
-    long probingNanos =
-        silenceNanos - (!isAttached ? 0 : isUrgent ? URGENT_PROBE_NANOS : IDLE_PROBE_NANOS);
+    long probingNanos = silenceNanos - (isAttached ? getProbeDelayNanos() : 0);
     if (probingNanos >= timeoutNanos + (isAttached ? queueingNanos : 0)) {
       timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
       chooseGateway(getNextGateway());
@@ -119,6 +118,13 @@ final class Uplink {
         chooseGateway(getPreferredGateway());
       }
     }
+  }
+
+  /**
+   * A probe between any two polls would double the gateway's load, and so lengthen the iteration.
+   */
+  private long getProbeDelayNanos() {
+    return isUrgent ? URGENT_PROBE_NANOS + queueingNanos : IDLE_PROBE_NANOS;
   }
 
   private void chooseGateway(int next) {
