@@ -33,7 +33,7 @@ import org.treeplan.protocol.token.TokenTable;
  */
 final class Epoch {
   private static final Logger LOG = LoggerFactory.getLogger(Epoch.class);
-  private static final int SENDS_PER_LEASE = 3;
+  private static final int SENDS_PER_LEASE = 4;
 
   private final CoordinatedRun run;
   private final CancellableScheduler scheduler;
@@ -48,6 +48,8 @@ final class Epoch {
   private TokenTable tokens = TokenTable.create(0);
   private boolean hasRounds;
   private long lastId;
+  private long uncommittedNanos;
+  private long lastIterationNanos;
   private @Nullable Iteration iteration;
   private Call.@Nullable RoleRequest pendingDecision;
 
@@ -142,7 +144,7 @@ final class Epoch {
       end("its lease has expired");
     } else if (run.sendRequest(request)) {
       scheduler.schedule(
-          run.lease.getNanos(isSearching) / SENDS_PER_LEASE,
+          run.lease.getNanos(isSearching, uncommittedNanos) / SENDS_PER_LEASE,
           () -> sendUntilAnswered(request, isSearching, remainingSends - 1));
     } else {
       end("it is disconnected");
@@ -194,6 +196,8 @@ final class Epoch {
   }
 
   private void commitRound(RoundProposal round) {
+    uncommittedNanos = 0;
+    lastIterationNanos = 0;
     if (hasRounds) {
       committer.commitRound(++lastId, round, tokens);
     } else {
@@ -255,6 +259,8 @@ final class Epoch {
         run.attendance.takeCensus(
             finished.getKind(), tokens, finished.getLateReplyCount(), joinGate.canRetry());
     health.recordIteration(finished, durationNanos);
+    uncommittedNanos += lastIterationNanos;
+    lastIterationNanos = durationNanos;
     LOG.debug(
         "{} ms after the start, {} {}/{} took {} us and released {} cohorts: {}",
         run.environment.wallClockMillis().getAsLong() - run.spec.getStartAtMillis(),

@@ -10,9 +10,14 @@ public final class RootLease {
   private final AdaptiveTimeout searchTimeout = new AdaptiveTimeout(RELAXED_NANOS);
   private final AdaptiveTimeout idleTimeout = new AdaptiveTimeout();
 
-  /** Returns the lease. It is short only if {@code isSearching}, when a stalled root costs time. */
-  public long getNanos(boolean isSearching) {
-    return isSearching ? searchTimeout.getNanos() : RELAXED_NANOS + idleTimeout.getNanos();
+  /**
+   * Returns the lease. It is short only if {@code isSearching}, when a stalled root costs time. A
+   * new root starts from the last round, so the lease grows with the {@code uncommittedNanos} of
+   * search.
+   */
+  public long getNanos(boolean isSearching, long uncommittedNanos) {
+    return getTimeout(isSearching).getNanos()
+        + (isSearching ? Math.min(RELAXED_NANOS, uncommittedNanos) : RELAXED_NANOS);
   }
 
   public AdaptiveTimeout getTimeout(boolean isSearching) {
