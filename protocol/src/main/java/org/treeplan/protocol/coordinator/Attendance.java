@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,7 +77,10 @@ final class Attendance {
     return !isFaulty(agent) || readmit(agent);
   }
 
-  void recordReply(Message.RelayReply reply) {
+  void recordReply(int gateway, Message.RelayReply reply) {
+    if (reply.isFirst()) {
+      unsettleAgents(agent -> pollingGateways[agent] == gateway);
+    }
     for (Message.Announcement announcement : reply.announcements()) {
       announcements[announcement.agent()] = announcement;
       keyIds[announcement.agent()] = Party.computeKeyId(announcement.publicKey());
@@ -96,8 +100,12 @@ final class Attendance {
 
   /** Makes the next roll call poll everyone, since a rollback may have changed any status. */
   void unsettleAll() {
+    unsettleAgents(agent -> true);
+  }
+
+  private void unsettleAgents(IntPredicate filter) {
     IntStream.range(0, statuses.length)
-        .filter(agent -> !isFaulty(agent))
+        .filter(agent -> filter.test(agent) && !isFaulty(agent))
         .forEach(settledAgents::clear);
   }
 
@@ -150,7 +158,11 @@ final class Attendance {
 
   /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
   Census takeCensus(
-      IterationKind kind, TokenTable tokens, int lateReplyCount, boolean canRetryJoin) {
+      IterationKind kind,
+      TokenTable tokens,
+      int lateReplyCount,
+      int openedJoinCount,
+      boolean canRetryJoin) {
     long nowNanos = run.scheduler.getNanoTime();
     int presentCount = 0;
     int activeCount = 0;
@@ -192,6 +204,7 @@ final class Attendance {
         waitingCount,
         returnedCount,
         lateReplyCount,
+        openedJoinCount,
         canRetryJoin);
   }
 

@@ -82,7 +82,7 @@ final class Epoch {
     run.attendance.unsettleAll();
     askRoot(
         Optional.of(head.baseline()),
-        run.attendance.takeCensus(IterationKind.ROLL_CALL, tokens, 0, false),
+        run.attendance.takeCensus(IterationKind.ROLL_CALL, tokens, 0, 0, false),
         Optional.empty());
   }
 
@@ -257,7 +257,11 @@ final class Epoch {
     }
     Census census =
         run.attendance.takeCensus(
-            finished.getKind(), tokens, finished.getLateReplyCount(), joinGate.canRetry());
+            finished.getKind(),
+            tokens,
+            finished.getLateReplyCount(),
+            finished.countOpenedJoins(),
+            joinGate.canRetry());
     health.recordIteration(finished, durationNanos);
     uncommittedNanos += lastIterationNanos;
     lastIterationNanos = durationNanos;

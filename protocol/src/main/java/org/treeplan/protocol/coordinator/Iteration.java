@@ -86,6 +86,13 @@ final class Iteration {
     return releasedPools.values().stream().mapToInt(pool -> pool.batches().size()).sum();
   }
 
+  int countOpenedJoins() {
+    return releasedPools.values().stream()
+        .filter(Pool::opensDelta)
+        .mapToInt(pool -> Batch.sumSizes(pool.batches()).joinCount())
+        .sum();
+  }
+
   int getLateReplyCount() {
     return lateReplyCount;
   }

@@ -67,7 +67,7 @@ final class PollStep {
               polls.get(index),
               Arrays.stream(agents).map(run::getHost).toArray(),
               Arrays.stream(agents).map(run.attendance::getKeyId).toArray(),
-              context.rules()));
+              context.rules().withWaitNanos(context.getWaitNanos())));
     }
     pendingByGateway.forEach(run.environment.network()::send);
     context.scheduler().schedule(TICK_NANOS, this::checkGateways);
@@ -81,7 +81,7 @@ final class PollStep {
                 && reply.wave() == wave
                 && pendingByGateway.remove(gateway) != null,
             DropReason.OUT_OF_TURN)) {
-      run.attendance.recordReply(reply);
+      run.attendance.recordReply(gateway, reply);
       reply
           .sums()
           .forEach(

@@ -20,7 +20,9 @@ final class ReplyValidity {
   Message.RelayRules createRules(RunRequest request, Poll poll, long waitNanos) {
     // An iteration that awaits everyone does so to get all regrets at the same prices.
     boolean needsFreshReplies =
-        waitNanos > 0 && poll.signal().isPresent() && poll.kind() != IterationKind.DRY_RUN;
+        waitNanos > 0
+            && (poll.kind() == IterationKind.MOVE
+                || (poll.kind() == IterationKind.JOIN && request.search().isClassic()));
     if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
       firstValidIteration = poll.iteration();
     }

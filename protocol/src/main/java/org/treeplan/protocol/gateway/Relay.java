@@ -40,7 +40,7 @@ final class Relay {
     int order = current == null ? 1 : current.compareWith(poll);
     if (order > 0) {
       Optional.ofNullable(current).ifPresent(RelayIteration::close);
-      current = new RelayIteration(this, coordinator, poll);
+      current = new RelayIteration(this, coordinator, poll, current == null);
     } else if (order == 0) {
       Objects.requireNonNull(current).sendReplyIfClosed();
     } else {

@@ -50,6 +50,7 @@ final class RelayIteration {
   private final int coordinator;
   private final Poll poll;
   private final int wave;
+  private final boolean isFirst;
   private final Message.RelayRules rules;
   private final long startNanos;
   private final List<Row> rows = new ArrayList<>();
@@ -60,7 +61,8 @@ final class RelayIteration {
   private Message.@Nullable RelayReply reply;
 
   /** Sums the late replies that are still valid, and polls the other members. */
-  RelayIteration(Relay relay, int coordinator, Message.RelayPoll request) {
+  RelayIteration(Relay relay, int coordinator, Message.RelayPoll request, boolean isFirst) {
+    this.isFirst = isFirst;
     this.relay = relay;
     this.coordinator = coordinator;
     poll = request.poll();
@@ -116,7 +118,8 @@ final class RelayIteration {
               sums.stream().map(SumBuilder::build).filter(sum -> sum.agents().length > 0).toList(),
               answers.build(),
               announcements,
-              relay.takeRequestingAgents());
+              relay.takeRequestingAgents(),
+              isFirst);
       rows.clear();
       sums.clear();
     }

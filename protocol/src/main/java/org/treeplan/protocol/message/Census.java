@@ -9,6 +9,7 @@ package org.treeplan.protocol.message;
  * @param waitingCount present members with plans that the run does not count yet
  * @param returnedCount active members that were absent before this iteration
  * @param lateReplyCount summed replies that answer an earlier poll
+ * @param openedJoinCount joins and revisions in the opened sums
  * @param canRetryJoin whether a join that was not opened may succeed if it is repeated at once
  */
 public record Census(
@@ -18,4 +19,5 @@ public record Census(
     int waitingCount,
     int returnedCount,
     int lateReplyCount,
+    int openedJoinCount,
     boolean canRetryJoin) {}

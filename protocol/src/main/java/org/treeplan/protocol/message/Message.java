@@ -86,7 +86,12 @@ public sealed interface Message {
       long firstValidIteration,
       long releasedJoinIteration,
       double closeFraction,
-      long waitNanos) {}
+      long waitNanos) {
+    public RelayRules withWaitNanos(long nanos) {
+      return new RelayRules(
+          slotCount, firstValidIteration, releasedJoinIteration, closeFraction, nanos);
+    }
+  }
 
   /** Gateway to host. */
   record HostPoll(Poll poll, List<CohortPoll> cohorts) implements Message {}
@@ -110,7 +115,9 @@ public sealed interface Message {
    * Gateway to coordinator.
    *
    * @param announcements the keys that differ from {@link RelayPoll#keyIds}
-   * @param requestingAgents the senders of a {@link PollRequest}
+   * @param requestingAgents members that have sent a {@link PollRequest}, or an answer between
+   *     polls
+   * @param isFirst whether the relay knows of no earlier poll, as after a restart
    */
   record RelayReply(
       long run,
@@ -119,7 +126,8 @@ public sealed interface Message {
       List<CohortSum> sums,
       List<AnswerGroup> answers,
       List<Announcement> announcements,
-      int[] requestingAgents)
+      int[] requestingAgents,
+      boolean isFirst)
       implements Message {}
 
   /**

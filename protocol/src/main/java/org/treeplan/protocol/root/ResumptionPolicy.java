@@ -73,7 +73,7 @@ final class ResumptionPolicy {
 
   void recordJoinAttempt(RoleTask.Decide task, boolean wasOpened) {
     if (wasOpened) {
-      attemptedCount += task.census().waitingCount();
+      attemptedCount += task.census().openedJoinCount();
       rejectedCount = 0;
       failedAttemptCount = 0;
       nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
@@ -91,7 +91,7 @@ final class ResumptionPolicy {
 
   /** Postpones the waiting joins by half of the remaining time, unless others arrive. */
   void recordRejection(RoleTask.Decide task) {
-    rejectedCount = Math.max(attemptedCount, task.census().waitingCount());
+    rejectedCount = attemptedCount;
     retryMillis =
         task.millisUntilFinal() / 2 > MIN_RETRY_MILLIS
             ? task.millisUntilFinal() / 2

@@ -196,7 +196,11 @@ public final class Root {
               search.createJoinSignal(),
               Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
       case SEARCHING -> createOrder(IterationKind.MOVE, search.createSignal(), waitNanos);
-      case ADMITTING -> createOrder(IterationKind.JOIN, search.createSignal(), waitNanos);
+      case ADMITTING ->
+          createOrder(
+              IterationKind.JOIN,
+              search.createSignal(),
+              search.isConverged() ? Math.max(waitNanos, fullWaitNanos / 4) : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };
