@@ -44,6 +44,7 @@ public final class HistoryChecker {
               .toList();
       new OrderChecker(run, verdict).checkReads(reads, lateRunIds.contains(run.id()));
       new RoundChecker(run, history.hosts(), verdict).checkReads(reads);
+      new ProfileChecker(run, history.hosts(), verdict).checkReads(reads);
     }
     return verdict;
   }

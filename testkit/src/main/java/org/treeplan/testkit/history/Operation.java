@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,20 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       @JsonProperty("final") boolean isFinal,
       SelectionSum sum,
       int unresolvedCount,
+      Profiles profiles,
       List<String> errors) {}
+
+  /**
+   * The standard profiles in a host's answer.
+   *
+   * @param joinedWattHours the declared energy of the agents that are not at a standard profile
+   * @param newWattsByEnergy the profiles that no earlier answer had, by declared watt-hours
+   */
+  record Profiles(
+      List<Long> totalWatts,
+      long joinedWattHours,
+      long joinedAbsoluteWattHours,
+      Map<Long, List<Long>> newWattsByEnergy) {}
 
   /** {@code hash} identifies which agent selected which plan. */
   record SelectionSum(

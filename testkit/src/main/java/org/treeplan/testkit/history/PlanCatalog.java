@@ -51,6 +51,11 @@ final class PlanCatalog {
     return Objects.requireNonNull(plansByAgent.get(agentId));
   }
 
+  /** Returns the default plan's energy, raised to the next whole kWh. */
+  long getDeclaredWattHours(String agentId) {
+    return 1000 * (long) Math.floor(getPlans(agentId).get(0).wattHours() / 1000 + 1);
+  }
+
   static long hashValues(long... values) {
     long hash = values.length;
     for (long value : values) {

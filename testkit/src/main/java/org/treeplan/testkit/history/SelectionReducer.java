@@ -3,6 +3,7 @@ package org.treeplan.testkit.history;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.testkit.history.Operation.HostAnswer;
+import org.treeplan.testkit.history.Operation.Profiles;
 import org.treeplan.testkit.history.Operation.SelectionSum;
 import org.treeplan.testkit.history.PlanCatalog.Plan;
 
@@ -45,7 +47,7 @@ final class SelectionReducer {
             [response.selections.stream().mapToInt(entry -> entry.watts.length).max().orElse(0)];
     long localCost = 0;
     long hash = 0;
-    int profileCount = 0;
+    List<Entry> profiles = new ArrayList<>();
     int movedCount = 0;
     for (Entry entry : response.selections) {
       if (!missingIds.remove(entry.agentId)) {
@@ -56,10 +58,7 @@ final class SelectionReducer {
       Plan actual = Plan.of(entry.watts, 0);
       Integer index = entry.planIndex;
       if (index == null) {
-        profileCount++;
-        if (!isStandardProfile(response.run, actual, plans.get(0), entry.watts.length)) {
-          errors.add("agent " + entry.agentId + " differs from its standard profile");
-        }
+        profiles.add(entry);
       } else if (index < 0 || index >= plans.size() || plans.get(index).hash() != actual.hash()) {
         errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
       } else {
@@ -69,11 +68,10 @@ final class SelectionReducer {
       hash +=
           PlanCatalog.hashValues(
               entry.agentId.hashCode(), index == null ? -1 : index, actual.hash());
-      for (int slot = 0; slot < entry.watts.length; slot++) {
-        watts[slot] += entry.watts[slot];
-      }
+      addWatts(watts, entry);
     }
     missingIds.forEach(id -> errors.add("agent " + id + " is missing"));
+    Profiles reducedProfiles = reduceProfiles(host, response.run, profiles, watts.length, errors);
     return new HostAnswer(
         response.round,
         response.isFinal,
@@ -81,24 +79,43 @@ final class SelectionReducer {
             Arrays.stream(watts).boxed().toList(),
             localCost,
             response.selections.size(),
-            profileCount,
+            profiles.size(),
             movedCount,
             hash),
         response.unresolvedAgentIds.size(),
+        reducedProfiles,
         errors.stream().limit(MAX_ERROR_COUNT).toList());
   }
 
-  /**
-   * A standard profile has 5% more than the declared energy, which is the default plan's rounded up
-   * to whole kWh, and depends on nothing else about the agent.
-   */
-  private boolean isStandardProfile(String run, Plan profile, Plan defaultPlan, int slotCount) {
-    long declaredWattHours = 1000 * (long) Math.floor(defaultPlan.wattHours() / 1000 + 1);
-    double expectedWattHours = declaredWattHours + 0.05 * Math.abs(declaredWattHours);
-    return Math.abs(profile.wattHours() - expectedWattHours)
-            <= 1 + 24.0 / slotCount + 1e-6 * Math.abs(declaredWattHours)
-        && profileHashes.computeIfAbsent(
-                new ProfileKey(run, declaredWattHours), key -> profile.hash())
-            == profile.hash();
+  /** Adds to {@code errors} unless all agents of one declared energy always have one profile. */
+  private Profiles reduceProfiles(
+      String host, String run, List<Entry> entries, int slotCount, List<String> errors) {
+    Set<String> joinedIds = new HashSet<>(catalog.getAgentIds(host));
+    Map<Long, List<Long>> newWattsByEnergy = new HashMap<>();
+    long[] totalWatts = new long[slotCount];
+    for (Entry entry : entries) {
+      joinedIds.remove(entry.agentId);
+      addWatts(totalWatts, entry);
+      long wattHours = catalog.getDeclaredWattHours(entry.agentId);
+      long hash = PlanCatalog.hashValues(entry.watts);
+      Long earlierHash = profileHashes.putIfAbsent(new ProfileKey(run, wattHours), hash);
+      if (earlierHash == null) {
+        newWattsByEnergy.put(wattHours, Arrays.stream(entry.watts).boxed().toList());
+      } else if (earlierHash != hash) {
+        errors.add("agent " + entry.agentId + " differs from its standard profile");
+      }
+    }
+    long[] energies = joinedIds.stream().mapToLong(catalog::getDeclaredWattHours).toArray();
+    return new Profiles(
+        Arrays.stream(totalWatts).boxed().toList(),
+        Arrays.stream(energies).sum(),
+        Arrays.stream(energies).map(Math::abs).sum(),
+        newWattsByEnergy);
+  }
+
+  private static void addWatts(long[] totalWatts, Entry entry) {
+    for (int slot = 0; slot < entry.watts.length; slot++) {
+      totalWatts[slot] += entry.watts[slot];
+    }
   }
 }

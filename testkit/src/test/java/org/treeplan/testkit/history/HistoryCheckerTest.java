@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.testkit.history.Operation.Body;
 import org.treeplan.testkit.history.Operation.Call;
 import org.treeplan.testkit.history.Operation.Kind;
@@ -178,10 +180,33 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void requiresOneStandardProfileWithTheDeclaredEnergy() {
-    assertThat(findProfileErrors(1000, 1600)).hasSize(1);
+  void requiresOneStandardProfileForEachDeclaredEnergy() {
     assertThat(findProfileErrors(1000, 1713)).isEmpty();
     assertThat(findProfileErrors(1713, 1000)).hasSize(1);
+  }
+
+  /** Agent a declares 37 kWh and agent b 31 kWh, so b's profile is 31 * 1.05 / 37 of a's plan. */
+  @ParameterizedTest
+  @CsvSource({
+    "2640, 0, true",
+    "2642, 0, false",
+    "2514, 0, false",
+    "0, 2640, false",
+    "1000, 1713, false"
+  })
+  void requiresTheShapeAndScaleOfTheJoinedAgents(long first, long second, boolean isValid) {
+    assertThat(checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {first, second})))
+        .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1713, true", "1600, false"})
+  void requiresTheDeclaredEnergyIfNobodyHasJoined(long second, boolean isValid) {
+    assertThat(
+            checkBaseline(
+                new Entry("a", null, new long[] {1000, 2238}),
+                new Entry("b", null, new long[] {1000, second})))
+        .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
   }
 
   @Test
@@ -249,6 +274,18 @@ class HistoryCheckerTest {
 
   private List<String> findProfileErrors(long... watts) {
     return createAnswer(0, A_DEFAULT, new Entry("b", null, watts)).answers().get(0).errors();
+  }
+
+  /** Replaces the history by a round 0 of two selections, and checks it. */
+  private Set<Property> checkBaseline(Entry first, Entry second) {
+    operations.clear();
+    readRun(0, null);
+    readSelections(0, first, second);
+    var sum = operations.get(1).body().answers().get(0).sum();
+    var cost = createRound(0, false, sum.watts().get(0), sum.watts().get(1), 0).cost();
+    readLatestRound(
+        new RoundTotal(0, false, 0, 0, sum.watts(), cost, 2, sum.standardProfileCount(), 0));
+    return checkHistory(Set.of());
   }
 
   private void readRun(int latestRound, @Nullable Instant finalizedAt) {
