@@ -48,6 +48,7 @@ final class Attendance {
   private final BitSet absentAgents = new BitSet();
 
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
+  private final Accusations accusations = new Accusations();
 
   private JoinCover.Participants coverParticipants = new JoinCover.Participants(0, 0);
 
@@ -124,6 +125,16 @@ final class Attendance {
     return statuses[agent];
   }
 
+  void recordAccusation(int accuser, int accused) {
+    if (!isFaulty(accused) && accusations.recordAccusation(accuser, accused)) {
+      excludeFaulty(accused, "its work in a role failed the checks of two other agents");
+    }
+  }
+
+  boolean isBarredFromRoles(int agent) {
+    return isFaulty(agent) || accusations.isAccuser(agent);
+  }
+
   boolean isFaulty(int agent) {
     return statuses[agent] == MemberStatus.FAULTY;
   }
@@ -138,7 +149,7 @@ final class Attendance {
 
   boolean canTakeRole(int agent) {
     return keyIds[agent] != 0
-        && !isFaulty(agent)
+        && !isBarredFromRoles(agent)
         && statuses[agent] != MemberStatus.REFUSING
         && isReachable(agent, run.scheduler.getNanoTime());
   }
@@ -217,7 +228,7 @@ final class Attendance {
     silentAgents.clear(agent);
     promptAgents.set(agent, group.isPrompt());
     if (group.status() == MemberStatus.FAULTY) {
-      excludeFaulty(agent, "its secret is not the enrolled one, or its answer is malformed");
+      excludeFaulty(agent, "its secret is not the enrolled one, or its answer is damaged");
     } else if (group.status() != MemberStatus.UNKNOWN && !isFaulty(agent)) {
       statuses[agent] = group.status();
       settledAgents.set(agent);

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.IterationKind;
@@ -14,15 +13,12 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.privacy.SumSize;
-import org.treeplan.protocol.timing.FailureDetector;
 
 /**
  * Sends each cohort's list to its holders, verifies every reply against their residuals, and counts
  * the movers. A faulty device is thus found before anything is opened.
  */
 final class CheckStep {
-  /** If more replies than this fail, and they are most of a list, the fault is a holder's. */
-  private static final int MAX_COINCIDENT_FAULTS = 3;
 
   private final IterationContext context;
   private final Attendance attendance;
@@ -74,24 +70,26 @@ final class CheckStep {
 
   private void verifyReplies(PollStep.Result cohort, List<RoleResult.ListChecked> checks) {
     CohortSum sum = cohort.sum();
-    long[] residuals = new long[sum.agents().length];
+    int memberCount = sum.agents().length;
     for (int side = 0; side < checks.size(); side++) {
       RoleResult.ListChecked check = checks.get(side);
-      if (check.residuals().length != residuals.length
+      if (check.residuals().length != memberCount
           || check.countMask() + Arrays.stream(check.residuals()).sum() != check.checksum()) {
         excludeFaulty(cohort.holders().get(side).agent(), "its check of a list is damaged");
         return;
       }
-      Aggregate.add(residuals, check.residuals());
     }
-    if (!Arrays.equals(residuals, sum.residuals())) {
-      handleMismatch(cohort, residuals);
+    boolean hasMatchingMasks = true;
+    for (int row = 0; row < memberCount; row++) {
+      hasMatchingMasks &= verifyMasks(cohort, checks, row);
+    }
+    if (!context.run().environment.drops().check(hasMatchingMasks, DropReason.CHECKSUM)) {
       return;
     }
     long[] countMasks = checks.stream().mapToLong(RoleResult.ListChecked::countMask).toArray();
     int hidingCount =
         (int) Arrays.stream(sum.agents()).filter(context.run().rosterPolicy::hidesOthers).count();
-    ReplyLayout.openMoverCount(ReplyLayout.getCountWord(sum.words()), countMasks, residuals.length)
+    ReplyLayout.openMoverCount(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
         .ifPresentOrElse(
             moverCount ->
                 batches.add(
@@ -103,30 +101,43 @@ final class CheckStep {
             () -> suspectHolders(cohort));
   }
 
-  private void handleMismatch(PollStep.Result cohort, long[] residuals) {
-    CohortSum sum = cohort.sum();
-    int[] rows =
-        IntStream.range(0, residuals.length)
-            .filter(row -> residuals[row] != sum.residuals()[row])
-            .toArray();
-    if (rows.length > Math.max(MAX_COINCIDENT_FAULTS, residuals.length / 2)) {
-      suspectHolders(cohort);
-    } else {
-      Arrays.stream(rows)
-          .forEach(
-              row -> excludeFaulty(sum.agents()[row], "its reply does not match its checksum"));
+  /** A member that disagrees with all its holders is faulty. Otherwise a holder may be. */
+  private boolean verifyMasks(
+      PollStep.Result cohort, List<RoleResult.ListChecked> checks, int row) {
+    int sideCount = checks.size();
+    int mismatchBits = 0;
+    for (int side = 0; side < sideCount; side++) {
+      if (checks.get(side).residuals()[row] != cohort.sum().residuals()[row * sideCount + side]) {
+        mismatchBits |= 1 << side;
+      }
     }
+    int member = cohort.sum().agents()[row];
+    if (Integer.bitCount(mismatchBits) == sideCount) {
+      attendance.excludeFaulty(member, "its masks match those of no holder");
+      return false;
+    }
+    for (int side = 0; side < sideCount; side++) {
+      if ((mismatchBits & (1 << side)) != 0) {
+        attendance.recordAccusation(member, cohort.holders().get(side).agent());
+        suspectHolder(cohort.holders().get(side));
+      }
+    }
+    return mismatchBits == 0;
+  }
+
+  private void suspectHolders(PollStep.Result cohort) {
+    context.run().environment.drops().recordDrop(DropReason.CHECKSUM);
+    cohort.holders().forEach(this::suspectHolder);
   }
 
   /**
-   * Counts the release that cannot follow as missed, so that the team is replaced if this recurs.
+   * Counts the release that cannot follow as missed, so that the holder is replaced if this recurs.
    */
-  private void suspectHolders(PollStep.Result cohort) {
-    context.run().environment.drops().recordDrop(DropReason.CHECKSUM);
-    FailureDetector detector = context.run().getDetector(CoordinatedRun.Step.RELEASE);
-    cohort
-        .holders()
-        .forEach(holder -> detector.recordMiss(holder.agent(), context.scheduler().getNanoTime()));
+  private void suspectHolder(Party holder) {
+    context
+        .run()
+        .getDetector(CoordinatedRun.Step.RELEASE)
+        .recordMiss(holder.agent(), context.scheduler().getNanoTime());
   }
 
   private void excludeFaulty(int agent, String cause) {

@@ -58,13 +58,16 @@ final class DecisionChecker {
         && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())
         && order
             .signal()
-            .map(signal -> hasSlotCount(signal, request.getSlotCount()))
+            .map(
+                signal ->
+                    hasSlotCount(signal, request.getSlotCount()) && signal.cohortsPerForecast() > 0)
             .orElse(!hasRounds);
   }
 
   private static boolean hasSlotCount(Signal signal, int slotCount) {
     return signal.total().length == Aggregate.getWidth(slotCount)
         && signal.forecast().length == slotCount
+        && signal.approvalOffset().length == slotCount
         && (signal.boundWeights().length == 0 || signal.boundWeights().length == slotCount);
   }
 

@@ -153,8 +153,8 @@ final class Epoch {
 
   private void handleResult(RoleTask.Decide task, RoleResult result) {
     if (!(result instanceof RoleResult.Decision decision)
-        || run.attendance.isFaulty(root.agent())) {
-      end("it has restarted or is faulty");
+        || run.attendance.isBarredFromRoles(root.agent())) {
+      end("it has restarted, is faulty, or reports damaged input");
       return;
     }
     List<Pool> approved =

@@ -159,7 +159,7 @@ final class Layout {
   }
 
   private boolean needsReplacement(int cohort, int holder) {
-    return run.attendance.isFaulty(holder)
+    return run.attendance.isBarredFromRoles(holder)
         || run.hasVerdict(holder, FailureDetector::isGone)
         || (run.hasVerdict(holder, FailureDetector::hasFailed)
             && (!run.attendance.isPrompt(holder)

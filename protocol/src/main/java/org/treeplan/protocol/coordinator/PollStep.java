@@ -147,14 +147,13 @@ final class PollStep {
             parts.get(0).cohort(),
             new int[count],
             TokenTable.create(count),
-            new long[count],
+            parts.stream().flatMapToLong(part -> Arrays.stream(part.residuals())).toArray(),
             Aggregate.sum(parts.stream().map(CohortSum::words).toList()));
     int row = 0;
     for (CohortSum part : parts) {
       for (int index = 0; index < part.agents().length; index++, row++) {
         merged.agents()[row] = part.agents()[index];
         merged.tokens().set(row, part.tokens().get(index));
-        merged.residuals()[row] = part.residuals()[index];
       }
     }
     return new Result(merged, Objects.requireNonNull(holdersByCohort.get(merged.cohort())));

@@ -81,7 +81,7 @@ final class RoleCalls {
         if (agent == pending.agent()) {
           run.attendance.excludeFaulty(agent, "its private key does not match its public key");
         } else if (Arrays.stream(pending.senders()).anyMatch(sender -> sender == agent)) {
-          run.attendance.excludeFaulty(agent, "its sealed message failed the recipient's checks");
+          run.attendance.recordAccusation(pending.agent(), agent);
         }
       }
       pending.onResult().accept(response.result());

@@ -173,6 +173,10 @@ final class RelayIteration {
             DropReason.STALE_BASIS)) {
       return false;
     }
+    if (!relay.drops.check(row.sum.isIntact(row.index, masked), DropReason.CHECKSUM)) {
+      answers.add(agent, MemberStatus.FAULTY, false);
+      return false;
+    }
     boolean isJoin =
         poll.kind() != IterationKind.DRY_RUN
             && masked.token().hasOtherPlansThan(row.sum.getPoll().tokens().get(row.index));

@@ -21,7 +21,7 @@ final class SumBuilder {
     this.poll = poll;
     agents = new int[poll.agents().length];
     tokens = TokenTable.create(agents.length);
-    residuals = new long[agents.length];
+    residuals = new long[agents.length * poll.holders().size()];
     words = new long[ReplyLayout.getWidth(slotCount)];
   }
 
@@ -29,15 +29,24 @@ final class SumBuilder {
     return poll;
   }
 
+  /** Returns whether the words of {@code reply}, less its masks, match the change of its token. */
+  boolean isIntact(int index, MaskedReply reply) {
+    long residual = ReplyLayout.computeResidual(reply.words());
+    for (long maskResidual : reply.maskResiduals()) {
+      residual -= maskResidual;
+    }
+    return reply.maskResiduals().length == poll.holders().size()
+        && residual
+            == reply.token().getBlindedChecksum() - poll.tokens().get(index).getBlindedChecksum();
+  }
+
   /** Adds the reply of the member at {@code index} of the poll. */
   void add(int index, MaskedReply reply) {
     Aggregate.add(words, reply.words());
     agents[count] = poll.agents()[index];
     tokens.set(count, reply.token());
-    residuals[count++] =
-        ReplyLayout.computeResidual(reply.words())
-            - reply.token().getBlindedChecksum()
-            + poll.tokens().get(index).getBlindedChecksum();
+    int sideCount = poll.holders().size();
+    System.arraycopy(reply.maskResiduals(), 0, residuals, sideCount * count++, sideCount);
   }
 
   CohortSum build() {
@@ -45,7 +54,7 @@ final class SumBuilder {
         poll.cohort(),
         Arrays.copyOf(agents, count),
         tokens.copyPrefix(count),
-        Arrays.copyOf(residuals, count),
+        Arrays.copyOf(residuals, count * poll.holders().size()),
         words);
   }
 }

@@ -252,11 +252,12 @@ public final class Member {
         blindingChange,
         statistics,
         moved && context.getRosterPolicy().hidesOthers(context.getIndex()));
-    masker.addMasks(words, token.iteration());
+    long[] maskResiduals = masker.addMasks(words, token.iteration());
     return new MaskedReply(
         MaskedReply.computeBasis(masker.getTeamId(), base),
         words,
-        token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange));
+        token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange),
+        maskResiduals);
   }
 
   private long[] createWords() {

@@ -4,6 +4,7 @@ import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.Topology;
 
@@ -53,11 +54,16 @@ final class ReplyMasker {
     teamId = poll.teamId();
   }
 
-  /** Adds every holder's mask. No {@code nonce} may be used twice. */
-  void addMasks(long[] words, long nonce) {
-    for (int side = 0; side < holderKeyIds.length; side++) {
+  /** Adds every holder's mask, and returns their residuals. No {@code nonce} may be used twice. */
+  long[] addMasks(long[] words, long nonce) {
+    long[] residuals = new long[holderKeyIds.length];
+    long residualSum = ReplyLayout.computeResidual(words);
+    for (int side = 0; side < residuals.length; side++) {
       keys.addMask(words, side, nonce);
+      residuals[side] = ReplyLayout.computeResidual(words) - residualSum;
+      residualSum += residuals[side];
     }
+    return residuals;
   }
 
   /** The holders must be candidates of this member's own cohort, each on another host. */

@@ -50,8 +50,8 @@ class PrivacyMutationTest {
                 new MaskedReply(
                     reply.basis(),
                     reply.words(),
-                    firstTokens.computeIfAbsent(
-                        answer.member().agent(), unused -> reply.token()))));
+                    firstTokens.computeIfAbsent(answer.member().agent(), unused -> reply.token()),
+                    reply.maskResiduals())));
   }
 
   @Test
@@ -64,7 +64,8 @@ class PrivacyMutationTest {
                 new MaskedReply(
                     reply.basis(),
                     firstWords.computeIfAbsent(answer.member().agent(), unused -> reply.words()),
-                    reply.token())));
+                    reply.token(),
+                    reply.maskResiduals())));
   }
 
   @Test
@@ -91,7 +92,8 @@ class PrivacyMutationTest {
                   reply.words(),
                   reply
                       .token()
-                      .withBlindedChecksum(CiphertextChecker.computePlanChecksum(selection)));
+                      .withBlindedChecksum(CiphertextChecker.computePlanChecksum(selection)),
+                  reply.maskResiduals());
             }));
   }
 
