@@ -37,6 +37,9 @@ public final class PrivacyAudit implements Observer {
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.Forwarded && !Peers.isHost(from) && !Peers.isHost(to)) {
+      return;
+    }
     recordKey(from, message);
     findRun(message)
         .ifPresent(

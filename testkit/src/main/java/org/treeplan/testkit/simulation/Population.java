@@ -74,6 +74,10 @@ public final class Population {
     return identityFactories.get(agent).apply(minMoversFloors.getOrDefault(agent, 1));
   }
 
+  AgentIdentity createIdentityWithWrongSecret(int agent) {
+    return new AgentIdentity(agent, new byte[AgentIdentity.SECRET_BYTES], 1, PlanSet.MAX_WATTS);
+  }
+
   /** Sets an agent's privacy floor, which applies from the next start of its host. */
   public void setMinMoversFloor(int agent, int floor) {
     minMoversFloors.put(agent, floor);

@@ -3,7 +3,10 @@ package org.treeplan.testkit.simulation;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.treeplan.protocol.crypto.Cryptography;
@@ -23,6 +26,8 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
 
   private final byte[] ledgerSecret = new byte[Keys.KEY_BYTES];
 
+  private final Set<ByteBuffer> damagedKeys = new HashSet<>();
+
   SimulatedCryptography(RandomGenerator random) {
     random.nextBytes(ledgerSecret);
   }
@@ -37,27 +42,44 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
     return CONTENT.decode(getPlaintext(ciphertext));
   }
 
+  /** Returns what the sender of {@code ciphertext} would have sealed with other content. */
+  public static byte[] rewriteContent(byte[] ciphertext, UnaryOperator<SealedContent> rewrite) {
+    return createCiphertext(
+        getRecipientKey(ciphertext),
+        ByteBuffer.wrap(ciphertext).getInt(Keys.KEY_BYTES),
+        CONTENT.encode(rewrite.apply(decodeContent(ciphertext))));
+  }
+
+  /**
+   * From now on, the private key of {@code publicKey} behaves as if one of its bits had flipped.
+   */
+  public void damagePrivateKey(byte[] publicKey) {
+    damagedKeys.add(ByteBuffer.wrap(publicKey));
+  }
+
   private static byte[] getPlaintext(byte[] ciphertext) {
     return Arrays.copyOfRange(ciphertext, HEADER_BYTES, ciphertext.length);
   }
 
   @Override
   public byte[] computePublicKey(byte[] privateKey) {
-    return privateKey.clone();
+    byte[] publicKey = privateKey.clone();
+    if (damagedKeys.contains(ByteBuffer.wrap(privateKey))) {
+      publicKey[0] ^= 1;
+    }
+    return publicKey;
   }
 
   @Override
   public byte[] agreeSecret(byte[] privateKey, byte[] peerPublicKey) {
-    return new BigInteger(privateKey).xor(new BigInteger(peerPublicKey)).toByteArray();
+    return new BigInteger(computePublicKey(privateKey))
+        .xor(new BigInteger(peerPublicKey))
+        .toByteArray();
   }
 
   @Override
   public byte[] seal(byte[] publicKey, byte[] context, byte[] plaintext) {
-    return ByteBuffer.allocate(HEADER_BYTES + plaintext.length)
-        .put(publicKey)
-        .putLong(computeChecksum(context, plaintext))
-        .put(plaintext)
-        .array();
+    return createCiphertext(publicKey, (int) computeChecksum(publicKey, context), plaintext);
   }
 
   @Override
@@ -66,7 +88,9 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
     return Optional.of(ciphertext)
         .filter(bytes -> bytes.length >= HEADER_BYTES)
         .map(SimulatedCryptography::getPlaintext)
-        .filter(plaintext -> Arrays.equals(seal(privateKey, context, plaintext), ciphertext));
+        .filter(
+            plaintext ->
+                Arrays.equals(seal(computePublicKey(privateKey), context, plaintext), ciphertext));
   }
 
   @Override
@@ -83,6 +107,15 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
   @Override
   public byte[] deriveSeedShare(long run) {
     return Keys.deriveKey(ledgerSecret, "seed-share", run);
+  }
+
+  private static byte[] createCiphertext(byte[] publicKey, int contextChecksum, byte[] plaintext) {
+    return ByteBuffer.allocate(HEADER_BYTES + plaintext.length)
+        .put(publicKey)
+        .putInt(contextChecksum)
+        .putInt((int) computeChecksum(publicKey, plaintext))
+        .put(plaintext)
+        .array();
   }
 
   private static long computeChecksum(byte[] first, byte[] second) {

@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
+import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Message;
 
 /** A machine that runs the real {@link HostNode}. */
@@ -40,10 +41,7 @@ public final class SimulatedHost extends Machine {
             simulation.getAgentFaults(),
             simulation.getDrops());
     node =
-        new HostNode(
-            environment,
-            getPeer(),
-            streamAgents().mapToObj(simulation.getPopulation()::getIdentity).toList());
+        new HostNode(environment, getPeer(), streamAgents().mapToObj(this::getIdentity).toList());
     node.start();
   }
 
@@ -55,6 +53,12 @@ public final class SimulatedHost extends Machine {
   @Override
   void onDisconnected(int peer) {
     getNode().onDisconnected(peer);
+  }
+
+  private AgentIdentity getIdentity(int agent) {
+    return simulation.getDeviceFaults().hasWrongSecret(agent)
+        ? simulation.getPopulation().createIdentityWithWrongSecret(agent)
+        : simulation.getPopulation().getIdentity(agent);
   }
 
   void notifyPlans(int agent, String date) {

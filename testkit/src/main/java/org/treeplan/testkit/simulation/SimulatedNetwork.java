@@ -86,6 +86,12 @@ public final class SimulatedNetwork {
     events.schedule(durationNanos, () -> filters.remove(filter));
   }
 
+  /** Sends a message that the product's code has not produced, without {@link Observer#onSend}. */
+  public void injectMessage(int from, int to, Message message) {
+    carryMessage(
+        simulation.getMachine(from), simulation.getMachine(to), message, CODEC.encode(message));
+  }
+
   /** Returns the network of the current process of {@code machine}. */
   Network<Message> createEndpoint(Machine machine) {
     SimulatedProcess process = machine.getProcess();
@@ -132,6 +138,17 @@ public final class SimulatedNetwork {
     int to = receiver.getPeer();
     byte[] bytes = CODEC.encode(message);
     simulation.notifyObservers(observer -> observer.onSend(from, to, message, bytes));
+    simulation
+        .getDeviceFaults()
+        .applyDamage(from, message)
+        .ifPresentOrElse(
+            damaged -> injectMessage(from, to, damaged),
+            () -> carryMessage(sender, receiver, message, bytes));
+  }
+
+  private void carryMessage(Machine sender, Machine receiver, Message message, byte[] bytes) {
+    int from = sender.getPeer();
+    int to = receiver.getPeer();
     if (from == to) {
       scheduleDelivery(from, receiver, bytes, 0);
       return;

@@ -17,6 +17,7 @@ public final class Simulation {
   private final EventQueue events = new EventQueue();
   private final SimulatedCryptography cryptography;
   private final DropCounter drops = new DropCounter();
+  private final DeviceFaultTable deviceFaults = new DeviceFaultTable();
   private final List<Observer> observers = new ArrayList<>();
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedReplica> replicas = new ArrayList<>();
@@ -113,6 +114,10 @@ public final class Simulation {
 
   public AgentFaultTable getAgentFaults() {
     return agentFaults;
+  }
+
+  public DeviceFaultTable getDeviceFaults() {
+    return deviceFaults;
   }
 
   public SimulatedNetwork getNetwork() {

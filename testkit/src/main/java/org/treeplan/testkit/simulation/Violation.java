@@ -15,6 +15,7 @@ public final class Violation extends RuntimeException {
     LINEARIZABLE,
     PRIVATE,
     LIVE,
+    CONTAINED,
     FENCED,
     DETERMINISTIC,
     NO_EXCEPTION

@@ -103,8 +103,9 @@ class SmallSumTest {
   void loneJoinerJoinsWithAllOthersOrWithCover(RosterKind kind, boolean beforeStart) {
     AuditedCluster audited = new AuditedCluster(kind, 250);
     audited.submitPlansExcept(1);
+    // The export outweighs the cover, so admission does not depend on the search.
     scheduleConstantLoad(
-        audited, beforeStart ? START_NANOS / 3 : START_NANOS * 5 / 4, audited.lastAgent, 1);
+        audited, beforeStart ? START_NANOS / 3 : START_NANOS * 5 / 4, audited.lastAgent, -100_000);
 
     List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
 

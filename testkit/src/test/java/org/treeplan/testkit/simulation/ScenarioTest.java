@@ -59,6 +59,7 @@ class ScenarioTest {
     "ROOT_AND_LEDGER, 450, 1, 3",
     "STANDARD, 450, 1, 2",
     "HOME_LINKS, 450, 1, 0",
+    "DEVICE_FAULTS, 450, 2, 1",
     "SMALL_MACHINES, 450, 1, 2",
     "DEEP_TREE, 342, 1, 2"
   })

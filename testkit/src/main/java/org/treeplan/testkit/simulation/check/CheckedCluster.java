@@ -33,6 +33,7 @@ public final class CheckedCluster {
   private final LedgerChecker ledger;
   private final QueryChecker queries;
   private final LivenessChecker liveness;
+  private final ContainmentChecker containment;
   private final CRC32C messageChecksum = new CRC32C();
   private int requestCount;
   private long lastCutoffNanos;
@@ -47,7 +48,8 @@ public final class CheckedCluster {
     ledger = new LedgerChecker(simulation, rounds);
     queries = new QueryChecker(simulation, rounds);
     liveness = new LivenessChecker(simulation, rounds);
-    List.of(rounds, ledger, queries, liveness).forEach(simulation::addObserver);
+    containment = new ContainmentChecker(simulation);
+    List.of(rounds, ledger, queries, liveness, containment).forEach(simulation::addObserver);
     simulation.addObserver(
         new Observer() {
           @Override
@@ -63,6 +65,10 @@ public final class CheckedCluster {
 
   public RoundChecker getRounds() {
     return rounds;
+  }
+
+  public ContainmentChecker getContainment() {
+    return containment;
   }
 
   public QueryChecker getQueries() {
@@ -161,6 +167,7 @@ public final class CheckedCluster {
   public void checkFinalState() {
     queries.fetchSelections(getLatestRun(), simulation.getHosts());
     ledger.checkReplicas();
+    containment.checkNamed();
   }
 
   private void sendRequest(RunRequest request) {

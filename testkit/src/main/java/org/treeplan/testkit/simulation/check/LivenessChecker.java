@@ -121,7 +121,8 @@ public final class LivenessChecker implements Observer {
             .get(simulation.getShape().getHost(agent))
             .getDisk()
             .getVersions(agent, run.getRequest().date());
-    return simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
+    return !simulation.getDeviceFaults().isFaulty(agent)
+        && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
         && run.getLatestSelection(agent).plans().map(stored::contains).orElse(!stored.isEmpty());
   }
 

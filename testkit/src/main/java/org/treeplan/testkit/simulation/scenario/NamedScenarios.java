@@ -21,6 +21,8 @@ import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.device.DeviceFault;
+import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 
 /** Builds the scenarios that docs/testing.md describes. */
 public final class NamedScenarios {
@@ -39,6 +41,7 @@ public final class NamedScenarios {
     DEEP_TREE,
     HOME_LINKS,
     SMALL_MACHINES,
+    DEVICE_FAULTS,
     SHORT_RUN;
 
     public boolean isRandom() {
@@ -72,7 +75,7 @@ public final class NamedScenarios {
 
   private NamedScenarios(Name name, long seed, int agentCount) {
     this.agentCount = agentCount;
-    boolean atHome = name == Name.HOME_LINKS;
+    boolean atHome = name == Name.HOME_LINKS || name == Name.DEVICE_FAULTS;
     boolean onSmallMachines = name == Name.SMALL_MACHINES;
     int standInHostCount =
         onSmallMachines
@@ -164,6 +167,11 @@ public final class NamedScenarios {
         // It resumes after its replacement, so the old and the new collector both speak.
         failRootChild(stepType, 3, Fault.AGENT_PAUSE, 300 * MILLISECOND);
       }
+      case DEVICE_FAULTS ->
+          DeviceFaultInjector.attachTo(cluster, random, true)
+              .addFault(
+                  DeviceFault.ALL.get(Math.floorMod(request.tree().seed(), DeviceFault.ALL.size())),
+                  1);
       case CHURN -> addChurn();
       case OUTAGE -> {
         simulation

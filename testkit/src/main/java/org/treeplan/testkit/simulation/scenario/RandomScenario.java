@@ -19,6 +19,8 @@ import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.SimulatedNetwork;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.device.DeviceFault;
+import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 
 /**
  * Draws a small cluster, its runs and its faults from a seed. Temporary faults end well before the
@@ -30,6 +32,10 @@ final class RandomScenario {
   private static final List<Fault> FAULTS = List.of(Fault.values());
 
   private final RandomGenerator random;
+
+  /** Separate, so that device faults change no other draw of a seed. */
+  private final RandomGenerator deviceRandom;
+
   private final CheckedCluster cluster;
   private final Simulation simulation;
   private final StepObserver steps = new StepObserver();
@@ -46,6 +52,7 @@ final class RandomScenario {
   RandomScenario(long seed, long recoveryNanos, boolean hasEnrolledHomes) {
     this.recoveryNanos = recoveryNanos;
     random = new SplittableRandom(seed).split();
+    deviceRandom = new SplittableRandom(~seed).split();
     agentCount = (int) drawLogUniform(16, 64);
     int hostCount = random.nextInt(4) == 0 ? agentCount : random.nextInt(8, 14);
     LinkModel link =
@@ -95,7 +102,19 @@ final class RandomScenario {
     if (hasLongFault) {
       addFault(request.date(), LONG_FAULT_NANOS);
     }
+    if (deviceRandom.nextInt(3) == 0) {
+      addDeviceFaults();
+    }
     return new Scenario(cluster, healNanos);
+  }
+
+  private void addDeviceFaults() {
+    DeviceFaultInjector injector = DeviceFaultInjector.attachTo(cluster, deviceRandom, false);
+    for (int remaining = deviceRandom.nextInt(1, 3); remaining > 0; remaining--) {
+      injector.addFault(
+          DeviceFault.ALL.get(deviceRandom.nextInt(DeviceFault.ALL.size())),
+          deviceRandom.nextBoolean() ? 1 : deviceRandom.nextInt(1, 10));
+    }
   }
 
   private RunRequest openRun(long delayNanos) {
