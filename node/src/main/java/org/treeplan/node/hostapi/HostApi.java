@@ -14,10 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
 
 /** A host's HTTP API, through which households submit plans and read their selections. */
@@ -37,13 +39,15 @@ public final class HostApi implements HttpApi {
   private final HostConfig config;
   private final HostQueries host;
   private final PlanStore store;
+  private final RoundFiles rounds;
   private final HostAccess access;
   private final SelectionRoutes selections;
 
-  public HostApi(HostConfig config, HostQueries host, PlanStore store) {
+  public HostApi(HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds) {
     this.config = config;
     this.host = host;
     this.store = store;
+    this.rounds = rounds;
     access = new HostAccess(config);
     selections = new SelectionRoutes(config.agents(), host, store);
   }
@@ -65,7 +69,19 @@ public final class HostApi implements HttpApi {
 
   @Override
   public List<DirectRoute> createDirectRoutes() {
+    var instructions = new InstructionRoutes(config.cluster(), host, store, rounds);
     return List.of(
+        new DirectRoute(
+            "/v1/agents/{agent}/instruction/{date}",
+            (token, parameters, executor) -> {
+              AgentConfig agent =
+                  access.authorizeAgent(token, Objects.requireNonNull(parameters.get("agent")));
+              return CompletableFuture.supplyAsync(
+                  () ->
+                      instructions.getInstruction(
+                          agent, Objects.requireNonNull(parameters.get("date"))),
+                  executor);
+            }),
         new DirectRoute(
             "/v1/agents/{agent}/selection/{date}",
             (token, parameters, executor) ->
@@ -97,6 +113,9 @@ public final class HostApi implements HttpApi {
       warnings.add(
           "stored plans are damaged; submit the plans again for the dates that the log names");
     }
+    if (rounds.hasUnwrittenDates()) {
+      warnings.add("instructions could not be synced to disk and would not survive a restart");
+    }
     return CompletableFuture.completedFuture(
         new Health(
             warnings.isEmpty() ? "ok" : "degraded",
@@ -125,13 +144,16 @@ public final class HostApi implements HttpApi {
   /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */
   public void runMaintenance() {
     store.unloadIdleDates();
+    rounds.retryWrites();
     // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
     host.getLedgerTimeMillis()
         .ifPresent(
             ledgerMillis -> {
               try {
-                store.pruneDates(
-                    Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis())));
+                Instant now =
+                    Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis()));
+                store.pruneDates(now);
+                rounds.pruneDates(now);
               } catch (IOException | UncheckedIOException e) {
                 LOG.error(
                     "Cannot delete expired plans; check the data directory's disk: {}",

@@ -85,7 +85,7 @@ final class PlanRoutes {
 
   void putPlans(Context context, AgentConfig agent) {
     checkRate(context, agent);
-    DeliveryDay day = parseDay(context.pathParam("date"));
+    DeliveryDay day = parseDay(cluster, context.pathParam("date"));
     byte[] body = Requests.readBody(context, MAX_BODY_BYTES);
     int byteCount = body.length;
     Submission submission = parseSubmission(context, body, day, agent.powerLimitWatts());
@@ -105,14 +105,14 @@ final class PlanRoutes {
   }
 
   void getPlans(Context context, AgentConfig agent) {
-    DeliveryDay day = parseDay(context.pathParam("date"));
+    DeliveryDay day = parseDay(cluster, context.pathParam("date"));
     context.json(PlanView.listPlans(getLatestSubmission(agent, day), day));
   }
 
   /** Revises the plans to the default plan alone, so that the agent is counted but not moved. */
   void deletePlans(Context context, AgentConfig agent) {
     checkRate(context, agent);
-    DeliveryDay day = parseDay(context.pathParam("date"));
+    DeliveryDay day = parseDay(cluster, context.pathParam("date"));
     Submission submission = getLatestSubmission(agent, day).withoutAlternatives();
     context.future(() -> submitPlans(context, agent, day, submission));
   }
@@ -120,10 +120,12 @@ final class PlanRoutes {
   private Submission getLatestSubmission(AgentConfig agent, DeliveryDay day) {
     return store
         .findLatestSubmission(agent.number(), day.date().toString())
-        .orElseThrow(
-            () ->
-                new RefusedException(
-                    Reason.NOT_FOUND, "agent " + agent.id() + " has no plans for " + day.date()));
+        .orElseThrow(() -> refuseMissingPlans(agent, day));
+  }
+
+  static RefusedException refuseMissingPlans(AgentConfig agent, DeliveryDay day) {
+    return new RefusedException(
+        Reason.NOT_FOUND, "agent " + agent.id() + " has no plans for " + day.date());
   }
 
   /**
@@ -228,7 +230,7 @@ final class PlanRoutes {
     }
   }
 
-  private DeliveryDay parseDay(String date) {
+  static DeliveryDay parseDay(ClusterConfig cluster, String date) {
     try {
       return new DeliveryDay(
           Requests.parseDate("date", date), cluster.timeZone(), cluster.slotSeconds());

@@ -1,33 +1,24 @@
 package org.treeplan.node.hostapi;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonRawValue;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.core.plan.Aggregate;
-import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.plans.PlanStore;
-import org.treeplan.node.plans.Submission.Annotation;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.Selection;
@@ -39,24 +30,13 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 final class SelectionRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SelectionRoutes.class);
 
-  /** The selected plan in the shape in which plans are submitted. */
-  record SelectedPlan(
+  record Body(
       String agentId,
       String run,
       int round,
       @JsonProperty("final") boolean isFinal,
       String countedAs,
-      boolean hasNewerPlans,
-      @Nullable Integer planIndex,
-      @Nullable String id,
-      @Nullable Double cost,
-      @JsonProperty("default") @Nullable Boolean isDefault,
-      OffsetDateTime start,
-      Duration duration,
-      int slotSeconds,
-      String unit,
-      int[] values,
-      @JsonRawValue @Nullable String payload) {}
+      @JsonUnwrapped SelectedPlan plan) {}
 
   private final Map<Integer, String> agentIds;
   private final HostQueries host;
@@ -68,7 +48,7 @@ final class SelectionRoutes {
     this.store = store;
   }
 
-  CompletableFuture<SelectedPlan> getSelection(AgentConfig agent, String date, Executor executor) {
+  CompletableFuture<Body> getSelection(AgentConfig agent, String date, Executor executor) {
     var query = host.getSelectionsForDate(Requests.parseDate("date", date).toString());
     return query.handleAsync((round, error) -> describeSelection(agent, query.join()), executor);
   }
@@ -107,7 +87,7 @@ final class SelectionRoutes {
                 context.req().getAsyncContext()::start));
   }
 
-  private SelectedPlan describeSelection(AgentConfig agent, Selections round) {
+  private Body describeSelection(AgentConfig agent, Selections round) {
     RunRequest request = round.request();
     Selection selection =
         round
@@ -128,33 +108,12 @@ final class SelectionRoutes {
               + request.date()
               + " again");
     }
-    int index = selection.planIndex();
-    Optional<PlanSet> plans = selection.plans().filter(unused -> index >= 0);
-    Annotation annotation =
-        plans
-            .flatMap(set -> store.findSubmission(agent.number(), request.date(), set))
-            .map(submission -> submission.getAnnotation(index))
-            .orElse(Annotation.NONE);
-    AgentEntry entry = AgentEntry.of(agent.id(), selection);
-    return new SelectedPlan(
+    return new Body(
         agent.id(),
         round.runId(),
         round.round(),
         round.isFinal(),
-        entry.countedAs(),
-        plans.filter(set -> store.hasNewerPlans(agent.number(), request.date(), set)).isPresent(),
-        entry.planIndex(),
-        annotation.id().orElse(null),
-        plans
-            .map(set -> (double) set.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE)
-            .orElse(null),
-        plans.map(set -> set.getDefaultIndex() == index).orElse(null),
-        OffsetDateTime.ofInstant(
-            Instant.ofEpochMilli(request.dayStartMillis()), ZoneId.of(request.timeZone())),
-        Duration.ofSeconds((long) request.slotSeconds() * request.getSlotCount()),
-        request.slotSeconds(),
-        "W",
-        selection.watts(),
-        annotation.payload().orElse(null));
+        AgentEntry.of(agent.id(), selection).countedAs(),
+        SelectedPlan.describe(selection, store, request));
   }
 }

@@ -95,15 +95,16 @@ public final class PlanStore implements PlanSource {
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
-    if (date.compareTo(latestJoinDate) > 0) {
-      latestJoinDate = date;
-      unloadDatesBefore(LocalDate.parse(date).minusDays(1));
-    }
+
     return findLatestSubmission(agent, date, openedAtMillis).map(Submission::plans);
   }
 
   @Override
   public boolean pinVersion(int agent, String date, PlanSet plans) {
+    if (date.compareTo(latestJoinDate) > 0) {
+      latestJoinDate = date;
+      unloadDatesBefore(LocalDate.parse(date).minusDays(1));
+    }
     DateStore store = dates.get(date);
     return store != null && store.pinVersion(agent, plans);
   }
@@ -196,16 +197,22 @@ public final class PlanStore implements PlanSource {
 
   /** Deletes each date whose delivery day and last write both precede the retention period. */
   public synchronized void pruneDates(Instant now) throws IOException {
-    Instant threshold = now.minus(RETENTION);
+
     for (String date : List.copyOf(dates.keySet())) {
       Path path = directory.resolve(date);
-      if (LocalDate.parse(date).isBefore(LocalDate.ofInstant(threshold, ZoneOffset.UTC))
-          && (!Files.exists(path)
-              || Files.getLastModifiedTime(path).toInstant().isBefore(threshold))) {
+      if (isExpired(path, now)) {
         dates.remove(date);
         DurableFiles.deleteRecursively(path);
       }
     }
+  }
+
+  /** Returns whether {@code path}, whose name is a date, is past the retention period. */
+  static boolean isExpired(Path path, Instant now) throws IOException {
+    Instant threshold = now.minus(RETENTION);
+    return LocalDate.parse(path.getFileName().toString())
+            .isBefore(LocalDate.ofInstant(threshold, ZoneOffset.UTC))
+        && (!Files.exists(path) || Files.getLastModifiedTime(path).toInstant().isBefore(threshold));
   }
 
   /** Bounds the heap when runs follow each other faster than {@link #unloadIdleDates} is called. */

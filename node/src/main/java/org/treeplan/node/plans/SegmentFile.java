@@ -149,7 +149,7 @@ final class SegmentFile {
             == computeChecksum(content.slice(offset + HEADER_BYTES, length));
   }
 
-  private static int computeChecksum(ByteBuffer bytes) {
+  static int computeChecksum(ByteBuffer bytes) {
     var checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();

@@ -3,6 +3,8 @@ package org.treeplan.node.process;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
@@ -12,6 +14,7 @@ import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.storage.DirectoryLock;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.transport.EventLoopScheduler;
@@ -43,6 +46,7 @@ public final class HostRuntime {
   private final Transport<Message> transport;
   private final HostNode node;
   private final HostApi api;
+  private final RoundFiles rounds;
 
   HostRuntime(
       NodeProcess process,
@@ -64,6 +68,7 @@ public final class HostRuntime {
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
     HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);
+    rounds = process.addService(new RoundFiles(dataDirectory.resolve("rounds")));
     transport =
         process.addService(
             new Transport<>(
@@ -80,6 +85,7 @@ public final class HostRuntime {
             new KeystreamRandom(),
             NativeCryptography.create(credentials.authority().getPublicKey()),
             store,
+            rounds,
             agentFaults,
             drops);
     node =
@@ -92,7 +98,11 @@ public final class HostRuntime {
     transport.setDisconnectListener(node::onDisconnected);
     transport.start(node::receive);
     node.start();
-    api = new HostApi(config, node, store);
+    process.<AutoCloseable>addService(
+        () ->
+            CompletableFuture.runAsync(node::storePolledTokens, scheduler)
+                .get(1, TimeUnit.SECONDS));
+    api = new HostApi(config, node, store, rounds);
   }
 
   /** Starts a host inside this process, on {@code scheduler}, which {@link #stop} closes. */
@@ -118,6 +128,10 @@ public final class HostRuntime {
 
   public HostQueries getQueries() {
     return node;
+  }
+
+  public RoundFiles getRounds() {
+    return rounds;
   }
 
   public HostApi getApi() {

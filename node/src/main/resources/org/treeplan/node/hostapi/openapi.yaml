@@ -79,6 +79,21 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/instruction/{date}:
+    get:
+      operationId: getInstruction
+      summary: Read the plan to follow, from the host's own disk
+      description: Needs no ledger, and is never a standard profile. 404 if the agent has no plans.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The plan to follow.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Instruction"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/agents/{agent}/selection/{date}:
     get:
       operationId: getSelection
@@ -218,14 +233,30 @@ components:
           nullable: true
           description: That run will not count these plans. Null if admission is if_cost_allows or unknown.
     CountedAs: {type: string, enum: [plan, standard_profile]}
+    Instruction:
+      allOf:
+        - $ref: "#/components/schemas/AgentPlan"
+        - type: object
+          properties:
+            source: {type: string, enum: [selection, recommendation, default]}
+            confirmed_at: {type: string, format: date-time, nullable: true, description: When the ledger last confirmed the round.}
+            run: {type: string, nullable: true}
+            round: {type: integer, nullable: true}
+            final: {type: boolean}
+            counted_as: {type: string, nullable: true, description: "How the run counts the agent: plan or standard_profile."}
     SelectedPlan:
+      allOf:
+        - $ref: "#/components/schemas/AgentPlan"
+        - type: object
+          properties:
+            run: {type: string}
+            round: {type: integer}
+            final: {type: boolean}
+            counted_as: {$ref: "#/components/schemas/CountedAs"}
+    AgentPlan:
       type: object
       properties:
         agent_id: {type: string}
-        run: {type: string}
-        round: {type: integer}
-        final: {type: boolean}
-        counted_as: {$ref: "#/components/schemas/CountedAs"}
         has_newer_plans: {type: boolean, description: The run counts an earlier submission than the latest.}
         plan_index: {type: integer, nullable: true}
         id: {type: string, nullable: true}

@@ -38,14 +38,21 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.Selections;
+import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.Selection.Kind;
+import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
 
 /** Drives the routes over TLS with a real plan store and scripted protocol answers. */
 class HostApiTest {
@@ -55,7 +62,22 @@ class HostApiTest {
   private static final String PLANS_PATH = "/v1/agents/a/plans/" + DATE;
   private static final String SELECTION_PATH = "/v1/agents/a/selection/" + DATE;
   private static final long OPENED_AT_MILLIS = 1_000_000;
+  private static final String INSTRUCTION_PATH = "/v1/agents/a/instruction/" + DATE;
   private static final String LIST_PATH = "/v1/runs/run-1/selections";
+
+  private static final RunRequest REQUEST =
+      new RunRequest(
+          1,
+          DATE,
+          DAY.timeZone().getId(),
+          DAY.getStart().toEpochMilli(),
+          900,
+          StandardProfile.createShape(DAY),
+          0,
+          0,
+          false,
+          TreeSettings.create(4, 512, 32, 1),
+          SearchSettings.create(Objective.of("peak")));
 
   private static final class ScriptedHost implements HostQueries {
     volatile List<Selection> selections = List.of();
@@ -68,22 +90,10 @@ class HostApiTest {
 
     @Override
     public CompletableFuture<Selections> getSelections(String runId, OptionalInt round) {
-      var request =
-          new RunRequest(
-              1,
-              DATE,
-              DAY.timeZone().getId(),
-              DAY.getStart().toEpochMilli(),
-              900,
-              StandardProfile.createShape(DAY),
-              0,
-              0,
-              false,
-              TreeSettings.create(4, 512, 32, 1),
-              SearchSettings.create(Objective.of("peak")));
+
       return hasQuorum
           ? CompletableFuture.completedFuture(
-              new Selections(runId, request, round.orElse(9), true, selections))
+              new Selections(runId, REQUEST, round.orElse(9), true, selections))
           : CompletableFuture.failedFuture(
               new RefusedException(RefusedException.Reason.UNAVAILABLE, "no quorum"));
     }
@@ -110,6 +120,8 @@ class HostApiTest {
   }
 
   @TempDir Path directory;
+  @TempDir Path roundDirectory;
+  private RoundFiles rounds;
   private final ScriptedHost host = new ScriptedHost();
   private PlanStore store;
   private TestServer server;
@@ -133,7 +145,8 @@ class HostApiTest {
                 new AgentConfig("a", 0, new byte[32], "a-token", 100_000, 32),
                 new AgentConfig("b", 1, new byte[32], "b-token", 100_000, 32)));
     store = new PlanStore(directory);
-    server = new TestServer(new HostApi(config, host, store));
+    rounds = new RoundFiles(roundDirectory);
+    server = new TestServer(new HostApi(config, host, store, rounds));
   }
 
   @AfterEach
@@ -239,6 +252,64 @@ class HostApiTest {
   }
 
   @Test
+  void servesTheInstructionAfterARestartWithoutTheLedger() throws Exception {
+    host.hasQuorum = false;
+    getJson(INSTRUCTION_PATH, "a-token", 404);
+    putPlans(PLANS_PATH, 1, "first", 200);
+    assertThat(getJson(INSTRUCTION_PATH, "a-token", 200).toString())
+        .contains("\"source\":\"default\"", "\"confirmed_at\":null", "\"duration\":\"PT25H\"");
+    storeFinalRound();
+
+    stopServer();
+    startServer();
+
+    getJson(SELECTION_PATH, "a-token", 503);
+    getJson(INSTRUCTION_PATH, "b-token", 403);
+    assertThat(getJson(INSTRUCTION_PATH, "a-token", 200).toString())
+        .contains(
+            "\"source\":\"selection\"",
+            "\"confirmed_at\":\"1970-01-01T00:00:05Z\"",
+            "\"final\":true",
+            "\"payload\":{\"mode\":\"first\"}",
+            "\"values\":[1000,");
+    putPlans(PLANS_PATH + "?next_run=true", 2, "second", 200);
+    assertThat(getJson(INSTRUCTION_PATH, "a-token", 200).toString())
+        .contains("\"source\":\"selection\"", "\"has_newer_plans\":true");
+  }
+
+  @Test
+  void aDamagedRoundFileLeavesTheDefaultPlan() throws Exception {
+    putPlans(PLANS_PATH, 1, "", 200);
+    storeFinalRound();
+    byte[] content = Files.readAllBytes(roundDirectory.resolve(DATE));
+    content[content.length - 1] ^= 1;
+    Files.write(roundDirectory.resolve(DATE), content);
+
+    stopServer();
+    startServer();
+
+    assertThat(getJson(INSTRUCTION_PATH, "a-token", 200).path("source").asText())
+        .isEqualTo("default");
+  }
+
+  @Test
+  void servesAndReportsAnInstructionThatCouldNotBeWritten() throws Exception {
+    putPlans(PLANS_PATH, 1, "", 200);
+    Path obstacle = Files.createDirectory(roundDirectory.resolve(DATE));
+    storeFinalRound();
+    assertThat(getJson(INSTRUCTION_PATH, "a-token", 200).path("source").asText())
+        .isEqualTo("selection");
+    assertThat(getJson("/health", "none", 200).path("status").asText()).isEqualTo("degraded");
+
+    Files.delete(obstacle);
+    rounds.retryWrites();
+    rounds.close();
+
+    assertThat(getJson("/health", "none", 200).path("status").asText()).isEqualTo("ok");
+    assertThat(new RoundFiles(roundDirectory).getRounds(DATE).rounds()).hasSize(1);
+  }
+
+  @Test
   void storesPlansWhileTheLedgerIsUnreachable() throws Exception {
     host.hasQuorum = false;
     assertThat(putPlans(PLANS_PATH, 1, "", 200).hasNonNull("next_run_only")).isFalse();
@@ -334,6 +405,33 @@ class HostApiTest {
   @Test
   void openApiDescribesEveryRoute() throws Exception {
     assertThat(server.verifyOpenApi().getPaths()).containsKey("/v1/runs/{id}/selections");
+  }
+
+  /** Stores a final round that counts agent 0 at its only plan. */
+  private void storeFinalRound() {
+    PlanSet plans = store.getVersions(0, DATE).get(0);
+    var identity = new AgentIdentity(0, new byte[32], 32, 100_000);
+    // With 256 plans, the ciphertext 0 decrypts to the pad.
+    var probe = new PlanSet(new int[256][1], new long[256], 0);
+    int pad =
+        new SelectionReader(identity, (agent, date) -> List.of(probe), 1, REQUEST)
+            .resolve(new Token(1, (byte) 0, identity.computeDigest(1, probe), 0), 0)
+            .planIndex();
+    TokenTable tokens = TokenTable.create(1);
+    tokens.set(0, new Token(1, (byte) pad, identity.computeDigest(1, plans), 0));
+    var round =
+        new KnownRound(
+            1,
+            "run-1",
+            OPENED_AT_MILLIS,
+            REQUEST,
+            Optional.of(new KnownRound.Confirmation(9, true, 5000)),
+            new long[0],
+            new int[] {0},
+            tokens,
+            List.of());
+    rounds.updateRounds(DATE, unused -> new KnownRounds(List.of(round)));
+    rounds.close();
   }
 
   private void selectNewestPlan() {

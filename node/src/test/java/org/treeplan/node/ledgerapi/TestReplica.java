@@ -135,7 +135,8 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
 
   private LedgerNode createNode() {
     return new LedgerNode(
-        new ReplicaEnvironment(ledger, null, null, null, now::toEpochMilli, new DropCounter()));
+        new ReplicaEnvironment(ledger, null, null, null, now::toEpochMilli, new DropCounter()),
+        host -> false);
   }
 
   void restartFromSnapshot() throws IOException {

@@ -208,9 +208,9 @@ class PlanStoreTest {
   void aJoinUnloadsTheDatesBeforeThePreviousDay() throws IOException {
     submitPlans(1, 5);
     PlanSet loaded = store.getVersions(1, DATE).get(0);
-    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(1).toString(), Long.MAX_VALUE);
+    store.pinVersion(1, LocalDate.parse(DATE).plusDays(1).toString(), loaded);
     assertThat(store.getVersions(1, DATE).get(0)).isSameAs(loaded);
-    store.findLatestVersion(1, LocalDate.parse(DATE).plusDays(2).toString(), Long.MAX_VALUE);
+    store.pinVersion(1, LocalDate.parse(DATE).plusDays(2).toString(), loaded);
     assertThat(store.getVersions(1, DATE).get(0)).isNotSameAs(loaded);
   }
 

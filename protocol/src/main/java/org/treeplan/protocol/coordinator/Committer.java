@@ -74,11 +74,11 @@ final class Committer {
     sendQueued();
   }
 
-  void finalizeRun() {
+  void closeRun() {
     whenIdle(
         () -> {
           recorder.createCommand().ifPresent(this::execute);
-          whenIdle(() -> execute(new Command.FinalizeRun(run.spec.key(), epoch)));
+          whenIdle(() -> execute(new Command.CloseRun(run.spec.key(), epoch)));
         });
   }
 

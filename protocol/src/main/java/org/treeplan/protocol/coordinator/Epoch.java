@@ -119,7 +119,7 @@ final class Epoch {
             census,
             sums,
             run.spec.getStartAtMillis() - nowMillis,
-            run.spec.getFinalizeAtMillis() - nowMillis);
+            run.spec.getCloseAtMillis() - nowMillis);
     boolean isSearching = hasRounds && sums.isPresent();
     long sentNanos = scheduler.getNanoTime();
     pendingDecision =
@@ -180,7 +180,7 @@ final class Epoch {
         scheduler.schedule(order.delayNanos(), () -> startIteration(order));
       }
       case RELOAD -> committer.whenIdle(this::reload);
-      case FINALIZE -> committer.finalizeRun();
+      case FINALIZE -> committer.closeRun();
     }
   }
 

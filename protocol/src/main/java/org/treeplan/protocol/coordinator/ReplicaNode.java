@@ -31,8 +31,8 @@ public final class ReplicaNode {
   public ReplicaNode(ReplicaEnvironment environment) {
     this.environment = environment;
     gateway = new GatewayNode(environment.scheduler(), environment.network(), environment.drops());
-    ledgerNode = new LedgerNode(environment);
     routes = new Routes(environment.scheduler());
+    ledgerNode = new LedgerNode(environment, host -> routes.getGateway(host) != Routes.NONE);
   }
 
   /** Thread-safe. */

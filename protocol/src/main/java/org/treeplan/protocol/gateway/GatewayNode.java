@@ -131,7 +131,6 @@ public final class GatewayNode {
                     list.runs(),
                     list.runCount(),
                     list.ledgerTimeMillis() + ageMillis,
-                    list.backupHostCount(),
                     list.revocationCount(),
                     list.gatewayListHash(),
                     list.hostCount()));

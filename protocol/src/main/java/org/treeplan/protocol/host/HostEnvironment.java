@@ -20,5 +20,6 @@ public record HostEnvironment(
     RandomGenerator random,
     Cryptography cryptography,
     PlanSource plans,
+    RoundStore rounds,
     AgentFaults faults,
     DropCounter drops) {}

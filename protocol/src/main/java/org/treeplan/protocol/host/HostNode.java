@@ -28,7 +28,6 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.GatewayRecord;
-import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
 import org.treeplan.protocol.runtime.LruCache;
@@ -55,12 +54,12 @@ public final class HostNode implements HostQueries {
   private final Scheduler scheduler;
   private final List<AgentIdentity> identities;
   private final LedgerClient ledger;
-  private final int host;
+
   private final Uplink uplink;
   private final SecretCheck secretCheck;
   private final Executor background;
   private final SelectionService selections;
-  private final BackupUploader backups;
+  private final RoundSynchronizer synchronizer;
   private final AdmissionService admissions;
   private final Map<Long, HostedRun> runs = new HashMap<>();
   private Optional<GatewayListWatcher> gatewayWatcher = Optional.empty();
@@ -74,8 +73,8 @@ public final class HostNode implements HostQueries {
     this.environment = environment;
     this.identities = identities;
     scheduler = environment.scheduler();
-    this.host = host;
-    uplink = new Uplink(scheduler, environment.network(), host);
+
+    uplink = new Uplink(scheduler, environment.network(), host, this::storePolledTokens);
     ledger =
         new LedgerClient(
             scheduler,
@@ -87,12 +86,12 @@ public final class HostNode implements HostQueries {
 
     secretCheck = new SecretCheck(environment, ledger, background, identities);
 
-    selections = new SelectionService(scheduler, ledger, environment.plans(), identities);
-
-    backups = new BackupUploader(scheduler, environment.random(), selections::storeBackups);
     Map<Integer, AgentIdentity> identitiesByNumber =
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
+    selections = new SelectionService(scheduler, ledger, environment.plans(), identitiesByNumber);
+    synchronizer =
+        new RoundSynchronizer(environment, selections, () -> getLedgerTimeMillis().orElseThrow());
     admissions = new AdmissionService(ledger, environment.plans(), identitiesByNumber, runs);
   }
 
@@ -133,6 +132,11 @@ public final class HostNode implements HostQueries {
    */
   public void onDisconnected(int peer) {
     uplink.onDisconnected(peer);
+  }
+
+  /** Stores what the agents have learned from polls. Must be called on the scheduler. */
+  public void storePolledTokens() {
+    synchronizer.storePolledTokens();
   }
 
   @Override
@@ -195,7 +199,7 @@ public final class HostNode implements HostQueries {
     gatewayWatcher.ifPresent(watcher -> watcher.compareHash(list.gatewayListHash()));
     Set<Long> unfinished = new HashSet<>();
     for (Message.RunSummary summary : list.runs()) {
-      if (summary.phase() != RunPhase.FINAL) {
+      if (!summary.isClosed()) {
         unfinished.add(summary.run());
         // Keeps the plans of an open run in memory.
         withRun(
@@ -203,11 +207,10 @@ public final class HostNode implements HostQueries {
             run -> {
               var unused = loadDate(run.getSpec());
             });
-      } else if (host < list.backupHostCount()) {
-        backups.addRun(summary);
       }
     }
-    // A replica that knows a run and does not list it as unfinished has seen it become final.
+    synchronizer.receiveRunList(list.runs());
+    // A replica that knows a run and does not list it as unfinished has seen it close.
     for (HostedRun run : List.copyOf(runs.values())) {
       RunSpec spec = run.getSpec();
       if (spec.number() <= list.runCount() && !unfinished.contains(spec.key())) {
@@ -277,7 +280,12 @@ public final class HostNode implements HostQueries {
               environment.drops());
       HostedRun run =
           new HostedRun(
-              context, uplink, environment.plans(), identities, secretCheck::hasEnrolledSecret);
+              context,
+              uplink,
+              environment.plans(),
+              identities,
+              secretCheck::hasEnrolledSecret,
+              polled -> synchronizer.recordPoll(key, polled));
       runs.put(key, run);
       queued.forEach(action -> action.accept(run));
     }

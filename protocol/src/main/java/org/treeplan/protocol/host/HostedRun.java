@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.agent.RunContext;
@@ -27,6 +28,7 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** A host's agents in one unfinished run. */
@@ -38,6 +40,7 @@ final class HostedRun {
   private final RunContext run;
   private final Uplink uplink;
   private final int firstIndex;
+  private final PolledTokens polledTokens;
 
   /** By roster index minus {@link #firstIndex}. A host's agents are consecutive on the roster. */
   private final List<HostedAgent> agents = new ArrayList<>();
@@ -57,7 +60,8 @@ final class HostedRun {
       Uplink uplink,
       PlanSource plans,
       List<AgentIdentity> identities,
-      IntPredicate hasEnrolledSecret) {
+      IntPredicate hasEnrolledSecret,
+      Consumer<Supplier<KnownRound>> onMove) {
     this.run = run;
     this.uplink = uplink;
     pollRequests = new CancellableScheduler(run.scheduler());
@@ -77,6 +81,9 @@ final class HostedRun {
               hasEnrolledSecret.test(identity.getNumber()),
               plans));
     }
+    polledTokens =
+        new PolledTokens(
+            run.spec(), listed.stream().mapToInt(AgentIdentity::getNumber).toArray(), onMove);
     warnOfRefusals(listed);
     unpolledAgents.set(0, agents.size());
     schedulePollRequest();
@@ -115,12 +122,14 @@ final class HostedRun {
       MemberPoll memberPoll = MemberPoll.create(run.spec().request(), poll, cohort);
       for (int row = 0; row < cohort.agents().length; row++) {
         if (isHosted(cohort.agents()[row])) {
-          agents
-              .get(cohort.agents()[row] - firstIndex)
-              .receivePoll(memberPoll, cohort.tokens().get(row), send);
+          int offset = cohort.agents()[row] - firstIndex;
+          Token token = cohort.tokens().get(row);
+          polledTokens.recordToken(offset, token);
+          agents.get(offset).receivePoll(memberPoll, token, send);
         }
       }
     }
+    polledTokens.recordPoll(poll);
   }
 
   void receiveRequest(int coordinator, Call.RoleRequest request) {

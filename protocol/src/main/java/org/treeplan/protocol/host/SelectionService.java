@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -20,7 +22,6 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Query.RoundSelector;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.LruCache;
 
 /**
@@ -34,11 +35,11 @@ final class SelectionService {
   private final Executor scheduler;
   private final LedgerClient ledger;
   private final PlanSource plans;
-  private final Map<Integer, AgentIdentity> identities = new HashMap<>();
+  private final Map<Integer, AgentIdentity> identities;
   private final LruCache<Long, Map<Integer, SelectionReader>> readersByRun = new LruCache<>(1);
 
-  /** Decrypted backups by agent. They are valid only for the final round, which never changes. */
-  private final LruCache<Long, Map<Integer, Selection>> backupsByRun = new LruCache<>(1);
+  /** Backups by agent. They are valid only for the last round, which never changes. */
+  private final LruCache<Long, Map<Integer, Command.Backup>> backupsByRun = new LruCache<>(1);
 
   /** Has an entry while a query is in flight, with the callers that arrived after it was sent. */
   private final Map<RoundSelector, List<CompletableFuture<Selections>>> waitingCallers =
@@ -48,11 +49,14 @@ final class SelectionService {
   private Optional<Resolved> finalRound = Optional.empty();
 
   SelectionService(
-      Executor scheduler, LedgerClient ledger, PlanSource plans, List<AgentIdentity> identities) {
+      Executor scheduler,
+      LedgerClient ledger,
+      PlanSource plans,
+      Map<Integer, AgentIdentity> identities) {
     this.scheduler = scheduler;
     this.ledger = ledger;
     this.plans = plans;
-    identities.forEach(identity -> this.identities.put(identity.getNumber(), identity));
+    this.identities = identities;
   }
 
   /**
@@ -68,36 +72,82 @@ final class SelectionService {
     }
   }
 
-  /** Stores the selected plans of a final run at the ledger, each encrypted to its agent. */
-  CompletableFuture<?> storeBackups(String runId) {
-    return fetchSelections(new RoundSelector(runId, false, Optional.empty()))
+  /** Returns the tokens of the latest round of {@code runId}. */
+  CompletableFuture<Reply.Tokens> fetchTokens(String runId) {
+    return ledger.fetch(
+        new Query.GetTokens(new RoundSelector(runId, false, Optional.empty()), Optional.empty()),
+        Reply.Tokens.class);
+  }
+
+  /** Loads the plans of the last {@code round}, and fetches the backups of those that are lost. */
+  CompletableFuture<List<KnownRound.RestoredPlan>> restorePlans(Reply.Tokens round) {
+    String date = round.request().date();
+    return plans
+        .loadDate(date, scheduler)
         .thenCompose(
-            resolved -> {
-              Selections round = resolved.selections();
-              List<Command.Backup> backups =
-                  round.selections().stream()
-                      .filter(selection -> round.isFinal() && selection.plans().isPresent())
-                      .map(
-                          selection ->
-                              new Command.Backup(
-                                  selection.agent(),
-                                  getReader(resolved.run(), round.request(), selection.agent())
-                                      .encryptBackup(selection)))
-                      .toList();
-              int chunkSize =
-                  BACKUP_BYTES_PER_COMMAND
-                      / (Integer.BYTES * Aggregate.getWidth(round.request().getSlotCount()));
-              CompletableFuture<Reply.Done> stored =
-                  CompletableFuture.completedFuture(new Reply.Done());
-              for (int first = 0; first < backups.size(); first += chunkSize) {
-                Command command =
-                    new Command.StoreBackups(
-                        resolved.run(),
-                        backups.subList(first, Math.min(first + chunkSize, backups.size())));
-                stored = stored.thenCompose(unused -> ledger.fetch(command, Reply.Done.class));
-              }
-              return stored;
-            });
+            loaded ->
+                fetchBackups(
+                    round, listUnresolved(resolveRows(round, round.backedUpRows().stream()))))
+        .thenApply(
+            backups ->
+                backups.stream()
+                    .map(
+                        backup ->
+                            new KnownRound.RestoredPlan(
+                                backup,
+                                plans
+                                    .findLatestVersion(backup.agent(), date, round.openedAtMillis())
+                                    .map(
+                                        latest ->
+                                            getIdentity(backup.agent())
+                                                .computeDigest(round.run(), latest))))
+                    .toList());
+  }
+
+  /**
+   * Stores the selected plans of the last {@code round} at the ledger, each encrypted to its agent.
+   */
+  CompletableFuture<Reply.Done> storeBackups(Reply.Tokens round) {
+    int chunkSize =
+        BACKUP_BYTES_PER_COMMAND
+            / (Integer.BYTES * Aggregate.getWidth(round.request().getSlotCount()));
+    int rowCount = round.agents().length;
+    CompletableFuture<Reply.Done> stored = CompletableFuture.completedFuture(new Reply.Done());
+    for (int first = 0; first < rowCount; first += chunkSize) {
+      IntStream rows = IntStream.range(first, Math.min(first + chunkSize, rowCount));
+      stored = stored.thenCompose(unused -> storeRows(round, rows));
+    }
+    return stored;
+  }
+
+  private CompletableFuture<Reply.Done> storeRows(Reply.Tokens round, IntStream rows) {
+    List<Command.Backup> backups =
+        resolveRows(round, rows.filter(row -> !round.backedUpRows().get(row)))
+            .filter(selection -> selection.plans().isPresent())
+            .map(
+                selection ->
+                    new Command.Backup(
+                        selection.agent(),
+                        getReader(round, selection.agent()).encryptBackup(selection)))
+            .toList();
+    return backups.isEmpty()
+        ? CompletableFuture.completedFuture(new Reply.Done())
+        : ledger.fetch(new Command.StoreBackups(round.run(), backups), Reply.Done.class);
+  }
+
+  private Stream<Selection> resolveRows(Reply.Tokens round, IntStream rows) {
+    return rows.filter(row -> identities.containsKey(round.agents()[row]))
+        .mapToObj(
+            row ->
+                getReader(round, round.agents()[row])
+                    .resolve(round.tokens().get(row), round.dailyWattHours()[row]));
+  }
+
+  private static int[] listUnresolved(Stream<Selection> selections) {
+    return selections
+        .filter(selection -> selection.kind() == Selection.Kind.UNRESOLVED)
+        .mapToInt(Selection::agent)
+        .toArray();
   }
 
   private void sendQuery(RoundSelector selector, List<CompletableFuture<Selections>> callers) {
@@ -151,24 +201,17 @@ final class SelectionService {
 
   private CompletableFuture<Resolved> resolveTokens(Reply.Tokens round) {
     Map<Integer, Selection> selections = new LinkedHashMap<>();
-    for (int i = 0; i < round.agents().length; i++) {
-      int agent = round.agents()[i];
-      if (identities.containsKey(agent)) {
-        selections.put(
-            agent,
-            getReader(round.run(), round.request(), agent)
-                .resolve(round.tokens().get(i), round.dailyWattHours()[i]));
-      }
-    }
-    int[] unresolved =
-        selections.values().stream()
-            .filter(selection -> round.isFinal() && selection.kind() == Selection.Kind.UNRESOLVED)
-            .mapToInt(Selection::agent)
-            .toArray();
+    resolveRows(round, IntStream.range(0, round.agents().length))
+        .forEach(selection -> selections.put(selection.agent(), selection));
+    int[] unresolved = round.isLast() ? listUnresolved(selections.values().stream()) : new int[0];
     return fetchBackups(round, unresolved)
         .thenApply(
             backups -> {
-              backups.forEach(backup -> selections.put(backup.agent(), backup));
+              backups.forEach(
+                  backup ->
+                      selections.put(
+                          backup.agent(),
+                          getReader(round, backup.agent()).decryptBackup(backup.ciphertext())));
               return new Resolved(
                   round.run(),
                   new Selections(
@@ -180,42 +223,36 @@ final class SelectionService {
             });
   }
 
-  /** Returns the final selections of those {@code agents} that have a backup. */
-  private CompletableFuture<List<Selection>> fetchBackups(Reply.Tokens round, int[] agents) {
+  /** Returns the backups that exist for {@code agents}. */
+  private CompletableFuture<List<Command.Backup>> fetchBackups(Reply.Tokens round, int[] agents) {
     if (agents.length == 0) {
       // A query on another run must not evict the cached backups.
       return CompletableFuture.completedFuture(List.of());
     }
-    Map<Integer, Selection> decrypted =
+    Map<Integer, Command.Backup> fetched =
         backupsByRun.computeIfAbsent(round.run(), unused -> new HashMap<>());
     return ledger
         .fetchPages(
-            Arrays.stream(agents).filter(agent -> !decrypted.containsKey(agent)).toArray(),
+            Arrays.stream(agents).filter(agent -> !fetched.containsKey(agent)).toArray(),
             page -> new Query.GetBackups(round.run(), page),
             Reply.Backups.class,
             Reply.Backups::backups)
         .thenApply(
             backups -> {
-              for (Command.Backup backup : backups) {
-                decrypted.put(
-                    backup.agent(),
-                    getReader(round.run(), round.request(), backup.agent())
-                        .decryptBackup(backup.ciphertext()));
-              }
-              return Arrays.stream(agents)
-                  .mapToObj(decrypted::get)
-                  .filter(Objects::nonNull)
-                  .toList();
+              backups.forEach(backup -> fetched.put(backup.agent(), backup));
+              return Arrays.stream(agents).mapToObj(fetched::get).filter(Objects::nonNull).toList();
             });
   }
 
-  private SelectionReader getReader(long run, RunRequest request, int agent) {
+  private SelectionReader getReader(Reply.Tokens round, int agent) {
     return readersByRun
-        .computeIfAbsent(run, unused -> new HashMap<>())
+        .computeIfAbsent(round.run(), unused -> new HashMap<>())
         .computeIfAbsent(
             agent,
-            unused ->
-                new SelectionReader(
-                    Objects.requireNonNull(identities.get(agent)), plans, run, request));
+            unused -> new SelectionReader(getIdentity(agent), plans, round.run(), round.request()));
+  }
+
+  private AgentIdentity getIdentity(int agent) {
+    return Objects.requireNonNull(identities.get(agent));
   }
 }

@@ -26,6 +26,7 @@ final class Uplink {
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final int host;
+  private final Runnable onDetached;
   private List<Integer> gateways = List.of();
   private int gateway;
   private boolean isAttached;
@@ -37,7 +38,9 @@ final class Uplink {
   /** Counted in ticks, so that a pause of this process is not taken for the gateway's silence. */
   private long silenceNanos;
 
-  Uplink(Scheduler scheduler, Network<Message> network, int host) {
+  /** {@code onDetached} runs when the host leaves a gateway that had answered. */
+  Uplink(Scheduler scheduler, Network<Message> network, int host, Runnable onDetached) {
+    this.onDetached = onDetached;
     this.scheduler = scheduler;
     this.network = network;
     this.host = host;
@@ -132,6 +135,9 @@ final class Uplink {
     gateway = next;
     if (previous != next) {
       network.disconnect(previous);
+    }
+    if (isAttached) {
+      onDetached.run();
     }
     isAttached = false;
     silenceNanos = 0;

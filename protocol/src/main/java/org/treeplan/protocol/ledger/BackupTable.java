@@ -71,10 +71,14 @@ final class BackupTable {
     blockCount++;
   }
 
+  boolean hasBackup(int agent) {
+    return agent < offsets.length && offsets[agent] > 0;
+  }
+
   /** Returns the stored backups of the ascending {@code agents}, in any order. */
   List<Command.Backup> getBackups(int[] agents) {
     return Arrays.stream(agents)
-        .filter(agent -> agent < offsets.length && offsets[agent] > 0)
+        .filter(this::hasBackup)
         .mapToLong(agent -> offsets[agent])
         .distinct()
         .mapToObj(this::readBlock)

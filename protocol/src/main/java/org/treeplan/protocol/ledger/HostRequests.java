@@ -4,9 +4,12 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.FORBIDDEN;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
@@ -30,12 +33,14 @@ final class HostRequests {
 
   private final Ledger ledger;
   private final LedgerState state;
+  private final BackupQueue backupQueue;
   private final ReplicaEnvironment environment;
 
   HostRequests(ReplicaEnvironment environment) {
     this.environment = environment;
     ledger = environment.ledger();
     state = ledger.getLocalState();
+    backupQueue = new BackupQueue(environment.scheduler(), ledger::execute);
   }
 
   CompletableFuture<Reply> serveRequest(int host, Request request) {
@@ -58,7 +63,8 @@ final class HostRequests {
           new Reply.Refused(
               FORBIDDEN, "a host may not send this " + request.getClass().getSimpleName()));
     }
-    return readLocalFirst(() -> authorizeBackups(host, store)).thenCompose(ledger::execute);
+    return readLocalFirst(() -> authorizeBackups(host, store))
+        .thenComposeAsync(backupQueue::submitCommand, environment.scheduler());
   }
 
   private static int countLookups(Request request) {
@@ -80,7 +86,7 @@ final class HostRequests {
     }
   }
 
-  private Command authorizeBackups(int host, Command.StoreBackups store) {
+  private Command.StoreBackups authorizeBackups(int host, Command.StoreBackups store) {
     store.backups().forEach(backup -> requireOwner(host, backup.agent()));
     return store;
   }
@@ -145,7 +151,7 @@ final class HostRequests {
         spec.key(),
         spec.openedAtMillis(),
         run.hasStarted(environment.wallClockMillis().getAsLong()),
-        index >= 0 && run.getPhase().isActive(),
+        index >= 0 && !run.isClosed(),
         index < 0
             ? Optional.empty()
             : Optional.of(run.getTokens().get(index)).filter(Token::isJoined).map(Token::digest));
@@ -166,6 +172,10 @@ final class HostRequests {
             .readRegistry(registry -> registry.streamAgentNumbers(host))
             .filter(agent -> roster.findIndex(agent) >= 0)
             .toArray();
+    BitSet backedUpRows = new BitSet();
+    IntStream.range(0, numbers.length)
+        .filter(row -> run.getBackupTable().hasBackup(numbers[row]))
+        .forEach(backedUpRows::set);
     return new Reply.Tokens(
         spec.key(),
         spec.id(),
@@ -177,7 +187,11 @@ final class HostRequests {
             .mapToObj(this::getAgent)
             .mapToLong(AgentRecord::dailyWattHours)
             .toArray(),
-        run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray()));
+        run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray()),
+        spec.openedAtMillis(),
+        Aggregate.getWatts(round.total()),
+        round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
+        backedUpRows);
   }
 
   private AgentRecord getAgent(int number) {

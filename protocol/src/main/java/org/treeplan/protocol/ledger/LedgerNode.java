@@ -6,19 +6,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.Call;
-import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.Timeouts;
@@ -35,25 +35,20 @@ public final class LedgerNode {
   private final ReplicaEnvironment environment;
   private final LedgerState state;
   private final HostRequests requests;
-  private final BackupQueue backupQueue;
-  private final BackupPacer backupPacer = new BackupPacer();
+  private final RunFinalizer finalizer;
   private final Set<Integer> gateways = new TreeSet<>();
   private final Map<Integer, Integer> pendingCountsByPeer = new HashMap<>();
-  private final Map<Long, CompletableFuture<?>> finalizations = new HashMap<>();
 
   /** Present while this replica leads. */
   private Optional<Message.RunList> announced = Optional.empty();
 
-  private List<Long> unfinishedRuns = List.of();
   private int pendingRequestCount;
 
-  public LedgerNode(ReplicaEnvironment environment) {
+  public LedgerNode(ReplicaEnvironment environment, IntPredicate isHostConnected) {
     this.environment = environment;
     state = environment.ledger().getLocalState();
     requests = new HostRequests(environment);
-    backupQueue = new BackupQueue(environment.scheduler());
-    // A run may have become final just before this replica restarted.
-    backupPacer.recordFinalization(environment.wallClockMillis().getAsLong());
+    finalizer = new RunFinalizer(environment.ledger(), isHostConnected);
   }
 
   /** Sends {@code gateway} the run list, now and after each change, whenever this replica leads. */
@@ -74,13 +69,9 @@ public final class LedgerNode {
             DropReason.OVERLOAD)) {
       return;
     }
-    Supplier<CompletableFuture<Reply>> serve = () -> requests.serveRequest(peer, request.request());
-    CompletableFuture<Reply> outcome =
-        request.request() instanceof Command.StoreBackups
-            ? backupQueue.submitCommand(serve)
-            : serve.get();
     var unused =
-        outcome
+        requests
+            .serveRequest(peer, request.request())
             .exceptionally(LedgerNode::toRefusal)
             .thenAcceptAsync(
                 reply -> {
@@ -100,8 +91,8 @@ public final class LedgerNode {
   }
 
   /**
-   * Must be called regularly. Returns the unfinished runs if this replica leads, and otherwise
-   * none.
+   * Must be called regularly. Returns the runs that still take rounds if this replica leads, and
+   * otherwise none.
    */
   public List<RunSpec> checkRuns() {
     long nowMillis = environment.wallClockMillis().getAsLong();
@@ -112,30 +103,22 @@ public final class LedgerNode {
                     .filter(run -> run.getPhase().isActive())
                     .map(RunRecord::getSpec)
                     .toList());
-    List<Long> keys = unfinished.stream().map(RunSpec::key).toList();
-    if (!keys.containsAll(unfinishedRuns)) {
-      backupPacer.recordFinalization(nowMillis);
-    }
-    unfinishedRuns = keys;
-    unfinished.forEach(
-        spec -> backupPacer.recordUnfinishedRun(spec.request().cutoffMillis(), nowMillis));
+
     if (!environment.ledger().isLeader()) {
       announced = Optional.empty();
       return List.of();
     }
-    finalizations.values().removeIf(CompletableFuture::isDone);
-    for (RunSpec spec : unfinished) {
-      if (nowMillis >= spec.getFinalizeAtMillis()) {
-        finalizations.computeIfAbsent(
-            spec.key(), key -> environment.ledger().execute(new Command.FinalizeIfDue(key)));
-      }
-    }
+    unfinished.forEach(spec -> finalizer.checkRun(spec.key(), nowMillis));
     Message.RunList list = state.readRuns(runs -> createRunList(runs, nowMillis));
     if (announced.filter(previous -> previous.runs().equals(list.runs())).isEmpty()) {
       gateways.forEach(gateway -> environment.network().send(gateway, list));
     }
     announced = Optional.of(list);
-    return unfinished;
+    return unfinished.stream()
+        .filter(
+            spec ->
+                list.runs().stream().anyMatch(run -> run.run() == spec.key() && !run.isClosed()))
+        .toList();
   }
 
   private Message.RunList createRunList(RunCatalog runs, long nowMillis) {
@@ -143,23 +126,34 @@ public final class LedgerNode {
     return new Message.RunList(
         runs.getAll().stream()
             .filter(run -> run.getPhase().isActive() || runs.acceptsBackups(run, nowMillis))
-            .map(run -> summarizeRun(run.getSpec(), run.getPhase(), nowMillis))
+            .map(run -> summarizeRun(run, nowMillis))
             .toList(),
         runs.getAll().size(),
         nowMillis,
-        backupPacer.countDueHosts(hostCount, nowMillis),
         state.getRevocationCount(),
         GatewayRecord.computeListHash(state.readRegistry(Registry::listGateways)),
         hostCount);
   }
 
-  private static Message.RunSummary summarizeRun(RunSpec spec, RunPhase phase, long nowMillis) {
+  private Message.RunSummary summarizeRun(RunRecord run, long nowMillis) {
+    RunSpec spec = run.getSpec();
+    RunPhase phase = run.getPhase();
+    RunStatus status = state.getStatus(run);
     boolean isUrgent =
         phase == RunPhase.OPTIMIZING
             || (phase == RunPhase.JOINING
                 && spec.getStartAtMillis() - nowMillis <= Timeouts.WARM_UP_MILLIS);
     return new Message.RunSummary(
-        spec.key(), spec.id(), phase, spec.roster().getAgentCount(), isUrgent);
+        spec.key(),
+        spec.id(),
+        phase,
+        spec.roster().getAgentCount(),
+        isUrgent,
+        run.isClosed(),
+        status
+            .latestRound()
+            .filter(round -> run.isClosed() || status.health().converged())
+            .map(Round::number));
   }
 
   private static Reply toRefusal(Throwable failure) {

@@ -328,6 +328,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       run.recordJoinOpening();
     } else if (command instanceof Command.CommitJoins commit) {
       run.commitJoins(commit.joins(), nowMillis);
+    } else if (command instanceof Command.CloseRun) {
+      run.closeRun();
     } else if (command instanceof Command.FinalizeRun) {
       run.require(run.getSpec().request().finalizeWhenConverged(), "it ends only at its cutoff");
       run.finalizeRun(nowMillis);

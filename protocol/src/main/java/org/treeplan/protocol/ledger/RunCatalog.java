@@ -29,7 +29,7 @@ import org.treeplan.protocol.topology.Roster;
 
 /** All runs in the order of opening: admission, lookup and retention. */
 final class RunCatalog {
-  private static final int MAX_UNFINISHED_RUNS = 4;
+  static final int MAX_UNFINISHED_RUNS = 4;
   private static final long BACKUP_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
   private static final long SELECTION_RETENTION_MILLIS = Duration.ofDays(35).toMillis();
@@ -96,10 +96,15 @@ final class RunCatalog {
     return results;
   }
 
-  /** Returns whether {@code run} is the final result of a date that has not passed. */
+  /**
+   * Returns whether {@code run} is about to be final, or is the result of a date that has not
+   * passed.
+   */
   boolean acceptsBackups(RunRecord run, long nowMillis) {
-    return run.getPhase() == RunPhase.FINAL
-        && nowMillis - run.getExpiryMillis() < BACKUP_RETENTION_MILLIS
+    if (run.getPhase() != RunPhase.FINAL) {
+      return run.isClosed();
+    }
+    return nowMillis - run.getExpiryMillis() < BACKUP_RETENTION_MILLIS
         && findByDate(run.getSpec().request().date()).equals(Optional.of(run));
   }
 

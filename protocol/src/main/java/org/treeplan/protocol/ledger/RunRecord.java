@@ -57,7 +57,8 @@ final class RunRecord {
       long homeSeedShare,
       boolean hasOpenedJoins,
       long limitWatts,
-      AttendanceTable attendance) {}
+      AttendanceTable attendance,
+      boolean isClosed) {}
 
   private final RunHistory history;
   private final BackupTable backups;
@@ -75,6 +76,9 @@ final class RunRecord {
   private boolean isAbandoned;
   private long homeSeedShare;
   private boolean hasOpenedJoins;
+
+  /** Set between the last round and the final entry. */
+  private boolean isClosed;
 
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
@@ -98,6 +102,7 @@ final class RunRecord {
     homeSeedShare = snapshot.homeSeedShare();
     hasOpenedJoins = snapshot.hasOpenedJoins();
     limitWatts = snapshot.limitWatts();
+    isClosed = snapshot.isClosed();
     this.backups = backups;
     this.dailyWattHoursByNumber = dailyWattHoursByNumber;
   }
@@ -115,7 +120,8 @@ final class RunRecord {
         0,
         false,
         0,
-        attendance);
+        attendance,
+        false);
   }
 
   Snapshot createSnapshot() {
@@ -131,7 +137,8 @@ final class RunRecord {
         homeSeedShare,
         hasOpenedJoins,
         limitWatts,
-        attendance);
+        attendance,
+        isClosed);
   }
 
   RunHistory getHistory() {
@@ -227,6 +234,7 @@ final class RunRecord {
     if (base.id() == command.id()) {
       return;
     }
+    require(!isClosed, "it is closed");
     require(
         base.id() == command.baseId(),
         "base " + command.baseId() + " is not the latest round, " + base.id());
@@ -258,6 +266,16 @@ final class RunRecord {
     return history.findLatest().orElseThrow();
   }
 
+  void closeRun() {
+    require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
+    isClosed = true;
+  }
+
+  /** Returns whether the latest round is the last one. */
+  boolean isClosed() {
+    return isClosed || getPhase() == RunPhase.FINAL;
+  }
+
   void finalizeIfDue(long nowMillis) {
     if (getPhase().isActive() && nowMillis >= spec.getFinalizeAtMillis()) {
       startWithoutRoot(nowMillis);
@@ -279,6 +297,7 @@ final class RunRecord {
     checkpoint = new byte[0];
     tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
+    isClosed = false;
   }
 
   /**
@@ -287,6 +306,8 @@ final class RunRecord {
    */
   void abandonRun() {
     isAbandoned = true;
+    isClosed = false;
+    backups.clear();
     history.entries().clear();
     history.joinBatches().clear();
     checkpoint = new byte[0];

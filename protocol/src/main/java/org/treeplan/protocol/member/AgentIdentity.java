@@ -1,5 +1,6 @@
 package org.treeplan.protocol.member;
 
+import java.nio.ByteBuffer;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
@@ -58,6 +59,11 @@ public final class AgentIdentity {
   /** Returns the digest by which this agent's tokens in {@code run} refer to {@code plans}. */
   public long computeDigest(long run, PlanSet plans) {
     return new SelectionKey(this, run).computeDigest(plans);
+  }
+
+  /** Returns a secret seed that keeps this agent's recommendation in {@code run} stable. */
+  public long deriveRecommendationSeed(long run) {
+    return ByteBuffer.wrap(deriveKey("recommendation", run)).getLong();
   }
 
   int getPowerLimitWatts() {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
@@ -15,6 +16,7 @@ public final class SelectionReader {
   private final RunRequest request;
   private Optional<PlanSet> plans = Optional.empty();
   private long digest;
+  private @Nullable Selection backup;
 
   public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
     this.agent = identity.getNumber();
@@ -46,12 +48,16 @@ public final class SelectionReader {
         agent, Selection.Kind.PLAN, planIndex, plans.get().getWatts(planIndex), plans);
   }
 
-  /** Encrypts the agent's selection in the final round; never call it for another round. */
+  /** Encrypts the agent's selection in the last round; never call it for another round. */
   public byte[] encryptBackup(Selection selection) {
     return key.encryptBackup(selection);
   }
 
+  /** An agent has only one backup per run, so the result is cached. */
   public Selection decryptBackup(byte[] ciphertext) {
-    return key.decryptBackup(ciphertext);
+    if (backup == null) {
+      backup = key.decryptBackup(ciphertext);
+    }
+    return backup;
   }
 }

@@ -87,6 +87,9 @@ public sealed interface Command extends Request {
       byte[] checkpoint)
       implements Fenced {}
 
+  /** Makes the latest round the last one, so that hosts can back it up before the final entry. */
+  record CloseRun(long run, int epoch) implements Fenced {}
+
   /** Finalizes a run that has asked to end at convergence. */
   record FinalizeRun(long run, int epoch) implements Fenced {}
 

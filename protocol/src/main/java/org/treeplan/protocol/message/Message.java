@@ -22,9 +22,8 @@ public sealed interface Message {
   record Watch(boolean isFirst) implements Message {}
 
   /**
-   * The unfinished runs, and the final runs whose selected plans the agents should back up.
+   * The unfinished runs, and the final runs that are in force.
    *
-   * @param backupHostCount hosts with a lower number may upload their backups now
    * @param revocationCount changes when a gateway must check its hosts' keys again
    * @param gatewayListHash changes when a host must fetch the list of gateways again
    * @param hostCount the hosts that may all send a request at the same time
@@ -33,7 +32,6 @@ public sealed interface Message {
       List<RunSummary> runs,
       int runCount,
       long ledgerTimeMillis,
-      int backupHostCount,
       int revocationCount,
       int gatewayListHash,
       int hostCount)
@@ -43,8 +41,17 @@ public sealed interface Message {
    * One run of a {@link RunList}.
    *
    * @param isUrgent whether the run is unfinished, and has started or is about to
+   * @param isClosed whether the run has its last round
+   * @param settledRound the latest round, while the run is closed or its search is idle
    */
-  record RunSummary(long run, String id, RunPhase phase, int agentCount, boolean isUrgent) {}
+  record RunSummary(
+      long run,
+      String id,
+      RunPhase phase,
+      int agentCount,
+      boolean isUrgent,
+      boolean isClosed,
+      Optional<Integer> settledRound) {}
 
   /**
    * A call between a host and a replica, through a gateway.

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.authority.Grant;
@@ -39,7 +40,12 @@ public sealed interface Reply {
 
   record Gateways(List<GatewayRecord> gateways) implements Reply {}
 
-  /** The tokens of the host's agents that are on the run's roster. */
+  /**
+   * The tokens of the host's agents that are on the run's roster.
+   *
+   * @param isLast whether no round can follow this one
+   * @param backedUpRows the indexes into {@code agents} that have a backup of the last round
+   */
   record Tokens(
       long run,
       String runId,
@@ -48,7 +54,11 @@ public sealed interface Reply {
       boolean isFinal,
       int[] agents,
       long[] dailyWattHours,
-      TokenTable tokens)
+      TokenTable tokens,
+      long openedAtMillis,
+      long[] totalWatts,
+      boolean isLast,
+      BitSet backedUpRows)
       implements Reply {}
 
   /**

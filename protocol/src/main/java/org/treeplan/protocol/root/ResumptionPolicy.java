@@ -40,7 +40,7 @@ final class ResumptionPolicy {
 
   ResumptionPolicy(RunSpec spec) {
     significantCount = SIGNIFICANT_SHARE * spec.roster().getAgentCount();
-    windowMillis = Math.max(1, spec.getFinalizeAtMillis() - spec.getStartAtMillis());
+    windowMillis = Math.max(1, spec.getCloseAtMillis() - spec.getStartAtMillis());
     finalizesWhenConverged = spec.request().finalizeWhenConverged();
   }
 

@@ -17,11 +17,26 @@ public record RunSpec(
     long openedAtMillis,
     RunRequest request,
     Roster roster) {
+  private static final long MAX_BACKUP_TIMEOUT_MILLIS = 8_000;
+
   /** Returns when the ledger finalizes the run: early enough to survive a leader election. */
   public long getFinalizeAtMillis() {
+    return request.cutoffMillis() - getMarginMillis();
+  }
+
+  /** Returns how long the final entry waits for the hosts' backups of the last round, at most. */
+  public long getBackupTimeoutMillis() {
+    return Math.min(getMarginMillis() / 4, MAX_BACKUP_TIMEOUT_MILLIS);
+  }
+
+  /** Returns when the ledger stops accepting rounds after round 0. */
+  public long getCloseAtMillis() {
+    return getFinalizeAtMillis() - getBackupTimeoutMillis();
+  }
+
+  private long getMarginMillis() {
     long window = request.cutoffMillis() - openedAtMillis;
-    long margin = Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, 60_000));
-    return request.cutoffMillis() - margin;
+    return Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, 60_000));
   }
 
   public long getStartAtMillis() {

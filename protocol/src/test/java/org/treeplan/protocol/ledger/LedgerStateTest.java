@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -49,6 +51,7 @@ class LedgerStateTest {
   private final TokenTable tokens = TokenTable.create(AGENT_COUNT);
   private LedgerState state;
   private long run;
+  private final ManualScheduler scheduler = new ManualScheduler();
   private long nowMillis = OPENED_MILLIS;
 
   @BeforeEach
@@ -232,7 +235,9 @@ class LedgerStateTest {
             new Query.GetJoin("2027-01-12", 5))) {
       assertThatThrownBy(requests.serveRequest(1, request)::join)
           .hasMessageContaining("agent 5 is not on host 1");
-      assertThat(requests.serveRequest(0, request)).isCompleted();
+      CompletableFuture<Reply> reply = requests.serveRequest(0, request);
+      scheduler.runFor(Duration.ZERO);
+      assertThat(reply).isCompleted();
     }
     for (Command command :
         List.of(
@@ -335,7 +340,7 @@ class LedgerStateTest {
         new ReplicaEnvironment(
             new Ledger(new LocalLog(), state),
             null,
-            null,
+            scheduler,
             null,
             () -> nowMillis,
             new DropCounter()));

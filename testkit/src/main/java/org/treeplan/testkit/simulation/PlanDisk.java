@@ -3,16 +3,29 @@ package org.treeplan.testkit.simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.PlanSource;
 
-/** Plan sets by agent and date. */
-public final class PlanDisk implements PlanSource {
+/** Plan sets by agent and date, and the known rounds of each date. */
+public final class PlanDisk implements PlanSource, RoundStore {
   private record Key(int agent, String date) {}
 
   private final Map<Key, List<PlanSet>> versions = new HashMap<>();
+  private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private boolean damaged;
+
+  @Override
+  public void updateRounds(String date, UnaryOperator<KnownRounds> update) {
+    roundsByDate.put(date, update.apply(getRounds(date)));
+  }
+
+  public KnownRounds getRounds(String date) {
+    return roundsByDate.getOrDefault(date, KnownRounds.NONE);
+  }
 
   @Override
   public List<PlanSet> getVersions(int agent, String date) {
@@ -25,6 +38,7 @@ public final class PlanDisk implements PlanSource {
    */
   public void dropVersions(int versionCount) {
     damaged = true;
+    roundsByDate.clear();
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());
   }
 

@@ -38,6 +38,7 @@ public final class SimulatedHost extends Machine {
             simulation.getRandom().split(),
             simulation.getCryptography(),
             disk,
+            disk,
             simulation.getAgentFaults(),
             simulation.getDrops());
     node =

@@ -1,0 +1,211 @@
+package org.treeplan.protocol.host;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.Scheduler;
+
+/**
+ * Keeps the {@link RoundStore} current. It fetches a run's tokens when the search settles and when
+ * the run closes, and then backs up the selections. If the connection is lost in between, it stores
+ * the tokens of the last poll. Runs on the host's scheduler. See journal/0181-instructions.md.
+ */
+final class RoundSynchronizer {
+  private static final Logger LOG = LoggerFactory.getLogger(RoundSynchronizer.class);
+
+  /** Spreads the queries that are not urgent over 2 s per 40,000 agents. */
+  private static final long SPREAD_NANOS_PER_AGENT = 50_000;
+
+  private static final class RunState {
+    /** The tokens of the last poll, unless the ledger was asked after it. */
+    @Nullable Supplier<KnownRound> polled;
+
+    long pollCount;
+    int confirmedRound = -1;
+
+    /** The last round, until it is stored as final. */
+    @Nullable KnownRound closed;
+
+    boolean isComplete;
+  }
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final RoundStore store;
+  private final SelectionService selections;
+  private final LongSupplier ledgerTimeMillis;
+  private final Map<Long, RunState> states = new HashMap<>();
+  private List<Message.RunSummary> listedRuns = List.of();
+  private boolean isFetching;
+  private boolean isScheduled;
+
+  RoundSynchronizer(
+      HostEnvironment environment, SelectionService selections, LongSupplier ledgerTimeMillis) {
+    scheduler = environment.scheduler();
+    random = environment.random();
+    store = environment.rounds();
+    this.selections = selections;
+    this.ledgerTimeMillis = ledgerTimeMillis;
+  }
+
+  void recordPoll(long run, Supplier<KnownRound> polled) {
+    RunState state = getState(run);
+    state.polled = polled;
+    state.pollCount++;
+    state.confirmedRound = -1;
+  }
+
+  void receiveRunList(List<Message.RunSummary> runs) {
+    listedRuns = runs;
+    states.keySet().retainAll(listKeys());
+    storeFinalRounds();
+    synchronizeDueRun();
+  }
+
+  void storePolledTokens() {
+    for (RunState state : states.values()) {
+      if (state.polled != null) {
+        storeRound(state.polled.get());
+        state.polled = null;
+      }
+    }
+  }
+
+  /** A closed run cannot change, so its final entry needs no further query. */
+  private void storeFinalRounds() {
+    for (Message.RunSummary run : listedRuns) {
+      RunState state = getState(run.run());
+      if (run.phase() == RunPhase.FINAL && state.closed != null) {
+        storeRound(state.closed.toFinal(ledgerTimeMillis.getAsLong()));
+        state.closed = null;
+      }
+    }
+  }
+
+  private void synchronizeDueRun() {
+    findDueRun()
+        .ifPresent(
+            run -> {
+              if (run.isClosed()) {
+                fetchRound(run);
+              } else if (!isScheduled) {
+                isScheduled = true;
+                scheduler.schedule(
+                    random.nextLong(1 + SPREAD_NANOS_PER_AGENT * run.agentCount()),
+                    () -> {
+                      isScheduled = false;
+                      findDueRun().ifPresent(this::fetchRound);
+                    });
+              }
+            });
+  }
+
+  /** One run is fetched at a time: closed runs first, and of those the newest. */
+  private Optional<Message.RunSummary> findDueRun() {
+    return listedRuns.stream()
+        .filter(run -> !isFetching && isDue(run, getState(run.run())))
+        .max(
+            Comparator.comparing(Message.RunSummary::isClosed)
+                .thenComparingLong(Message.RunSummary::run));
+  }
+
+  private static boolean isDue(Message.RunSummary run, RunState state) {
+    return !state.isComplete
+        && (run.isClosed() || run.settledRound().orElse(-1) > state.confirmedRound);
+  }
+
+  private void fetchRound(Message.RunSummary run) {
+    isFetching = true;
+    RunState state = getState(run.run());
+    long pollCount = state.pollCount;
+    var unused =
+        selections
+            .fetchTokens(run.id())
+            .thenCompose(
+                tokens -> {
+                  if (tokens.isLast()) {
+                    return storeLastRound(tokens, state);
+                  }
+                  if (state.pollCount == pollCount) {
+                    state.polled = null;
+                    state.confirmedRound = tokens.round();
+                    storeRound(createRound(tokens, List.of()));
+                  }
+                  return CompletableFuture.completedFuture(new Reply.Done());
+                })
+            .whenComplete(
+                (reply, failure) -> {
+                  if (failure != null
+                      && !(failure.getCause() instanceof RefusedException refused
+                          && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
+                    LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
+                    state.isComplete = true;
+                  }
+                  isFetching = false;
+                  synchronizeDueRun();
+                });
+  }
+
+  private CompletableFuture<Reply.Done> storeLastRound(Reply.Tokens tokens, RunState state) {
+    return selections
+        .restorePlans(tokens)
+        .thenCompose(
+            restored -> {
+              KnownRound round = createRound(tokens, restored);
+              state.polled = null;
+              state.closed = round.isFinal() ? null : round;
+              storeRound(round);
+              storeFinalRounds();
+              return selections.storeBackups(tokens);
+            })
+        .thenApply(
+            done -> {
+              LOG.info("Backed up the selections of run {}", tokens.runId());
+              state.isComplete = true;
+              return done;
+            });
+  }
+
+  private KnownRound createRound(Reply.Tokens tokens, List<KnownRound.RestoredPlan> restored) {
+    return new KnownRound(
+        tokens.run(),
+        tokens.runId(),
+        tokens.openedAtMillis(),
+        tokens.request(),
+        Optional.of(
+            new KnownRound.Confirmation(
+                tokens.round(), tokens.isFinal(), ledgerTimeMillis.getAsLong())),
+        tokens.totalWatts(),
+        tokens.agents(),
+        tokens.tokens(),
+        restored);
+  }
+
+  private void storeRound(KnownRound round) {
+    Set<Long> keys = listKeys();
+    store.updateRounds(round.request().date(), known -> known.withRound(round, keys));
+  }
+
+  private Set<Long> listKeys() {
+    return listedRuns.stream().map(Message.RunSummary::run).collect(Collectors.toSet());
+  }
+
+  private RunState getState(long run) {
+    return states.computeIfAbsent(run, unused -> new RunState());
+  }
+}

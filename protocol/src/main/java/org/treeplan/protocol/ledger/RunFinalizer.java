@@ -1,0 +1,75 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.LruCache;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/**
+ * Ends the runs at the ledger's leader. A run is closed first, and becomes final when it is due. A
+ * run that ends at convergence becomes final as soon as the connected hosts have backed it up.
+ */
+final class RunFinalizer {
+  private final Ledger ledger;
+  private final LedgerState state;
+  private final IntPredicate isHostConnected;
+  private final Map<Long, CompletableFuture<?>> pendingCommands = new HashMap<>();
+
+  /** When this replica first saw each run closed. */
+  private final LruCache<Long, Long> closedAtMillis =
+      new LruCache<>(RunCatalog.MAX_UNFINISHED_RUNS);
+
+  RunFinalizer(Ledger ledger, IntPredicate isHostConnected) {
+    this.ledger = ledger;
+    this.isHostConnected = isHostConnected;
+    state = ledger.getLocalState();
+  }
+
+  /** Sends the command that is due for the unfinished run {@code key}, unless one is in flight. */
+  void checkRun(long key, long nowMillis) {
+    pendingCommands.values().removeIf(CompletableFuture::isDone);
+    if (!pendingCommands.containsKey(key)) {
+      state
+          .readRuns(
+              runs ->
+                  runs.findByKey(key)
+                      .filter(run -> run.getPhase().isActive())
+                      .flatMap(run -> findDueCommand(run, nowMillis)))
+          .ifPresent(command -> pendingCommands.put(key, ledger.execute(command)));
+    }
+  }
+
+  private Optional<Command> findDueCommand(RunRecord run, long nowMillis) {
+    RunSpec spec = run.getSpec();
+    if (nowMillis >= spec.getFinalizeAtMillis()) {
+      return Optional.of(new Command.FinalizeIfDue(spec.key()));
+    }
+    if (!run.isClosed()) {
+      return run.getPhase() == RunPhase.OPTIMIZING && nowMillis >= spec.getCloseAtMillis()
+          ? Optional.of(new Command.CloseRun(spec.key(), run.getClaim().epoch()))
+          : Optional.empty();
+    }
+    long waitedMillis = nowMillis - closedAtMillis.computeIfAbsent(spec.key(), unused -> nowMillis);
+    return spec.request().finalizeWhenConverged()
+            && (waitedMillis >= spec.getBackupTimeoutMillis() || !awaitsBackups(run))
+        ? Optional.of(new Command.FinalizeRun(spec.key(), run.getClaim().epoch()))
+        : Optional.empty();
+  }
+
+  private boolean awaitsBackups(RunRecord run) {
+    RosterIndex roster = state.createRosterIndex(run.getSpec().roster());
+    return IntStream.range(0, roster.getSize())
+        .anyMatch(
+            index ->
+                run.getTokens().isJoined(index)
+                    && !run.getBackupTable().hasBackup(roster.getAgentNumber(index))
+                    && isHostConnected.test(roster.getHost(index)));
+  }
+}

@@ -1,0 +1,167 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.AgentFaultTable.PERMANENT_NANOS;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.Instruction;
+import org.treeplan.protocol.host.Instruction.Source;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.Selections;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+
+class InstructionTest {
+  private static final int AGENT = 7;
+
+  private TestRun run = TestRun.createForHomes(1);
+
+  @Test
+  void everyHomeKeepsItsFinalSelectionWithoutTheLedger() {
+    run.openRun();
+    assertThat(getInstruction(AGENT).source()).isEqualTo(Source.DEFAULT);
+    run.waitUntil(run.getTruth()::isFinal);
+
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
+    run.simulation.getHosts().forEach(host -> host.crashFor(SECOND));
+    run.runForSeconds(5);
+
+    IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCountedPlan);
+  }
+
+  @Test
+  void homesThatLosePowerWhileTheSearchIsIdleFollowTheirCountedPlans() {
+    run.openRun().runForSeconds(80);
+
+    IntStream.range(0, 40).forEach(agent -> run.getHost(agent).crashFor(PERMANENT_NANOS));
+    run.cluster.submitPlans(run.request, IntStream.range(100, 140), 1);
+    run.waitUntil(run.getTruth()::isFinal);
+
+    IntStream.range(0, 40).forEach(this::assertFollowsCountedPlan);
+  }
+
+  @Test
+  void homesThatAreCutOffAfterAPollFollowTheirCountedPlans() {
+    run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > 2);
+
+    run.simulation
+        .getNetwork()
+        .addFilter((from, to, message) -> from >= 0 && from < 20, PERMANENT_NANOS);
+    run.waitUntil(run.getTruth()::isFinal);
+
+    IntStream.range(0, 20).forEach(this::assertFollowsCountedPlan);
+    assertThat(IntStream.range(0, 20))
+        .anyMatch(agent -> getInstruction(agent).plan().planIndex() != 0);
+    assertThat(findRound(AGENT).orElseThrow().confirmation()).isEmpty();
+  }
+
+  @Test
+  void homesWhosePlansAreNotCountedGetARecommendation() {
+    run.simulation.getPopulation().setMinMoversFloor(0, 1000);
+    run.openRun().runForSeconds(50);
+    int[][] watts = new int[2][run.request.getSlotCount()];
+    Arrays.fill(watts[0], 90_000);
+    Arrays.fill(watts[1], 89_000);
+    run.simulation.submitPlans(1, run.request.date(), new PlanSet(watts, new long[2], 0));
+    run.waitUntil(run.getTruth()::isFinal);
+    run.cluster.submitPlans(run.request, IntStream.of(2), 1);
+
+    assertThat(IntStream.range(0, 3))
+        .allMatch(agent -> getInstruction(agent).source() == Source.RECOMMENDATION);
+    assertThat(getInstruction(0).isJoined()).isFalse();
+    assertThat(getInstruction(1).plan().watts()).containsOnly(89_000);
+  }
+
+  @Test
+  void aRepeatRunReplacesTheInstructionOnlyWhenItIsFinal() {
+    run.openRun().waitUntil(run.getTruth()::isFinal);
+    String firstId = run.getTruth().getId();
+    run.cluster.openRun(run.createRequest(false), 0);
+    run.runForSeconds(80);
+    assertThat(run.getTruth().getRounds()).isNotEmpty();
+    assertThat(findRound(AGENT).orElseThrow().runId()).isEqualTo(firstId);
+
+    run.getHost(0).crashFor(PERMANENT_NANOS);
+    run.waitUntil(run.getTruth()::isFinal);
+    run.runForSeconds(2);
+    assertThat(findRound(AGENT).orElseThrow().runId()).isEqualTo(run.getTruth().getId());
+    run.runForSeconds(12);
+    assertThat(findRound(0).orElseThrow().runId()).isEqualTo(run.getTruth().getId());
+    assertFollowsCountedPlan(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240, false", "240, true", "4, true"})
+  void disksThatAreLostAtTheFinalEntryLoseNoSelection(
+      int hostCount, boolean finalizeWhenConverged) {
+    run = new TestRun(1, hostCount, finalizeWhenConverged);
+    // Half of the disks will be old instead of empty.
+    run.cluster.submitPlans(run.request, IntStream.range(0, TestRun.AGENT_COUNT / 2), 1);
+    run.openRun().waitUntil(run.getTruth()::isFinal);
+
+    for (SimulatedHost host : run.simulation.getHosts()) {
+      host.crashFor(SECOND);
+      host.getDisk().dropVersions(1);
+    }
+    run.runForSeconds(4);
+
+    assertThat(run.cluster.getQueries().fetchSelections(run.getTruth(), run.simulation.getHosts()))
+        .flatExtracting(Selections::selections)
+        .extracting(Selection::kind)
+        .containsOnly(Selection.Kind.PLAN);
+    IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCountedPlan);
+  }
+
+  @Test
+  void aHostThatSendsNoBackupDelaysTheFinalEntryOnlyByTheTimeout() {
+    run = new TestRun(1, 4, true).openRun();
+    run.simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                from == 0
+                    && message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.LedgerRequest request
+                    && request.request() instanceof Command.StoreBackups,
+            PERMANENT_NANOS);
+
+    run.waitUntil(run.getTruth()::isFinal);
+
+    assertThat(run.simulation.getWallClockMillis())
+        .isLessThan(run.getTruth().getSpec().getCloseAtMillis());
+    assertFollowsCountedPlan(0);
+  }
+
+  private void assertFollowsCountedPlan(int agent) {
+    Instruction instruction = getInstruction(agent);
+    assertThat(instruction.source()).as("agent %s", agent).isEqualTo(Source.SELECTION);
+    assertThat(instruction.plan().watts())
+        .as("agent %s", agent)
+        .isEqualTo(run.getCountedWatts(agent));
+  }
+
+  private Optional<KnownRound> findRound(int agent) {
+    return run.getHost(agent)
+        .getDisk()
+        .getRounds(run.request.date())
+        .findInForce(run.simulation.getWallClockMillis());
+  }
+
+  private Instruction getInstruction(int agent) {
+    return Instruction.find(
+            run.simulation.getPopulation().getIdentity(agent),
+            run.getHost(agent).getDisk(),
+            run.request.date(),
+            findRound(agent))
+        .orElseThrow();
+  }
+}
