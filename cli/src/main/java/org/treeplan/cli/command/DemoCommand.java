@@ -40,7 +40,11 @@ public final class DemoCommand implements Callable<Integer> {
       Path planDirectory = cleanup.createTemporaryDirectory();
       PlanFileWriter.writeHomes(planDirectory, POPULATION_SEED, IntStream.range(0, agentCount));
       solveOptions.solveFiles(
-          planDirectory, PlanFileWriter.WATTS_PER_UNIT, outputDirectory, cleanup);
+          planDirectory,
+          PlanFileWriter.WATTS_PER_UNIT,
+          /* isUnitless= */ false,
+          outputDirectory,
+          cleanup);
     }
     return 0;
   }

@@ -66,7 +66,8 @@ public final class EposCommand implements Callable<Integer> {
             Solver.solvePlans(
                 cluster,
                 simulation == 0 ? first : experiment.createSettings(simulation),
-                Duration.ofDays(1));
+                Duration.ofDays(1),
+                experiment.getScale());
         tables.addRun(result, search, experiment.getScale());
         System.out.print(
             "Simulation "

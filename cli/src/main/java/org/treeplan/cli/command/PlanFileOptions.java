@@ -27,6 +27,10 @@ public final class PlanFileOptions {
     return directory;
   }
 
+  public boolean isUnitless() {
+    return scale != null;
+  }
+
   public double getWattsPerUnit() {
     if (unit != null && scale == null) {
       return PowerUnit.parse(unit).getWatts();

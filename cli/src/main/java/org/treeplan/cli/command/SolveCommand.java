@@ -27,7 +27,11 @@ public final class SolveCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       solveOptions.solveFiles(
-          planOptions.getDirectory(), planOptions.getWattsPerUnit(), outputDirectory, cleanup);
+          planOptions.getDirectory(),
+          planOptions.getWattsPerUnit(),
+          planOptions.isUnitless(),
+          outputDirectory,
+          cleanup);
     }
     return 0;
   }

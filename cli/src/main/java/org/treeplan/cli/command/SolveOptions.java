@@ -56,7 +56,11 @@ final class SolveOptions {
 
   /** Solves the plan files on a new cluster, which {@code cleanup} stops, and prints the result. */
   void solveFiles(
-      Path planDirectory, double wattsPerUnit, @Nullable Path outputDirectory, ExitCleanup cleanup)
+      Path planDirectory,
+      double wattsPerUnit,
+      boolean isUnitless,
+      @Nullable Path outputDirectory,
+      ExitCleanup cleanup)
       throws IOException, InterruptedException {
     Arguments.requireRange("--timeout", timeoutSeconds, 10, 86_400);
     if (dataDirectory != null && Files.exists(dataDirectory)) {
@@ -81,9 +85,11 @@ final class SolveOptions {
             dataDirectory == null ? cleanup.createTemporaryDirectory() : dataDirectory,
             spec,
             cleanup);
-    SolveResult result = Solver.solvePlans(cluster, settings, Duration.ofSeconds(timeoutSeconds));
+    Double unitlessScale = isUnitless ? wattsPerUnit : null;
+    SolveResult result =
+        Solver.solvePlans(cluster, settings, Duration.ofSeconds(timeoutSeconds), unitlessScale);
     if (outputDirectory != null) {
-      Map<String, String> files = new HashMap<>(ResultFiles.formatFiles(result));
+      Map<String, String> files = new HashMap<>(ResultFiles.formatFiles(result, unitlessScale));
       if (classic) {
         EposTables tables = new EposTables();
         tables.addRun(result, search, wattsPerUnit);
@@ -92,7 +98,7 @@ final class SolveOptions {
       ResultFiles.writeFiles(outputDirectory, files);
       ProgressLog.printStep("Wrote the result and report.html to " + outputDirectory);
     }
-    System.out.print(ResultSummary.describeResult(result));
+    System.out.print(ResultSummary.describeResult(result, unitlessScale));
     if (!search.objective().isPlainPeak()) {
       System.out.print(ResultSummary.describeCost(result, search.objective()));
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.epos.EposTables;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.hostapi.HostSelections;
@@ -18,7 +19,8 @@ import org.treeplan.node.storage.DurableFiles;
 public final class ResultFiles {
   private ResultFiles() {}
 
-  public static Map<String, String> formatFiles(SolveResult result) throws IOException {
+  public static Map<String, String> formatFiles(SolveResult result, @Nullable Double unitlessScale)
+      throws IOException {
     StringBuilder total = new StringBuilder("slot,watts\n");
     long[] totalWatts = result.getFinalRound().totalWatts();
     for (int slot = 0; slot < totalWatts.length; slot++) {
@@ -29,6 +31,12 @@ public final class ResultFiles {
       CsvText.FORMAT.printRecord(
           selections, CsvText.escapeText(selection.agentId()), selection.planIndex());
     }
+    Long boundWatts = result.getFinalRound().lowerBoundWatts();
+    String provenExcess =
+        boundWatts == null
+            ? null
+            : ResultSummary.formatExcess(
+                result.getFinalRound().peakWatts(), boundWatts, unitlessScale);
     return Map.of(
         "total.csv", total.toString(),
         "selections.csv", selections.toString(),
@@ -36,7 +44,11 @@ public final class ResultFiles {
             result.rounds().stream()
                 .map(round -> Json.format(round) + "\n")
                 .collect(Collectors.joining()),
-        "report.html", Pages.renderReport(result.run(), result.rounds()));
+        "report.html",
+            Pages.renderReport(
+                result.run(),
+                result.rounds(),
+                new Pages.ReportOptions(unitlessScale, provenExcess)));
   }
 
   public static void writeFiles(Path directory, Map<String, String> contentByName)

@@ -18,7 +18,8 @@ public final class ResultSummary {
 
   private ResultSummary() {}
 
-  public static String describeResult(SolveResult result) {
+  /** {@code unitlessScale} is the factor that made integers of unitless data, or null for power. */
+  public static String describeResult(SolveResult result, @Nullable Double unitlessScale) {
     RoundView round = result.getFinalRound();
     return """
         Before: peak %s
@@ -27,8 +28,8 @@ public final class ResultSummary {
         The committed total is exactly the sum of the agents' selections.
         """
         .formatted(
-            formatPower(result.rounds().get(0).peakWatts()),
-            describePeak(round.peakWatts(), round.lowerBoundWatts()),
+            formatPower(result.rounds().get(0).peakWatts(), unitlessScale),
+            describePeak(round.peakWatts(), round.lowerBoundWatts(), unitlessScale),
             round.movedCount(),
             round.agentCount(),
             result.run().cost(),
@@ -61,23 +62,32 @@ public final class ResultSummary {
         .orElse("met in every slot");
   }
 
-  static String describePeak(long peakWatts, @Nullable Long lowerBoundWatts) {
-    String peak = "peak " + formatPower(peakWatts);
+  static String describePeak(
+      long peakWatts, @Nullable Long lowerBoundWatts, @Nullable Double unitlessScale) {
+    String peak = "peak " + formatPower(peakWatts, unitlessScale);
     if (lowerBoundWatts == null) {
       return peak;
     }
-    long excessWatts = peakWatts - lowerBoundWatts;
-    String excess =
-        lowerBoundWatts <= 0
-            ? formatPower(excessWatts)
-            : BigDecimal.valueOf(100 * excessWatts)
-                    .divide(BigDecimal.valueOf(lowerBoundWatts), EXCESS_PRECISION)
-                    .toPlainString()
-                + "%";
-    return peak + ", proven within " + excess + " of the best possible";
+    return peak
+        + ", proven within "
+        + formatExcess(peakWatts, lowerBoundWatts, unitlessScale)
+        + " of the best possible";
   }
 
-  private static String formatPower(long watts) {
+  static String formatExcess(long peakWatts, long lowerBoundWatts, @Nullable Double unitlessScale) {
+    long excessWatts = peakWatts - lowerBoundWatts;
+    return lowerBoundWatts <= 0
+        ? formatPower(excessWatts, unitlessScale)
+        : BigDecimal.valueOf(100 * excessWatts)
+                .divide(BigDecimal.valueOf(lowerBoundWatts), EXCESS_PRECISION)
+                .toPlainString()
+            + "%";
+  }
+
+  private static String formatPower(long watts, @Nullable Double unitlessScale) {
+    if (unitlessScale != null) {
+      return String.format(Locale.ROOT, "%.6g", watts / unitlessScale);
+    }
     if (Math.abs(watts) < 1000) {
       return watts + " W";
     }

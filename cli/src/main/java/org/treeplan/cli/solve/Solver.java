@@ -3,6 +3,7 @@ package org.treeplan.cli.solve;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.node.ledgerapi.OpenRunBody;
@@ -17,7 +18,8 @@ public final class Solver {
   private Solver() {}
 
   /** Returns the verified result. The cutoff of the run is {@code timeout} from now. */
-  public static SolveResult solvePlans(LocalCluster cluster, OpenRunBody settings, Duration timeout)
+  public static SolveResult solvePlans(
+      LocalCluster cluster, OpenRunBody settings, Duration timeout, @Nullable Double unitlessScale)
       throws IOException, InterruptedException {
     settings.finalize = OpenRunBody.Finalization.CONVERGED;
     LocalRun run = LocalRun.open(cluster, settings, timeout.dividedBy(2), timeout);
@@ -25,7 +27,7 @@ public final class Solver {
     String lastProgress = "";
     for (int pollCount = 0; !status.isFinal(); pollCount++) {
       cluster.requireAllAlive();
-      String progress = describeProgress(status);
+      String progress = describeProgress(status, unitlessScale);
       if (pollCount % POLLS_PER_PROGRESS_LINE == 0 && !progress.equals(lastProgress)) {
         ProgressLog.printStep(progress);
         lastProgress = progress;
@@ -45,13 +47,13 @@ public final class Solver {
     return new SolveResult(run, status, rounds, run.fetchVerifiedSelections(finalRound));
   }
 
-  private static String describeProgress(RunView status) {
+  private static String describeProgress(RunView status, @Nullable Double unitlessScale) {
     Long peakWatts = status.peakWatts();
     return peakWatts == null
         ? "Joining: " + status.joinedCount() + " of " + status.agentCount() + " agents"
         : "Round "
             + status.latestRound()
             + ": "
-            + ResultSummary.describePeak(peakWatts, status.lowerBoundWatts());
+            + ResultSummary.describePeak(peakWatts, status.lowerBoundWatts(), unitlessScale);
   }
 }

@@ -1,5 +1,6 @@
 package org.treeplan.node.dashboard;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -9,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Resources;
 import org.treeplan.node.ledgerapi.RoundView;
@@ -23,19 +26,50 @@ public final class Pages {
   private static final String UPLOT = "/META-INF/resources/webjars/uplot/1.6.30/dist/uPlot";
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{\\{(\\w+)}}");
 
+  /** A report omits these: its date is nominal, and its cluster no longer exists. */
+  private static final List<String> LIVE_RUN_FIELDS =
+      List.of(
+          "id",
+          "date",
+          "day_start",
+          "time_zone",
+          "start_at",
+          "cutoff",
+          "started_at",
+          "finalized_at",
+          "warnings");
+
+  /**
+   * What a report shows beyond the run.
+   *
+   * @param unitlessScale the factor that made integers of unitless data; null for power
+   * @param provenExcess the peak's distance from the bound as {@code solve} prints it, if any
+   */
+  public record ReportOptions(@Nullable Double unitlessScale, @Nullable String provenExcess) {}
+
   private Pages() {}
 
   /** Returns the dashboard, which holds no data: its script polls the ledger's API. */
   public static String renderDashboard() {
-    return renderPage("dashboard", Map.of());
+    return renderPage(
+        "dashboard", List.of("panels.js", "homes.js", "savings.js", "dashboard.js"), Map.of());
   }
 
   /** Returns {@code report.html} for the committed {@code rounds} of {@code run}, oldest first. */
-  public static String renderReport(RunView run, List<RoundView> rounds) {
-    return renderPage("report", Map.of("run", run, "rounds", rounds));
+  public static String renderReport(RunView run, List<RoundView> rounds, ReportOptions options) {
+    return renderPage(
+        "report",
+        List.of("report.js"),
+        Map.of(
+            "run", Json.MAPPER.<ObjectNode>valueToTree(run).remove(LIVE_RUN_FIELDS),
+            "rounds",
+                rounds.stream()
+                    .map(round -> Json.MAPPER.<ObjectNode>valueToTree(round).remove(List.of("run")))
+                    .toList(),
+            "options", options));
   }
 
-  private static String renderPage(String name, Object data) {
+  private static String renderPage(String name, List<String> scriptNames, Object data) {
     String script =
         String.join(
                 "\n",
@@ -43,7 +77,7 @@ public final class Pages {
                 readAsset("format.js"),
                 readAsset("charts.js"),
                 readAsset("run.js"),
-                readAsset(name + ".js"))
+                scriptNames.stream().map(Pages::readAsset).collect(Collectors.joining("\n")))
             // Browsers hash a script after they have normalized its line endings.
             .replace("\r\n", "\n");
     return fillTemplate(

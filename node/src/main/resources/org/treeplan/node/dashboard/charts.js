@@ -1,7 +1,8 @@
 // The load and convergence charts, drawn with uPlot.
 
 const CHART_HEIGHT = 300;
-const COLORS = { before: "#c2703d", after: "#0f766e", bound: "#64748b", grid: "#eef1f5" };
+const COLORS =
+  { before: "#c2703d", after: "#0f766e", bound: "#64748b", limit: "#86198f", grid: "#eef1f5" };
 const AXIS = {
   stroke: "#5b6779",
   font: `12px ${getComputedStyle(document.body).fontFamily}`,
@@ -16,29 +17,37 @@ function getChartSize(id) {
   return { width: getElement(id).clientWidth, height: CHART_HEIGHT };
 }
 
+function computeAxisWidth(_plot, labels) {
+  return 12 + 7.5 * Math.max(4, ...(labels ?? []).map((label) => label.length));
+}
+
 /** Updates the chart in place while `key` stays the same, which keeps its hidden series. */
 function drawChart(id, key, { x, series, formatValue }) {
   const data = [x.values, ...series.map((line) => line.points)];
   const existing = charts.get(id);
-  if (existing?.key === key) {
+  if (existing && existing.key === key) {
     existing.plot.setData(data);
     return;
   }
   existing?.plot.destroy();
   const options = {
     ...getChartSize(id),
-    cursor: { y: false, drag: { x: false } },
+    cursor: {
+      y: false,
+      drag: { x: false },
+      dataIdx: (_plot, _series, nearest, position) => x.findIndex?.(position) ?? nearest,
+    },
     scales: { x: { time: false, range: (_, min, max) => [min, Math.max(max, min + 1)] } },
     axes: [
       { ...AXIS, incrs: x.increments, space: 60, values: (_, ticks) => ticks.map(x.format) },
-      { ...AXIS, size: 72, values: (_, ticks) => ticks.map(formatValue) },
+      { ...AXIS, size: computeAxisWidth, values: (_, ticks) => ticks.map(formatValue) },
     ],
     series: [
       { label: x.label, value: (_, value) => (value === null ? "" : x.format(value)) },
       ...series.map((line) => ({
         width: 2,
         ...line,
-        points: { show: (plot) => plot.data[0].length === 1 },
+        points: { show: (plot) => line.hasMarkers || plot.data[0].length === 1 },
         value: (_, value) => (value === null ? "" : formatValue(value)),
       })),
     ],
@@ -47,31 +56,57 @@ function drawChart(id, key, { x, series, formatValue }) {
   chartResizer.observe(getElement(id));
 }
 
-function drawLoadChart(run, first, latest) {
+function destroyCharts() {
+  chartResizer.disconnect();
+  charts.forEach((chart) => chart.plot.destroy());
+  charts.clear();
+}
+
+/** Returns the series of a limit: a line across each slot that has one. */
+function createLimitSeries(label, watts) {
+  const paths = (plot) => {
+    const stroke = new Path2D();
+    watts.forEach((limit, slot) => {
+      if (limit === null) return;
+      const y = plot.valToPos(limit, "y", true);
+      stroke.moveTo(plot.valToPos(slot, "x", true), y);
+      stroke.lineTo(plot.valToPos(slot + 1, "x", true), y);
+    });
+    return { stroke };
+  };
+  return { label, points: [...watts, null], stroke: COLORS.limit, paths };
+}
+
+function drawLoadChart(run, first, latest, display) {
   // A step covers its whole slot, so the last value is repeated at the end of the day.
   const extendToDayEnd = (watts) => [...watts, watts.at(-1)];
   const after = extendToDayEnd(latest.total_watts);
   const paths = uPlot.paths.stepped({ align: 1 });
-  const getSlotStart = (slot) => Date.parse(run.day_start) + slot * run.slot_seconds * 1000;
+  const bound = { ...BOUND_STYLE, points: after.map(() => latest.lower_bound_watts) };
+  const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];
   drawChart("load-chart", run.id, {
     x: {
-      label: "Time",
+      label: display.slotLabel,
       values: after.map((_, slot) => slot),
       increments: [1, 2, 4, 8, 12, 24, 48, 120, 240, 480],
-      format: (slot) => formatTime(getSlotStart(slot), run.time_zone, { timeStyle: "short" }),
+      format: display.formatSlot,
+      findIndex: (position) => Math.max(0, Math.min(Math.floor(position), after.length - 2)),
     },
     series: [
       { label: "Before", points: extendToDayEnd(first.total_watts), stroke: COLORS.before, paths },
       { label: "After", points: after, stroke: COLORS.after, fill: `${COLORS.after}14`, paths },
-      { ...BOUND_STYLE, points: after.map(() => latest.lower_bound_watts) },
+      ...(run.cost === "peak" ? [bound] : []),
+      ...limits.filter(([, watts]) => watts.length > 0).map((limit) => createLimitSeries(...limit)),
     ],
-    formatValue: formatPower,
+    formatValue: display.formatPower,
   });
 }
 
-function drawConvergenceChart(run, rounds) {
+function drawConvergenceChart(run, rounds, display) {
   const isPeak = run.cost === "peak";
-  const costs = rounds.map((round) => (isPeak ? round.peak_watts : Number(round.cost.at(-2))));
+  // uPlot finds no ticks for very large or small values, so costs are drawn near 1.
+  const scale = 10 ** Math.floor(Math.log10(Math.abs(rounds[0].global_cost) || 1));
+  const costs = rounds.map((round) => (isPeak ? round.peak_watts : round.global_cost / scale));
   const bound = { ...BOUND_STYLE, points: rounds.map((round) => round.lower_bound_watts) };
   drawChart("convergence-chart", run.id, {
     x: {
@@ -84,7 +119,25 @@ function drawConvergenceChart(run, rounds) {
       { label: isPeak ? "Peak" : `Cost (${run.cost})`, points: costs, stroke: COLORS.after },
       ...(isPeak ? [bound] : []),
     ],
-    formatValue: isPeak ? formatPower : (cost) => cost.toExponential(2),
+    formatValue: isPeak ? display.formatPower : (cost) => formatQuantity(cost * scale),
+  });
+}
+
+function drawSavingsChart({ from, days }) {
+  const createSeries = (label, field, stroke) =>
+    ({ label, points: days.map((day) => day[field]), stroke, hasMarkers: true });
+  drawChart("savings-chart", from, {
+    x: {
+      label: "Day",
+      values: days.map((day) => new Date(day.date).getUTCDate()),
+      increments: [1, 2, 5, 10],
+      format: (day) => `${day} ${formatTime(from, "UTC", { month: "short" })}`,
+    },
+    series: [
+      createSeries("Peak before", "baseline_peak_watts", COLORS.before),
+      createSeries("Peak after", "peak_watts", COLORS.after),
+    ],
+    formatValue: formatPower,
   });
 }
 

@@ -1,114 +1,108 @@
 // Signs in and polls the ledger's API, which serves committed rounds only.
 
 const ACTIVE_POLL_MILLIS = 1000;
-const IDLE_POLL_MILLIS = 3000;
+const IDLE_POLL_MILLIS = 2000;
+const SLOW_POLL_MILLIS = 2500;
 const REQUEST_TIMEOUT_MILLIS = 15000;
 const RUN_PAGE_SIZE = 14;
 const TOKEN_KEY = "treeplan-token";
+const NO_RESPONSE = "this replica does not respond; open the dashboard of another replica";
 
-let runLimit = RUN_PAGE_SIZE;
-let cachedRounds = [];
+const emptyContent = getElement("content").cloneNode(true);
+
+/** All that was fetched with the current token. Signing out replaces it. */
+let session = createSession();
 let clockOffsetMillis = 0;
 let pollTimer;
 let pollGeneration = 0;
 
-async function fetchJson(path) {
+function createSession() {
+  return { runLimit: RUN_PAGE_SIZE, homeLimit: HOME_PAGE_SIZE, replicas: [], replicaWarnings: [] };
+}
+
+async function fetchResponse(path) {
   const response = await fetch(`v1/${path}`, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    cache: "no-store",
   }).catch(() => {
-    throw new Error("this replica does not respond; open the dashboard of another replica");
+    throw new Error(NO_RESPONSE);
   });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
-  // The ledger's clock decides the cutoff, not the browser's.
-  clockOffsetMillis = Date.parse(response.headers.get("Date")) - Date.now() || 0;
-  return body;
+  if (!response.ok) {
+    throw Object.assign(new Error((await response.json()).detail), { status: response.status });
+  }
+  // The ledger's clock decides the cutoff, not the browser's. The header has whole seconds.
+  const offsetMillis = Date.parse(response.headers.get("Date")) - Date.now();
+  if (Math.abs(offsetMillis - clockOffsetMillis) > 1500) clockOffsetMillis = offsetMillis;
+  return response;
+}
+
+async function fetchJson(path) {
+  return (await fetchResponse(path)).json();
+}
+
+function getRunPath(id) {
+  return `runs/${encodeURIComponent(id)}`;
 }
 
 /** Fetches only the rounds that are not cached, and drops those that are newer than `run`. */
 async function fetchRounds(run) {
   if (!run || run.latest_round === null) return [];
-  const known = cachedRounds.filter((round) => round.run === run.id);
+  const known = session.overview?.rounds.filter((round) => round.run === run.id) ?? [];
   const from = (known.at(-1)?.round ?? -1) + 1;
-  const path = `runs/${encodeURIComponent(run.id)}/rounds?from=${from}`;
+  const path = `${getRunPath(run.id)}/rounds?from=${from}`;
   const added = from > run.latest_round ? [] : (await fetchJson(path)).rounds;
   return [...known, ...added].filter((round) => round.round <= run.latest_round);
 }
 
 async function fetchOverview() {
-  const [{ runs }, schedule] =
-    await Promise.all([fetchJson(`runs?limit=${runLimit}`), fetchJson("schedule")]);
+  const [{ runs }, schedule, { versions }] =
+    await Promise.all([`runs?limit=${session.runLimit}`, "schedule", "versions"].map(fetchJson));
   const selectedId = location.hash.slice(1);
-  const run = selectedId ? await fetchJson(`runs/${encodeURIComponent(selectedId)}`) : runs[0];
-  return { runs, schedule, run, rounds: await fetchRounds(run) };
+  const run = selectedId ? await fetchJson(getRunPath(selectedId)) : runs[0];
+  return { runs, schedule, versions, run, rounds: await fetchRounds(run) };
 }
 
-function createBadge(state) {
-  return createElement("span", { className: `badge ${state}` }, state.replaceAll("_", " "));
-}
-
-function renderRows(id, rows) {
-  const createCell = (cell) => createElement("td", {}, cell);
-  updateChildren(id, rows.map((row) => createElement("tr", {}, ...row.map(createCell))));
-}
-
-function renderHealth(run) {
-  const tree = run.tree;
-  renderRows("homes", [
-    ["Joined", formatNumber(run.joined_count)],
-    ["Joined, but offline", formatNumber(tree.offline_count)],
-    ["Waiting to be counted", formatNumber(run.waiting_count)],
-    ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
-  ]);
-  renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [
-    ["Healthy cohorts", `${tree.cohort_count - tree.failed_cohort_count} of ${tree.cohort_count}`],
-    ["Root agent", `${tree.root_agent_id} (epoch ${tree.epoch})`],
-    ["Iterations", `${formatNumber(tree.iteration_count)}${tree.converged ? ", converged" : ""}`],
-    ["Reply latency", formatDuration(tree.latency_micros / 1000)],
-  ]);
-}
-
-function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem }) {
-  renderRows("schedule", schedule ? [
-    ["Next delivery day", formatTime(next.date, "UTC", { dateStyle: "medium" })],
-    ["Opens", formatTime(next.open_at, timeZone)],
-    ["Starts", formatTime(next.start_at, timeZone)],
-    ["Cutoff", formatTime(next.cutoff, timeZone)],
-    ...(problem ? [["Cannot open", problem]] : []),
-  ] : [["Not set", createElement("code", {}, "treeplan schedule set")]]);
-}
-
-function renderHistory(runs, selected) {
-  const isReplaced = (run, index) =>
-    runs.slice(0, index).some((newer) => newer.date === run.date && newer.state === "final");
-  renderRows("runs", runs.map((run, index) => [
-    createElement("a", { href: `#${run.id}`, ariaCurrent: run.id === selected.id }, run.id),
-    createBadge(isReplaced(run, index) ? "replaced" : run.state),
-    `${formatNumber(run.joined_count)} of ${formatNumber(run.agent_count)}`,
-    formatPower(run.baseline_peak_watts),
-    formatPower(run.peak_watts),
-    formatSavedShare(run),
-    formatPercent(run.certified_gap, 2),
-  ]));
-  getElement("more-runs").hidden = runs.length < runLimit;
-}
-
-function renderOverview({ runs, schedule, run, rounds }) {
-  cachedRounds = rounds;
+function renderOverview({ runs, schedule, versions, run, rounds }) {
+  getElement("content").hidden = false;
   getElement("no-runs").hidden = Boolean(run);
-  getElement("run").hidden = !run;
+  ["run", "home-list", "savings"].forEach((id) => { getElement(id).hidden = !run; });
   renderSchedule(schedule);
+  renderVersions(versions);
+  renderWarnings(session);
   if (run) {
-    renderRun(run, rounds, Date.now() + clockOffsetMillis);
+    renderRun(run, rounds, createLiveDisplay(run));
     renderHealth(run);
-    renderHistory(runs, run);
+    renderHistory(runs, run, session.runLimit);
+    refreshHomes();
+    refreshSavings();
   }
+  if (session.hasNavigated) focusElement("title");
+  session.hasNavigated = false;
+}
+
+function createLiveDisplay(run) {
+  return {
+    title: formatTime(run.day_start, run.time_zone, { dateStyle: "full" }),
+    subtitle: `Run ${run.id} · minimizes ${run.cost} · ${run.time_zone}`,
+    gap: { label: "Certified gap", text: formatPercent(run.certified_gap, 2) },
+    slotLabel: "Time",
+    formatSlot: (slot) =>
+      formatClockTime(Date.parse(run.day_start) + slot * run.slot_seconds * 1000, run.time_zone),
+    formatPower,
+    nowMillis: Date.now() + clockOffsetMillis,
+  };
 }
 
 function showError(message) {
   updateChildren("error", [message]);
   getElement("error").hidden = !message;
+}
+
+/** Marks the figures as outdated because of `cause`, or as current without one. */
+function showStaleness(cause) {
+  showError(cause ? `Not up to date: ${cause}.` : "");
+  getElement("content").classList.toggle("stale", Boolean(cause));
 }
 
 /** Starts a polling loop, which supersedes the previous one. */
@@ -117,51 +111,91 @@ async function pollLedger() {
   const generation = ++pollGeneration;
   const isSignedIn = sessionStorage.getItem(TOKEN_KEY) !== null;
   getElement("sign-in").hidden = isSignedIn;
-  getElement("sign-out").hidden = getElement("content").hidden = !isSignedIn;
+  getElement("sign-out").hidden = !isSignedIn;
   getElement("follow").hidden = !location.hash;
   if (!isSignedIn) return;
 
+  refreshReplicas();
+  if (getElement("error").hidden) {
+    pollTimer = setTimeout(showStaleness, SLOW_POLL_MILLIS, "waiting for this replica's response");
+  }
   const [{ value: overview, reason: error }] = await Promise.allSettled([fetchOverview()]);
   if (generation !== pollGeneration) return;
+  clearTimeout(pollTimer);
   if (error?.status === 401) {
     signOut(`Not signed in: ${error.message}.`);
     return;
   }
-  showError(error ? `Not up to date: ${error.message}.` : "");
-  getElement("content").classList.toggle("stale", Boolean(error));
+  showStaleness(error?.message);
   const isIdle = overview && !["joining", "optimizing"].includes(overview.run?.state);
   pollTimer = setTimeout(pollLedger, isIdle ? IDLE_POLL_MILLIS : ACTIVE_POLL_MILLIS);
-  if (overview) renderOverview(overview);
-  refreshReplicas();
+  if (overview) {
+    session.overview = overview;
+    renderOverview(overview);
+  }
 }
 
 /** Separate from the overview: it works without a quorum, and waits for unreachable replicas. */
 async function refreshReplicas() {
-  const table = getElement("replicas");
-  if (table.ariaBusy === "true") return;
-  table.ariaBusy = true;
-  const { replicas } = await fetchJson("replicas").catch(() => ({ replicas: [] }));
-  table.ariaBusy = false;
-  renderRows("replicas",
-    replicas.map((replica) => [new URL(replica.url).host, createBadge(replica.state)]));
+  const owner = session;
+  if (owner.isPollingReplicas) return;
+  const showReplicas = ({ replicas, warnings }) => {
+    if (owner !== session || replicas.length === 0) return;
+    Object.assign(session, { replicas, replicaWarnings: warnings });
+    getElement("content").hidden = false;
+    renderReplicas(replicas);
+    renderWarnings(session);
+  };
+  // The addresses stay, because the operator needs them when this replica fails.
+  const unknown =
+    { replicas: owner.replicas.map(({ url }) => ({ url, state: "unknown" })), warnings: [] };
+  const timer = setTimeout(showReplicas, 2 * SLOW_POLL_MILLIS, unknown);
+  owner.isPollingReplicas = true;
+  const listing = await fetchJson("replicas").catch(() => unknown);
+  owner.isPollingReplicas = false;
+  clearTimeout(timer);
+  showReplicas(listing);
+}
+
+function updateCountdown() {
+  const { run, rounds } = session.overview ?? {};
+  if (run) renderTiles(run, rounds, createLiveDisplay(run));
 }
 
 function signOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
+  session = createSession();
+  destroyCharts();
+  getElement("content").replaceWith(emptyContent.cloneNode(true));
+  document.title = "Treeplan";
   showError(message);
   pollLedger();
 }
 
+// Listeners are on the document, because signing out replaces the content.
+const ACTIONS = {
+  signOut: () => signOut(""),
+  showMoreRuns: () => {
+    session.runLimit *= 2;
+    pollLedger();
+  },
+  showHomes,
+  showMoreHomes,
+  downloadHomes,
+  changeMonth,
+};
+document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value));
+document.addEventListener("input", ({ target }) => target.closest("#home-list") && filterHomes());
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
   event.target.reset();
+  showError("");
   pollLedger();
 });
-getElement("sign-out").addEventListener("click", () => signOut(""));
-getElement("more-runs").addEventListener("click", () => {
-  runLimit *= 2;
+addEventListener("hashchange", () => {
+  session.hasNavigated = true;
   pollLedger();
 });
-addEventListener("hashchange", pollLedger);
+setInterval(updateCountdown, 1000);
 pollLedger();

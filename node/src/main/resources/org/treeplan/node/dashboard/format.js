@@ -6,6 +6,17 @@ function formatNumber(value, options = {}) {
   return Number.isFinite(value) ? value.toLocaleString("en-US", options) : MISSING;
 }
 
+function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Formats a number without a unit to the six digits that the command line prints. */
+function formatQuantity(value) {
+  const isExtreme = Math.abs(value) >= 1e9 || (value !== 0 && Math.abs(value) < 1e-3);
+  const notation = isExtreme ? "scientific" : "standard";
+  return formatNumber(value, { maximumSignificantDigits: 6, notation });
+}
+
 function formatPower(watts) {
   if (watts === null) return MISSING;
   const units = [[1e9, "GW"], [1e6, "MW"], [1e3, "kW"]];
@@ -30,6 +41,14 @@ function formatTime(instant, timeZone, options = { dateStyle: "medium", timeStyl
   return new Date(instant).toLocaleString("en-GB", { timeZone, ...options });
 }
 
+/** Adds the UTC offset to a time of day that occurs twice, when the clocks go back. */
+function formatClockTime(millis, timeZone) {
+  const format = (offsetMinutes, timeZoneName) => formatTime(
+    millis + offsetMinutes * 60000, timeZone, { hour: "2-digit", minute: "2-digit", timeZoneName });
+  const isAmbiguous = [-60, -30, 30, 60].some((minutes) => format(minutes) === format(0));
+  return format(0, isAmbiguous ? "shortOffset" : undefined);
+}
+
 function getElement(id) {
   return document.getElementById(id);
 }
@@ -40,10 +59,27 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
-/** Leaves an unchanged element alone, so that polling keeps the focus and the text selection. */
+function createBadge(state) {
+  return createElement("span", { className: `badge ${state}` }, state.replaceAll("_", " "));
+}
+
+function focusElement(id) {
+  getElement(id).focus({ preventScroll: true });
+  getElement(id).scrollIntoView();
+}
+
+/** Leaves unchanged nodes alone, so that polling keeps the focus and the text selection. */
 function updateChildren(id, children) {
-  const element = getElement(id);
-  const updated = element.cloneNode(false);
-  updated.append(...children);
-  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
+  mergeChildren(getElement(id), createElement("div", {}, ...children));
+}
+
+function mergeChildren(target, source) {
+  const updated = [...source.childNodes];
+  [...target.childNodes].slice(updated.length).forEach((node) => node.remove());
+  updated.forEach((node, index) => {
+    const existing = target.childNodes[index];
+    if (!existing) target.append(node);
+    else if (existing.cloneNode().isEqualNode(node.cloneNode())) mergeChildren(existing, node);
+    else existing.replaceWith(node);
+  });
 }

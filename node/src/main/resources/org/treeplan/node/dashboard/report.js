@@ -1,2 +1,12 @@
-const report = JSON.parse(getElement("data").textContent);
-renderRun(report.run, report.rounds, Date.now());
+// Plan files have no calendar, so the report numbers the slots.
+
+const { run, rounds, options } = JSON.parse(getElement("data").textContent);
+const scale = options.unitless_scale;
+renderRun(run, rounds, {
+  title: `Result for ${formatCount(run.agent_count, "agent")}`,
+  subtitle: `${formatCount(run.slot_count, "slot")} · minimizes ${run.cost}`,
+  gap: { label: "Proven within", text: options.proven_excess },
+  slotLabel: "Slot",
+  formatSlot: String,
+  formatPower: scale === null ? formatPower : (value) => formatQuantity(value / scale),
+});

@@ -1,5 +1,7 @@
 // The heading, key figures and charts of one run. Shared by the dashboard and the report.
 
+const PENDING = "available from round 0";
+
 function computeSavedWatts(run) {
   return run.baseline_peak_watts === null ? null : run.baseline_peak_watts - run.peak_watts;
 }
@@ -19,48 +21,71 @@ function describeTiming(run, latest, nowMillis) {
   return ["Time to cutoff", remaining, formatTime(run.cutoff, run.time_zone)];
 }
 
-function describeViolations(violations) {
+function describeViolations(violations, display) {
   const distances = violations.map((slot) => Math.abs(slot.total_watts - slot.limit_watts));
-  const detail = `by up to ${formatPower(Math.max(...distances))}`;
-  return ["Limits not met", `${violations.length} slots`, detail];
+  const detail = `by up to ${display.formatPower(Math.max(...distances))}`;
+  return ["Limits not met", formatCount(violations.length, "slot"), detail, "problem"];
 }
 
-function listTiles(run, latest, nowMillis) {
-  const pending = "available from round 0";
-  const coverage = `bound covers ${formatNumber(latest?.lower_bound_agent_count)} homes`;
+function describeQuality(run, rounds, { gap }) {
+  const latest = rounds.at(-1);
+  if (run.cost !== "peak") {
+    const detail = latest ? `${formatQuantity(rounds[0].global_cost)} before` : PENDING;
+    return [`Cost (${run.cost})`, formatQuantity(latest?.global_cost), detail];
+  }
+  return run.lower_bound_watts === null
+    ? [gap.label, MISSING, "no lower bound"]
+    : [gap.label, gap.text, `bound covers ${formatCount(latest.lower_bound_agent_count, "home")}`];
+}
+
+function listTiles(run, rounds, display) {
+  const latest = rounds.at(-1);
   const moved = latest ? ` · ${formatNumber(latest.moved_count)} moved` : "";
   return [
-    ["Peak", formatPower(run.peak_watts),
-      latest ? `${formatPower(run.baseline_peak_watts)} before` : pending],
-    ["Peak saved", formatPower(computeSavedWatts(run)),
-      latest ? `${formatSavedShare(run)} of the peak before` : pending],
-    ["Certified gap", formatPercent(run.certified_gap, 2),
-      run.certified_gap === null ? "no lower bound" : coverage],
-    ["Homes joined", formatNumber(run.joined_count), `of ${formatNumber(run.agent_count)}${moved}`],
-    describeTiming(run, latest, nowMillis),
-    ...(run.limit_violations.length > 0 ? [describeViolations(run.limit_violations)] : []),
+    ["Peak", display.formatPower(run.peak_watts),
+      latest ? `${display.formatPower(run.baseline_peak_watts)} before` : PENDING],
+    ["Peak saved", display.formatPower(computeSavedWatts(run)),
+      latest ? `${formatSavedShare(run)} of the peak before` : PENDING],
+    describeQuality(run, rounds, display),
+    ["Homes joined", formatNumber(run.joined_count), `of ${formatNumber(run.agent_count)}${moved}`,
+      latest && run.joined_count === 0 ? "problem" : ""],
+    describeTiming(run, latest, display.nowMillis),
+    ...(run.limit_violations.length > 0 ? [describeViolations(run.limit_violations, display)] : []),
   ];
 }
 
-function createTile([label, value, detail]) {
-  return createElement("section", { className: "card" },
+function createTile([label, value, detail, className = ""]) {
+  return createElement("section", { className: `card ${className}` },
     createElement("h2", {}, label),
     createElement("strong", {}, value),
     createElement("p", {}, detail));
 }
 
-/** Renders `run` with its committed `rounds`, oldest first, which end at `run.latest_round`. */
-function renderRun(run, rounds, nowMillis) {
+function createRunBadges({ state, replaced_by: replacement, warnings = [] }) {
+  if (replacement) return [createBadge("replaced")];
+  const text = formatCount(warnings.length, "warning");
+  const warningBadge = createElement("span", { className: "badge warning" }, text);
+  return [createBadge(state), " ", warnings.length > 0 ? warningBadge : ""];
+}
+
+function renderTiles(run, rounds, display) {
+  updateChildren("tiles", listTiles(run, rounds, display).map(createTile));
+}
+
+/**
+ * Renders `run` with its committed `rounds`, oldest first, which end at `run.latest_round`.
+ * `display` has the labels and units, in which the dashboard and the report differ.
+ */
+function renderRun(run, rounds, display) {
   const latest = rounds.at(-1);
-  document.title = `Treeplan ${run.id}`;
-  updateChildren("title", [formatTime(run.day_start, run.time_zone, { dateStyle: "full" })]);
-  updateChildren("subtitle", [`Run ${run.id} · minimizes ${run.cost} · ${run.time_zone}`]);
-  updateChildren("state", [run.state]);
-  getElement("state").className = `badge ${run.state}`;
-  updateChildren("tiles", listTiles(run, latest, nowMillis).map(createTile));
+  document.title = `Treeplan: ${display.title}`;
+  updateChildren("title", [display.title]);
+  updateChildren("subtitle", [display.subtitle]);
+  updateChildren("state", createRunBadges(run));
+  renderTiles(run, rounds, display);
   getElement("charts").hidden = !latest;
   if (latest) {
-    drawLoadChart(run, rounds[0], latest);
-    drawConvergenceChart(run, rounds);
+    drawLoadChart(run, rounds[0], latest, display);
+    drawConvergenceChart(run, rounds, display);
   }
 }

@@ -84,7 +84,7 @@ final class ResumptionPolicy {
           task.millisUntilFinal()
               - (long)
                   Math.min(
-                      maxBackoffMillis,
+                      (double) maxBackoffMillis,
                       Math.scalb((double) FIRST_BACKOFF_MILLIS, failedAttemptCount++));
     }
   }

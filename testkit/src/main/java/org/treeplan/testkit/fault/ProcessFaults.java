@@ -13,12 +13,12 @@ import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.ProcessGroup;
 
 /** Kills, pauses and restarts the processes of a manifest. */
-final class ProcessFaults implements Closeable {
+public final class ProcessFaults implements Closeable {
   private final LocalCluster cluster;
   private final ProcessGroup restartedProcesses = new ProcessGroup();
   private final Map<String, ProcessHandle> handles = new HashMap<>();
 
-  ProcessFaults(LocalCluster cluster) {
+  public ProcessFaults(LocalCluster cluster) {
     this.cluster = cluster;
     cluster
         .getManifest()
@@ -28,21 +28,21 @@ final class ProcessFaults implements Closeable {
   }
 
   /** Sends SIGKILL to all {@code processes} before it waits for any. */
-  void killProcesses(List<ProcessEntry> processes) {
+  public void killProcesses(List<ProcessEntry> processes) {
     processes.forEach(process -> getHandle(process).destroyForcibly());
     processes.forEach(process -> getHandle(process).onExit().join());
   }
 
-  void pauseProcess(ProcessEntry process) throws IOException {
+  public void pauseProcess(ProcessEntry process) throws IOException {
     sendSignal(process, "STOP");
   }
 
-  void resumeProcess(ProcessEntry process) throws IOException {
+  public void resumeProcess(ProcessEntry process) throws IOException {
     sendSignal(process, "CONT");
   }
 
   /** Kills {@code process} if it is alive, and starts {@code command} without waiting for it. */
-  void restartProcess(ProcessEntry process, List<String> command) throws IOException {
+  public void restartProcess(ProcessEntry process, List<String> command) throws IOException {
     killProcesses(List.of(process));
     long pid = restartedProcesses.startProcess(command, Path.of(process.logFile()));
     handles.put(process.name(), ProcessHandle.of(pid).orElseThrow());
@@ -56,7 +56,8 @@ final class ProcessFaults implements Closeable {
   }
 
   /** Starts those of {@code processes} that have exited, and waits until all serve requests. */
-  void recoverProcesses(List<ProcessEntry> processes) throws IOException, InterruptedException {
+  public void recoverProcesses(List<ProcessEntry> processes)
+      throws IOException, InterruptedException {
     for (ProcessEntry process : processes) {
       if (!isAlive(process)) {
         restartProcess(process, process.command());

@@ -121,6 +121,10 @@ class EnrollmentIT {
         .usingRecursiveComparison()
         .ignoringFields("apiToken")
         .isEqualTo(deployment.readHost("old").agents().get(0));
+
+    deployment.runAsOperator("run --min-movers 8 --cutoff PT1H --date " + date.plusDays(5));
+    deployment.waitUntil(
+        () -> deployment.runAsOperator("status").contains("Enroll at least 16 homes"));
   }
 
   @Test

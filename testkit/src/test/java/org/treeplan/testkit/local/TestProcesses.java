@@ -6,11 +6,11 @@ import java.util.List;
 import org.treeplan.testkit.fault.Polling;
 
 /** Starts launchers as child processes, and waits for the processes that they leave. */
-final class TestProcesses {
+public final class TestProcesses {
   private TestProcesses() {}
 
   /** Starts {@code command} in the directory of {@code logFile}, which receives all its output. */
-  static Process startProcess(List<String> command, Path logFile) throws IOException {
+  public static Process startProcess(List<String> command, Path logFile) throws IOException {
     return new ProcessBuilder(command)
         .directory(logFile.getParent().toFile())
         .redirectErrorStream(true)

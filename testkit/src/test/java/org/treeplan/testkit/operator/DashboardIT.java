@@ -53,12 +53,10 @@ class DashboardIT {
   }
 
   private static void verifySignIn(TestBrowser browser, String token) {
-    browser.page.fill("#token", "wrong");
-    browser.page.press("#token", "Enter");
+    browser.signIn("wrong");
     browser.assertText("#error", "unknown or revoked");
     browser.saveScreenshot("sign-in");
-    browser.page.fill("#token", token);
-    browser.page.press("#token", "Enter");
+    browser.signIn(token);
     browser.assertText("#no-runs", "No run yet");
     browser.assertText("#replicas", "leader");
   }
@@ -76,6 +74,10 @@ class DashboardIT {
     assertThat(run.certifiedGap())
         .isEqualTo((round.peakWatts() - bound) / (run.baselinePeakWatts() - bound));
     browser.assertText("#tiles", "bound covers");
+    assertThat(run.warnings()).isEmpty();
+    browser.assertText("#versions", "3 replicas, 4 hosts");
+    browser.assertText("#month", "January 2027");
+    browser.assertText("#savings-tiles", browser.page.locator("#tiles strong").nth(1).innerText());
     assertChartsShow(browser, round);
 
     String repeatRun =
@@ -97,11 +99,13 @@ class DashboardIT {
     String path = "/v1/runs/" + FIRST_RUN;
     RunView run =
         Json.MAPPER.convertValue(
-            ((ObjectNode) ledger.getJson(path)).put("id", markup), RunView.class);
+            ((ObjectNode) ledger.getJson(path)).put("cost", markup), RunView.class);
     List<RoundView> rounds =
         ledger.sendJson("GET", path + "/rounds", null, RoundView.Listing.class).rounds();
     String url =
-        Files.writeString(directory.resolve("report.html"), Pages.renderReport(run, rounds))
+        Files.writeString(
+                directory.resolve("report.html"),
+                Pages.renderReport(run, rounds, new Pages.ReportOptions(null, null)))
             .toUri()
             .toString();
 

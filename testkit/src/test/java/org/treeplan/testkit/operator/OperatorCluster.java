@@ -2,6 +2,8 @@ package org.treeplan.testkit.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.fault.ProcessFaults;
 import org.treeplan.testkit.local.TestClusters;
 
 /** A local cluster of generated homes, and the CLI with its operator's credentials. */
@@ -27,6 +30,8 @@ final class OperatorCluster {
 
   final ClusterManifest manifest;
   final ApiClient ledger;
+  final ProcessFaults faults;
+  private final LocalCluster cluster;
   final ApiClient firstHost;
 
   OperatorCluster(Path directory, int agentCount, int replicaCount, ExitCleanup cleanup)
@@ -42,10 +47,16 @@ final class OperatorCluster {
             TreeSettings.DEFAULT_MIN_MOVERS,
             false,
             List.of());
-    LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
+    cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
     manifest = cluster.getManifest();
     ledger = cluster.getLedgerClient();
     firstHost = cluster.getClient(manifest.listProcesses(ClusterManifest.Role.HOST).get(0));
+    faults = cleanup.addResource(new ProcessFaults(cluster));
+  }
+
+  JsonNode getJson(ClusterManifest.ProcessEntry process, String path)
+      throws IOException, InterruptedException {
+    return cluster.getClient(process).getJson(path);
   }
 
   /** Runs the CLI with the space-separated {@code arguments}, then {@code verbatimArguments}. */

@@ -16,8 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.export.PeriodExport;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.ledgerapi.RoundView;
 
 @Timeout(600)
 class OperatorCommandsIT {
@@ -70,7 +73,38 @@ class OperatorCommandsIT {
                     + DATE))
         .contains("Revision=\"2\"");
     assertThat(cluster.runCommand("export --run " + DATE + "-3").exitStatus()).isEqualTo(1);
-    assertThat(cluster.readOutput("status")).contains("leader", DATE + "-3");
+    assertThat(cluster.readOutput("status"))
+        .contains("leader", DATE + "-3", "replicas 1, gateways 0, hosts 4");
+    verifyPeriodExport(DATE + "-2");
+  }
+
+  private static void verifyPeriodExport(String expectedRun) throws Exception {
+    RunClient runs = new RunClient(cluster.ledger);
+    RoundView before = runs.getRound(expectedRun, 0);
+    RoundView after = runs.getLatestRound(expectedRun);
+    String command = "export --from 2027-01-01 --to 2027-01-31";
+    var csv = cluster.runCommand(command);
+    assertThat(csv.output().lines())
+        .hasSize(97)
+        .startsWith(
+            "date,run,slot,start,end,before_watts,watts",
+            "%s,%s,0,%sT00:00:00+01:00,%sT00:15:00+01:00,%s,%s"
+                .formatted(
+                    DATE, expectedRun, DATE, DATE, before.totalWatts()[0], after.totalWatts()[0]));
+    assertThat(csv.errorOutput()).contains("1 of 31", "Repeated days");
+    PeriodExport period =
+        Json.MAPPER.readValue(cluster.readOutput(command + " --format json"), PeriodExport.class);
+    assertThat(period.savings().meanPeakSavedWatts())
+        .isEqualTo(before.peakWatts() - after.peakWatts());
+    assertThat(period.savings().shiftedWattHours())
+        .isEqualTo(
+            Math.round(
+                period.slots().stream()
+                        .mapToLong(slot -> Math.max(0, slot.beforeWatts() - slot.watts()))
+                        .sum()
+                    / 4.0));
+    assertThat(cluster.runCommand("export --from 2026-01-01 --to 2026-01-31").exitStatus())
+        .isEqualTo(1);
   }
 
   @Test
@@ -117,6 +151,9 @@ class OperatorCommandsIT {
     "run --cutoff PT1M --fanout 0, fanout is 0",
     "schedule set --cutoff 11:00, ascending",
     "status --run missing, no run has id missing",
+    "export --from 2027-01-01, both --from and --to",
+    "export --from 2027-01-02 --to 2027-01-01, 1 to 366 days",
+    "homes --run missing, no run has id missing",
     "export, exactly one of"
   })
   void exitsWithStatusTwoOnBadInput(String arguments, String expectedMessage) {

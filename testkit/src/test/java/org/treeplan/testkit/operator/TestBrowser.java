@@ -56,6 +56,17 @@ final class TestBrowser implements AutoCloseable {
     PlaywrightAssertions.assertThat(page.locator(selector)).isVisible();
   }
 
+  void signIn(String token) {
+    page.fill("#token", token);
+    page.press("#token", "Enter");
+  }
+
+  /** Resizes the page to a phone, and waits until it needs no horizontal scrolling. */
+  void usePhoneViewport() {
+    page.setViewportSize(390, 800);
+    page.waitForCondition(() -> page.evaluate("document.documentElement.scrollWidth").equals(390));
+  }
+
   void saveScreenshot(String name) {
     page.screenshot(
         new Page.ScreenshotOptions()

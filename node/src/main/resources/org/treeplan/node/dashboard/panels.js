@@ -1,0 +1,80 @@
+// The dashboard's warnings and tables.
+
+function renderRows(id, rows) {
+  const createCell = (cell) => createElement("td", {}, cell);
+  updateChildren(id, rows.map((row) => createElement("tr", {}, ...row.map(createCell))));
+}
+
+function renderHealth(run) {
+  const tree = run.tree;
+  renderRows("homes", [
+    ["Joined", formatNumber(run.joined_count)],
+    ["Joined, but offline", formatNumber(tree.offline_count)],
+    ["Waiting to be counted", formatNumber(run.waiting_count)],
+    ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
+  ]);
+  renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [
+    ["Healthy cohorts", `${tree.cohort_count - tree.failed_cohort_count} of ${tree.cohort_count}`],
+    ["Root agent", `${tree.root_agent_id} (epoch ${tree.epoch})`],
+    ["Iterations", `${formatNumber(tree.iteration_count)}${tree.converged ? ", converged" : ""}`],
+    ["Reply latency", formatDuration(tree.latency_micros / 1000)],
+  ]);
+}
+
+function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem }) {
+  renderRows("schedule", schedule ? [
+    ["Next delivery day", formatTime(next.date, "UTC", { dateStyle: "medium" })],
+    ["Opens", formatTime(next.open_at, timeZone)],
+    ["Starts", formatTime(next.start_at, timeZone)],
+    ["Cutoff", formatTime(next.cutoff, timeZone)],
+    ...(problem ? [["Cannot open", problem]] : []),
+  ] : [["Not set", createElement("code", {}, "treeplan schedule set")]]);
+}
+
+function renderHistory(runs, selected, runLimit) {
+  renderRows("runs", runs.map((run) => [
+    createElement("a", { href: `#${run.id}`, ariaCurrent: run.id === selected.id }, run.id),
+    createElement("span", {}, ...createRunBadges(run)),
+    `${formatNumber(run.joined_count)} of ${formatNumber(run.agent_count)}`,
+    formatPower(run.baseline_peak_watts),
+    formatPower(run.peak_watts),
+    formatSavedShare(run),
+    formatPercent(run.certified_gap, 2),
+  ]));
+  getElement("more-runs").hidden = runs.length < runLimit;
+}
+
+function renderReplicas(replicas) {
+  renderRows("replicas", replicas.map(({ url, state }) =>
+    [createElement("a", { href: url }, new URL(url).host), createBadge(state)]));
+}
+
+function renderVersions(versions) {
+  const describeCounts = (version) => ["replica", "gateway", "host"]
+    .filter((kind) => version[`${kind}_count`] > 0)
+    .map((kind) => formatCount(version[`${kind}_count`], kind))
+    .join(", ");
+  renderRows("versions", versions.map((version) => [
+    version.version,
+    createElement("span", {}, describeCounts(version), " ",
+      version.compatible ? "" : createBadge("incompatible")),
+  ]));
+}
+
+function createWarning({ message, next_step: nextStep, agent_status: status }) {
+  const button = createElement("button", { className: "secondary", value: status }, "Show homes");
+  button.dataset.action = "showHomes";
+  const text = createElement("p", {}, createElement("strong", {}, message), " ", nextStep);
+  return createElement("li", {}, text, status ? button : "");
+}
+
+function renderWarnings({ overview, replicaWarnings }) {
+  const problem = overview?.schedule.problem;
+  const scheduleWarning = {
+    message: `The scheduled run cannot open: ${problem}.`,
+    next_step: "Remove that cause, or change the settings with 'treeplan schedule set'.",
+  };
+  const clusterWarnings = [...replicaWarnings, ...(problem ? [scheduleWarning] : [])];
+  updateChildren("cluster-warnings", clusterWarnings.map(createWarning));
+  updateChildren("run-warnings", overview?.run?.warnings.map(createWarning) ?? []);
+}
