@@ -24,7 +24,6 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.schema.Codec;
 
 /**
  * Wires a standalone gateway: transport, relay and the HTTP routes for monitoring. It stores
@@ -49,7 +48,7 @@ public final class GatewayProcess implements HttpApi {
     transport =
         process.addService(
             new Transport<>(
-                Codec.of(Message.class),
+                NodeProcess.MESSAGE_CODEC,
                 credentials,
                 scheduler,
                 directory,

@@ -26,7 +26,6 @@ import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.schema.Codec;
 
 /** A running host without its HTTP server: data directory, plan store, transport and agents. */
 public final class HostRuntime {
@@ -72,7 +71,7 @@ public final class HostRuntime {
     transport =
         process.addService(
             new Transport<>(
-                Codec.of(Message.class),
+                NodeProcess.MESSAGE_CODEC,
                 credentials,
                 scheduler,
                 directory,

@@ -29,7 +29,6 @@ import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.ApiCredential;
-import org.treeplan.protocol.schema.Codec;
 
 /** Wires a ledger replica: replicated log, state machine, transport and HTTP API. */
 public final class LedgerProcess {
@@ -75,7 +74,7 @@ public final class LedgerProcess {
     Transport<Message> transport =
         process.addService(
             new Transport<>(
-                Codec.of(Message.class),
+                NodeProcess.MESSAGE_CODEC,
                 credentials,
                 scheduler,
                 directory,

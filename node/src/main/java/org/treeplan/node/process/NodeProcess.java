@@ -23,12 +23,16 @@ import org.treeplan.node.tls.Tls;
 import org.treeplan.node.transport.Transport;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.schema.Codec;
 
 /**
  * A running host, gateway or ledger replica: the services that it has started, closed in reverse
  * order.
  */
 public final class NodeProcess implements AutoCloseable {
+  static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   @FunctionalInterface

@@ -73,8 +73,7 @@ final class Connector {
     this.links = links;
     clientTls =
         buildTlsContext(
-            SslContextBuilder.forClient()
-                .keyManager(credentials.privateKey(), credentials.certificate()),
+            SslContextBuilder.forClient().keyManager(Tls.createKeyManager(credentials)),
             credentials);
     this.credentials = credentials;
   }

@@ -47,11 +47,15 @@ final class Routes {
     }
   }
 
+  /** A gateway sends no report while it writes a poll to each of its hosts. */
   void removeSilentGateways() {
     long nowNanos = scheduler.getNanoTime();
     reportsByGateway.entrySet().stream()
         .filter(
-            entry -> nowNanos - entry.getValue().receivedNanos() > Timeouts.PRESENCE_EXPIRY_NANOS)
+            entry ->
+                nowNanos - entry.getValue().receivedNanos()
+                    > Timeouts.PRESENCE_EXPIRY_NANOS
+                        + Timeouts.computeQueueingNanos(entry.getValue().hosts().cardinality()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::removeGateway);

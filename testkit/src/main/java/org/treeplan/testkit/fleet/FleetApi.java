@@ -33,6 +33,7 @@ final class FleetApi implements HttpApi {
 
   private final Fleet fleet;
   private final String token;
+  private volatile CompletableFuture<?> outageChange = CompletableFuture.completedFuture(true);
 
   FleetApi(Fleet fleet, String token) {
     this.fleet = fleet;
@@ -68,8 +69,7 @@ final class FleetApi implements HttpApi {
           fleet.listRunningHomes().forEach(home -> home.getLinkFaults().replaceFaults(request));
         });
     routes.put(
-        "/v1/faults/outage",
-        context -> fleet.setStoppedHomes(Requests.readJson(context, Outage.class).agentIds()));
+        "/v1/faults/outage", context -> startOutage(Requests.readJson(context, Outage.class)));
   }
 
   @Override
@@ -77,24 +77,38 @@ final class FleetApi implements HttpApi {
     return "/org/treeplan/node/hostapi/openapi.yaml";
   }
 
-  /** Fails until every running home has heard from the ledger through its own connection. */
+  /**
+   * Fails until the last outage request is carried out and every running home has heard from the
+   * ledger through its own connection.
+   */
   @Override
   public CompletableFuture<?> checkHealth() {
+    if (!outageChange.isDone()) {
+      return refuseHealthCheck("homes are still starting or stopping");
+    }
+    outageChange.join();
     long waitingCount =
         fleet.listRunningHomes().stream()
             .filter(home -> home.getQueries().getLedgerTimeMillis().isEmpty())
             .count();
     return waitingCount == 0
         ? CompletableFuture.completedFuture(Map.of("status", "ok"))
-        : CompletableFuture.failedFuture(
-            new RefusedException(
-                RefusedException.Reason.UNAVAILABLE,
-                waitingCount + " homes have not reached the ledger"));
+        : refuseHealthCheck(waitingCount + " homes have not reached the ledger");
   }
 
   @Override
   public void registerMetrics(MeterRegistry registry) {
     Gauge.builder("treeplan.fleet.homes", () -> fleet.listRunningHomes().size()).register(registry);
+  }
+
+  /** Runs in the background, because starting thousands of homes can outlast a request. */
+  private synchronized void startOutage(Outage outage) {
+    outageChange = outageChange.thenRunAsync(() -> fleet.setStoppedHomes(outage.agentIds()));
+  }
+
+  private static CompletableFuture<?> refuseHealthCheck(String reason) {
+    return CompletableFuture.failedFuture(
+        new RefusedException(RefusedException.Reason.UNAVAILABLE, reason));
   }
 
   /** Each home queries the ledger and resolves its token with its own secret and plans. */
