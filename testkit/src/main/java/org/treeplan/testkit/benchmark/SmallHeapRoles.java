@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.node.ledgerapi.RunView;
@@ -23,6 +25,7 @@ import org.treeplan.testkit.fleet.FleetCluster;
 final class SmallHeapRoles implements FaultSchedule {
   private static final List<String> JVM_OPTIONS =
       List.of("-Xmx64m", "-XX:ActiveProcessorCount=1", "-XX:+ExitOnOutOfMemoryError");
+  private static final int START_STEP_COUNT = 20;
   private static final long ROLL_CALL_MILLIS = 10_000;
 
   private final FleetCluster cluster;
@@ -48,6 +51,15 @@ final class SmallHeapRoles implements FaultSchedule {
   public void injectJoiningFaults(RunView status) throws IOException, InterruptedException {
     if (status.tree().rootAgentId() == null || processesById.size() > 1) {
       return;
+    }
+    // On a saturated machine, a restart of all homes at once can cost the root its role.
+    for (int step = 1; step < START_STEP_COUNT; step++) {
+      int firstStoppedResidue = step;
+      cluster.setStoppedHomes(
+          IntStream.range(0, agentIds.size())
+              .filter(index -> index < 2 || index % START_STEP_COUNT >= firstStoppedResidue)
+              .mapToObj(agentIds::get)
+              .collect(Collectors.toSet()));
     }
     Set<String> stoppedIds = new HashSet<>(agentIds.subList(0, 2));
     cluster.setStoppedHomes(stoppedIds);
