@@ -14,10 +14,10 @@ user's figures returned after a sign-out during an outage.
 | Noticing a paused replica | A short request timeout, which would never load on a slow link | The page is marked outdated once a poll is pending for 2.5 s, and the request continues |
 | The cost axis | The ledger's exact integers, for which the chart had no ticks | The value that `solve` prints, drawn after division by a power of ten |
 | The report's gap | The dashboard's certified gap, a share of the possible saving | The very string that `solve` prints, passed from Java |
-| "Before" of a repeated day | Round 0 of the day's first run, which is only standard profiles if that run failed | Round 0 of the run that stands, with the day marked as repeated |
+| "Before" of a repeated day | Round 0 of the run that stands | Round 0 of the day's first final run that homes joined |
 
-The last choice understates the saving: with 400 homes the first run started at 786 kW, and a repeat with 100 of them
-offline at 697 kW. With 600 homes, all online, the figures were 1,145 and 1,068 kW.
+The rejected baseline was built first, and understated the saving, because some homes join a repeat at random plans.
+With 600 homes, all online, the first run started at 1,145 kW and its repeat at 1,068 kW.
 
 ## Found only in the browser
 

@@ -33,7 +33,7 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
     }
     List<Slot> slots = new ArrayList<>();
     for (SavingsView.Day day : savings.days()) {
-      long[] beforeWatts = runs.getRound(day.run(), 0).totalWatts();
+      long[] beforeWatts = runs.getRound(day.baselineRun(), 0).totalWatts();
       for (TotalExport.Slot after :
           TotalExport.create(runs.getRun(day.run()), runs.getLatestRound(day.run())).slots()) {
         slots.add(
@@ -71,7 +71,7 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
   public String describeSavings() {
     List<String> repeatedDates =
         savings.days().stream()
-            .filter(SavingsView.Day::repeated)
+            .filter(day -> !day.baselineRun().equals(day.run()))
             .map(day -> day.date().toString())
             .toList();
     return String.format(
@@ -90,7 +90,7 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
             savings.shiftedWattHours())
         + (repeatedDates.isEmpty()
             ? ""
-            : "Repeated days, whose curve before is not that of the default plans: "
+            : "Repeated days, whose curve before is from an earlier run: "
                 + String.join(", ", repeatedDates)
                 + "\n");
   }

@@ -133,14 +133,16 @@ final class RunWarnings {
           attendance.countAgents(AgentStatus.NO_PLANS),
           "online without plans",
           "Have the household check that its energy manager submits plans before the start.");
-      int waitingCount = attendance.countAgents(AgentCondition.HAS_PLANS, false);
+      int waitingCount =
+          attendance.countAgents(AgentCondition.HAS_PLANS, false)
+              + attendance.countAgents(AgentCondition.HAS_REVISION);
       addHomes(
           "waiting",
           AgentStatus.WAITING,
           waitingCount,
-          "waiting with plans. The total has standard profiles instead of this load, so the real peak can differ",
+          "waiting with late or revised plans that the total does not count, so the real peak can differ",
           run.phase().isActive()
-              ? "Late homes are admitted if privacy and cost allow. If they still wait at the cutoff, "
+              ? "They are admitted if privacy and cost allow. If they still wait at the cutoff, "
                   + repeatStep
               : "To include this load, " + repeatStep);
     }

@@ -3,16 +3,20 @@ package org.treeplan.node.ledgerapi;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * The final results of a period against their round 0, as JSON. The figures are null without any.
+ * The final results of a period against the default plans, as JSON. The figures are null without
+ * any.
  *
  * @param baselinePeakWatts the highest peak of any day's round 0
  * @param peakWatts the highest final peak of any day
@@ -32,7 +36,8 @@ public record SavingsView(
    * The run that stands for one date.
    *
    * @param shiftedWattHours the energy that left the slots in which the total fell
-   * @param repeated whether an earlier run had this date, so that round 0 is not the default plans
+   * @param baselineRun the first final run of the date that homes joined. Only its round 0 is the
+   *     total of their default plans
    */
   public record Day(
       LocalDate date,
@@ -40,7 +45,7 @@ public record SavingsView(
       long baselinePeakWatts,
       long peakWatts,
       long shiftedWattHours,
-      boolean repeated) {}
+      String baselineRun) {}
 
   static SavingsView create(LedgerState state, LocalDate from, LocalDate to) {
     long dayCount = ChronoUnit.DAYS.between(from, to) + 1;
@@ -50,6 +55,11 @@ public record SavingsView(
           "from is %s and to is %s, expected a period of 1 to %s days"
               .formatted(from, to, MAX_DAY_COUNT));
     }
+    Map<List<?>, String> baselineRuns =
+        state.listRuns().stream()
+            .filter(run -> run.phase() == RunPhase.FINAL && run.joinedCount() > 0)
+            .collect(
+                Collectors.toMap(SavingsView::getDayKey, RunStatus::id, (first, later) -> first));
     List<Day> days =
         state
             .listResults(
@@ -57,7 +67,7 @@ public record SavingsView(
                     .mapToObj(offset -> from.plusDays(offset).toString())
                     .toList())
             .stream()
-            .map(run -> createDay(run, state.getRounds(run.id()).get(0).total()))
+            .map(run -> createDay(state, run, baselineRuns.getOrDefault(getDayKey(run), run.id())))
             .toList();
     return new SavingsView(
         from,
@@ -72,7 +82,15 @@ public record SavingsView(
         days);
   }
 
-  private static Day createDay(RunStatus run, long[] before) {
+  /** Runs are comparable only if they divide the same date into the same slots. */
+  private static List<?> getDayKey(RunStatus run) {
+    return List.of(run.request().date(), run.request().getSlotCount());
+  }
+
+  private static Day createDay(LedgerState state, RunStatus run, String firstJoinedRun) {
+    // A result without homes moves nobody, whatever an earlier run found.
+    String baselineRun = run.joinedCount() > 0 ? firstJoinedRun : run.id();
+    long[] before = state.getRounds(baselineRun).get(0).total();
     long[] after = run.latestRound().orElseThrow().total();
     double reductionWatts =
         IntStream.range(0, Aggregate.getSlotCount(after))
@@ -84,6 +102,6 @@ public record SavingsView(
         Aggregate.getPeakWatts(before),
         Aggregate.getPeakWatts(after),
         Math.round(reductionWatts * run.request().slotSeconds() / 3600),
-        !run.id().equals(run.request().date() + "-1"));
+        baselineRun);
   }
 }

@@ -124,12 +124,16 @@ function drawConvergenceChart(run, rounds, display) {
 }
 
 function drawSavingsChart({ from, days }) {
-  const createSeries = (label, field, stroke) =>
-    ({ label, points: days.map((day) => day[field]), stroke, hasMarkers: true });
+  const daysByNumber = new Map(days.map((day) => [new Date(day.date).getUTCDate(), day]));
+  const numbers = Array.from({ length: Math.max(...daysByNumber.keys()) }, (_, index) => index + 1);
+  const createSeries = (label, field, stroke) => {
+    const points = numbers.map((number) => daysByNumber.get(number)?.[field] ?? null);
+    return { label, points, stroke, hasMarkers: true };
+  };
   drawChart("savings-chart", from, {
     x: {
       label: "Day",
-      values: days.map((day) => new Date(day.date).getUTCDate()),
+      values: numbers,
       increments: [1, 2, 5, 10],
       format: (day) => `${day} ${formatTime(from, "UTC", { month: "short" })}`,
     },

@@ -9,14 +9,14 @@ function getSavingsPeriod() {
 }
 
 function listSavingsTiles(savings) {
-  const repeatedCount = savings.days.filter((day) => day.repeated).length;
+  const repeatedCount = savings.days.filter((day) => day.baseline_run !== day.run).length;
   return [
     ["Monthly peak saved", formatPower(computeSavedWatts(savings)),
       `${formatSavedShare(savings)} of ${formatPower(savings.baseline_peak_watts)}`],
     ["Daily peak saved", formatPower(savings.mean_peak_saved_watts), "mean"],
     ["Energy shifted", `${formatPower(savings.shifted_watt_hours)}h`, "to other times of day"],
     ["Days with a result", formatNumber(savings.days.length),
-      repeatedCount > 0 ? `${repeatedCount} repeated, with another baseline` : ""],
+      repeatedCount > 0 ? `${repeatedCount} repeated` : ""],
   ];
 }
 

@@ -733,7 +733,7 @@ components:
               baseline_peak_watts: {type: integer, format: int64}
               peak_watts: {type: integer, format: int64}
               shifted_watt_hours: {type: integer, format: int64}
-              repeated: {type: boolean, description: "An earlier run had this date, so round 0 is not the default plans."}
+              baseline_run: {type: string, description: The first final run of this date that homes joined.}
     Tree:
       type: object
       description: The coordinator's latest report. A final run keeps the last one that was committed.

@@ -16,7 +16,9 @@ public enum AgentCondition {
   TOO_FEW_ENROLLED,
   FAULTY,
   /** Its host dials a gateway with another wire version. */
-  WRONG_WIRE_VERSION;
+  WRONG_WIRE_VERSION,
+  /** It has joined, and has newer plans that the run does not count. */
+  HAS_REVISION;
 
   public boolean isInContact() {
     return this != UNREPORTED && this != UNREACHABLE;

@@ -19,7 +19,7 @@ public enum AgentStatus {
       // A committed join is newer than a report that the agent has no plans.
       case NO_PLANS -> isJoined ? SELECTED : NO_PLANS;
       case LOST_PLANS -> NO_PLANS;
-      case TOO_FEW_ENROLLED -> WAITING;
+      case TOO_FEW_ENROLLED, HAS_REVISION -> WAITING;
       case FAULTY -> FAULTY;
       case REFUSING, WRONG_WIRE_VERSION -> INCOMPATIBLE;
     };

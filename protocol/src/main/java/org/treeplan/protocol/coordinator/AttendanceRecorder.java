@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.run.TreeHealth;
@@ -68,11 +69,12 @@ final class AttendanceRecorder {
             .ledger()
             .getSoftware()
             .listHostGroups(run.environment.wallClockMillis().getAsLong());
+    RunAttendance committed = run.getState().getAttendance(run.spec.id());
     long nowNanos = run.scheduler.getNanoTime();
     Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
     for (int agent = 0; agent < run.rosterPolicy.roster().getSize(); agent++) {
       AgentCondition previous = stored.getCondition(agent);
-      AgentCondition condition = observeCondition(agent, previous, nowNanos);
+      AgentCondition condition = observeCondition(agent, committed, nowNanos);
       String version = "";
       for (SoftwareReport.HostGroup group : groups) {
         if (group.hosts().get(run.getHost(agent))) {
@@ -101,7 +103,8 @@ final class AttendanceRecorder {
   }
 
   /** An agent that has not yet answered this coordinator keeps what the previous one recorded. */
-  private AgentCondition observeCondition(int agent, AgentCondition previous, long nowNanos) {
+  private AgentCondition observeCondition(int agent, RunAttendance committed, long nowNanos) {
+    AgentCondition previous = committed.getCondition(agent);
     MemberStatus status = run.attendance.getStatus(agent);
     if (status != MemberStatus.FAULTY && !run.attendance.isReachable(agent, nowNanos)) {
       boolean hasAnswered = status != MemberStatus.UNKNOWN || previous.isInContact();
@@ -110,7 +113,9 @@ final class AttendanceRecorder {
     return switch (status) {
       case UNKNOWN -> previous;
       case NO_PLANS -> AgentCondition.NO_PLANS;
-      case READY, JOIN_SENT, ACTIVE -> AgentCondition.HAS_PLANS;
+      case READY, JOIN_SENT ->
+          committed.isJoined(agent) ? AgentCondition.HAS_REVISION : AgentCondition.HAS_PLANS;
+      case ACTIVE -> AgentCondition.HAS_PLANS;
       case UNRESOLVED -> AgentCondition.LOST_PLANS;
       case REFUSING ->
           run.rosterPolicy.protectsAgent(agent)

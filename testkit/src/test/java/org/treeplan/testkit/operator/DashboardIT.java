@@ -13,6 +13,7 @@ import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.RoundView;
@@ -37,6 +38,7 @@ class DashboardIT {
       verifySignIn(browser, cluster.manifest.operatorToken());
       verifyLiveUpdates(browser, cluster);
       browser.saveScreenshot("dashboard");
+      verifyReadOnlyToken(browser, cluster);
 
       replicas.stream()
           .skip(1)
@@ -92,6 +94,15 @@ class DashboardIT {
     assertChartsShow(browser, round);
     cluster.readOutput("schedule set");
     browser.assertText("#schedule", "15:00");
+  }
+
+  private void verifyReadOnlyToken(TestBrowser browser, OperatorCluster cluster) throws Exception {
+    Path credentials = directory.resolve("reader");
+    cluster.runCommand("enroll credential create reader", "--output=" + credentials);
+    browser.page.click("#sign-out");
+    browser.signIn(ClientConfig.read(credentials).token());
+    browser.assertText("#home-note", "needs an operator token");
+    browser.assertText("#load-chart", "After");
   }
 
   private void verifyReport(TestBrowser browser, ApiClient ledger) throws Exception {

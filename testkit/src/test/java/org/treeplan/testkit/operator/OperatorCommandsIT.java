@@ -80,7 +80,7 @@ class OperatorCommandsIT {
 
   private static void verifyPeriodExport(String expectedRun) throws Exception {
     RunClient runs = new RunClient(cluster.ledger);
-    RoundView before = runs.getRound(expectedRun, 0);
+    RoundView before = runs.getRound(DATE + "-1", 0);
     RoundView after = runs.getLatestRound(expectedRun);
     String command = "export --from 2027-01-01 --to 2027-01-31";
     var csv = cluster.runCommand(command);

@@ -3,11 +3,13 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
@@ -23,16 +25,36 @@ class AttendanceTest {
       new CheckedCluster(
           1, new ClusterShape(AGENT_COUNT, LAST_HOST + 1, 0, 3, 96, LinkModel.DATA_CENTER));
   private final Simulation simulation = cluster.getSimulation();
+  private final RunRequest request =
+      cluster.createRequest(
+          TreeSettings.create(4, 256, 32, 1),
+          SearchSettings.create(Objective.of("peak")),
+          10 * SECOND,
+          90 * SECOND,
+          false);
+
+  @Test
+  void reportsARevisionThatRaisesTheCostAsWaiting() {
+    cluster.openRunWithPlans(request);
+    simulation.startMachines();
+    simulation.getEvents().runFor(20 * SECOND);
+    int[] watts = new int[request.getSlotCount()];
+    Arrays.fill(watts, 9000);
+    IntStream.range(0, 40)
+        .forEach(
+            agent ->
+                simulation.submitPlans(
+                    agent, request.date(), new PlanSet(new int[][] {watts}, new long[1], 0)));
+    simulation.getEvents().runFor(80 * SECOND);
+
+    RunAttendance attendance =
+        simulation.getLog().getCommittedState().getAttendance(cluster.getLatestRun().getId());
+    assertThat(attendance.countAgents(AgentStatus.WAITING)).isEqualTo(40);
+    assertThat(attendance.countAgents(AgentStatus.SELECTED)).isEqualTo(AGENT_COUNT - 40);
+  }
 
   @Test
   void recordsEachStatusAcrossALeaderChange() {
-    RunRequest request =
-        cluster.createRequest(
-            TreeSettings.create(4, 256, 32, 1),
-            SearchSettings.create(Objective.of("peak")),
-            10 * SECOND,
-            90 * SECOND,
-            false);
     long originSeconds = simulation.getWallClockMillis() / 1000;
     cluster.submitPlans(request, IntStream.range(1, AGENT_COUNT), 0);
     simulation.getPopulation().setMinMoversFloor(1, 1000);
