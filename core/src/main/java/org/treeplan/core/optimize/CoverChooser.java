@@ -12,6 +12,9 @@ public final class CoverChooser {
   /** Raises the exponent of the share for a change that is not neutral at the current prices. */
   private static final double RELUCTANCE = 2;
 
+  /** A change that is nearly certain cancels between two sums, so the rest go to a random plan. */
+  private static final double MAX_PREDICTABLE_SHARE = 0.5;
+
   private CoverChooser() {}
 
   /** Returns a random plan with probability {@code share}, and otherwise the default plan. */
@@ -23,13 +26,14 @@ public final class CoverChooser {
   }
 
   /**
-   * Returns the working plan, or the other plan whose price is closest to it. The probability of
-   * the latter is {@code share} for an indifferent home, less for others, and 1 if {@code share}
-   * is.
+   * Returns the working plan, or another, preferably the one whose price is closest. The
+   * probability of the latter is {@code share} for an indifferent home, less for others, and 1 if
+   * {@code share} is.
    */
   public static int chooseMove(
       PlanSet plans, MemberSignal signal, int workingIndex, double share, long privateRandomSeed) {
-    double draw = new SplittableRandom(privateRandomSeed).nextDouble();
+    SplittableRandom random = new SplittableRandom(privateRandomSeed);
+    double draw = random.nextDouble();
     if (draw >= share || !mayMove(plans)) {
       return workingIndex;
     }
@@ -51,7 +55,18 @@ public final class CoverChooser {
         bestIndex = index;
       }
     }
-    return draw < StrictMath.pow(share, 1 + RELUCTANCE * bestImbalance) ? bestIndex : workingIndex;
+    if (draw >= StrictMath.pow(share, 1 + RELUCTANCE * bestImbalance)
+        || bestIndex == workingIndex) {
+      return workingIndex;
+    }
+    if (draw < MAX_PREDICTABLE_SHARE) {
+      return bestIndex;
+    }
+    return random
+        .ints(0, plans.getPlanCount())
+        .filter(index -> !Arrays.equals(plans.getWatts(index), working))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean mayMove(PlanSet plans) {

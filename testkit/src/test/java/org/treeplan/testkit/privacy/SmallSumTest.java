@@ -220,7 +220,7 @@ class SmallSumTest {
 
   /** Both loads raise the peak, so the first is rejected and then opened again with the second. */
   @ParameterizedTest
-  @ValueSource(ints = {100, 250})
+  @ValueSource(ints = {64, 100, 250})
   void rejectedJoinDoesNotIsolateTheNextJoiner(int agentCount) {
     AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, agentCount);
     audited.submitPlansExcept(2);
