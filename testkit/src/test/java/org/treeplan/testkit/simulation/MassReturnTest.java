@@ -14,7 +14,7 @@ import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 class MassReturnTest {
-  private static final int AGENT_COUNT = 3_200;
+  private static final int AGENT_COUNT = 6_400;
 
   @Test
   void searchRecoversWhenAThirdOfTheHomesReturns() {

@@ -1,0 +1,241 @@
+package org.treeplan.testkit.role;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.agent.RunContext;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.Grant;
+import org.treeplan.protocol.authority.RunAuthority;
+import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.member.Member;
+import org.treeplan.protocol.member.MemberPoll;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.Role;
+import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.tree.Holder;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.Population;
+import org.treeplan.testkit.simulation.SimulatedCryptography;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+/**
+ * The members, holders and collector of cohort 0 of 64 enrolled homes, called without a network.
+ */
+final class CohortFixture {
+  static final int MIN_MOVERS = 4;
+  static final int SLOT_COUNT = 8;
+  static final int ROOT = 0;
+
+  /** The scope of the first poll that members reply to. */
+  static final Scope SCOPE = new Scope((1L << Integer.SIZE) + 2, 0, 0);
+
+  final DropCounter drops = new DropCounter();
+  final List<Integer> accusedAgents = new ArrayList<>();
+  final Topology topology;
+  final List<Party> team;
+
+  private final Simulation simulation;
+  private final RunContext run;
+  private final SignedGrant grant;
+  private final Map<Integer, AgentContext> contexts = new HashMap<>();
+  private final Map<Integer, Member> members = new HashMap<>();
+  private final List<Holder> holders;
+
+  CohortFixture() {
+    CheckedCluster cluster =
+        new CheckedCluster(1, new ClusterShape(64, 64, 64, 3, SLOT_COUNT, LinkModel.DATA_CENTER));
+    simulation = cluster.getSimulation();
+    cluster.openRunWithPlans(
+        cluster.createRequest(
+            TreeSettings.create(2, 16, MIN_MOVERS, 1),
+            SearchSettings.create(Objective.of("peak")),
+            60 * SECOND,
+            300 * SECOND,
+            false));
+    simulation.startMachines();
+    simulation.getEvents().runFor(SECOND);
+    RunSpec spec = cluster.getLatestRun().getSpec();
+    SimulatedCryptography cryptography = simulation.getCryptography();
+    RosterPolicy policy =
+        new RosterPolicy(new RosterIndex(spec.roster(), 0), spec.request().tree());
+    byte[] seedShare = cryptography.deriveSeedShare(spec.key());
+    grant = SignedGrant.sign(new Grant(spec.key(), 1, ROOT, seedShare, 0), cryptography);
+    RunAuthority authority =
+        new RunAuthority(spec.key(), Grant.computeCommitment(seedShare), policy, cryptography);
+    assertThat(authority.acceptGrant(grant)).isTrue();
+    run =
+        new RunContext(
+            spec,
+            policy,
+            authority,
+            new ImmediateScheduler(),
+            Runnable::run,
+            cryptography,
+            new SplittableRandom(1),
+            agent -> 0,
+            drops);
+    topology = authority.getTopology(0);
+    team = topology.streamCandidates(Role.HOLDER, 0).limit(3).mapToObj(this::getParty).toList();
+    holders =
+        team.stream().map(holder -> new Holder(getContext(holder.agent()), SCOPE, 0)).toList();
+  }
+
+  AgentContext getContext(int agent) {
+    return contexts.computeIfAbsent(agent, unused -> new AgentContext(run, agent));
+  }
+
+  Party getParty(int agent) {
+    return getContext(agent).getKey().getParty();
+  }
+
+  /** Returns an agent that is neither the root nor a candidate for a holder. */
+  Party findOutsider() {
+    return getParty(
+        IntStream.range(1, 64)
+            .filter(agent -> !topology.isCandidate(Role.HOLDER, 0, agent))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  long[] getDefaultWatts(int offset) {
+    return Arrays.stream(
+            simulation.getPopulation().generatePlans(topology.getMember(0, offset), 0).getWatts(0))
+        .asLongStream()
+        .toArray();
+  }
+
+  /** Asks the member at {@code offset} for its join, after a roll call if it has had none. */
+  Optional<MaskedReply> pollJoin(int offset, long iteration, List<Party> polledTeam) {
+    Member member =
+        members.computeIfAbsent(
+            topology.getMember(0, offset),
+            agent -> {
+              Population population = simulation.getPopulation();
+              Member created =
+                  new Member(
+                      getContext(agent),
+                      population.getIdentity(agent),
+                      population.getSubmittedPlans());
+              assertThat(
+                      pollMember(
+                          created, IterationKind.ROLL_CALL, SCOPE.iteration() - 1, List.of()))
+                  .isEmpty();
+              return created;
+            });
+    return pollMember(member, IterationKind.JOIN, iteration, polledTeam);
+  }
+
+  List<MaskedReply> pollJoins(int memberCount) {
+    return IntStream.range(0, memberCount)
+        .mapToObj(offset -> pollJoin(offset, SCOPE.iteration(), team).orElseThrow())
+        .toList();
+  }
+
+  /** Sends every holder a list of replies to {@link #SCOPE}, {@code age} iterations later. */
+  List<RoleResult> checkList(int age, int... offsets) {
+    long[] ages = new long[offsets.length];
+    Arrays.fill(ages, age);
+    RoleTask.CheckList list =
+        new RoleTask.CheckList(
+            new Scope(SCOPE.iteration() + age, 0, 0),
+            offsets,
+            ages,
+            offsets.length,
+            Arrays.stream(topology.getMembers(0)).mapToObj(this::getParty).toList());
+    List<RoleResult> results = new ArrayList<>();
+    holders.forEach(holder -> holder.checkList(list, results::add));
+    return results;
+  }
+
+  /** Has the holders check the first {@code memberCount} members, and returns their count masks. */
+  long[] collectCountMasks(int memberCount) {
+    return checkList(0, IntStream.range(0, memberCount).toArray()).stream()
+        .mapToLong(result -> ((RoleResult.ListChecked) result).countMask())
+        .toArray();
+  }
+
+  List<RoleResult> releaseMasks(
+      RoleTask.Release release,
+      List<MaskedReply> replies,
+      long[] countMasks,
+      int participantCount,
+      Party recipient) {
+    RoleTask.ReleaseMasks task =
+        new RoleTask.ReleaseMasks(
+            SCOPE,
+            release,
+            ReplyLayout.getCountWord(sumWords(replies)),
+            countMasks,
+            participantCount,
+            List.of(),
+            0,
+            recipient);
+    return holders.stream().map(holder -> holder.releaseMasks(task, accusedAgents::add)).toList();
+  }
+
+  List<RoleResult> releaseToRoot(RoleTask.Release release, List<MaskedReply> replies) {
+    return releaseMasks(release, replies, collectCountMasks(replies.size()), 0, getParty(ROOT));
+  }
+
+  static long[] sumWords(List<MaskedReply> replies) {
+    return Aggregate.sum(replies.stream().map(MaskedReply::words).toList());
+  }
+
+  private Optional<MaskedReply> pollMember(
+      Member member, IterationKind kind, long iteration, List<Party> polledTeam) {
+    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 0);
+    CohortPoll cohort =
+        new CohortPoll(0, polledTeam, new long[0], new int[0], TokenTable.create(0));
+    return member
+        .answerPoll(MemberPoll.create(run.spec().request(), poll, cohort), Token.STANDARD_PROFILE)
+        .flatMap(Message.MemberAnswer::reply);
+  }
+
+  private static final class ImmediateScheduler implements Scheduler {
+    @Override
+    public long getNanoTime() {
+      return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      task.run();
+    }
+  }
+}
