@@ -21,7 +21,7 @@ import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.scenario.NamedScenarios;
 
 /** One simulated run under {@link FieldConditions}, with every home enrolled on its own host. */
-final class SimulatedField {
+public final class SimulatedField {
   private static final LinkModel LINK = new LinkModel(40 * MILLISECOND, 10_000_000, 0);
 
   /** The ledger finalizes a tenth of the run's duration before its cutoff. */
@@ -33,7 +33,7 @@ final class SimulatedField {
   private final Simulation simulation;
   private final RunRequest request;
 
-  SimulatedField(long seed, List<PlanSet> plans) {
+  public SimulatedField(long seed, List<PlanSet> plans) {
     this.plans = plans;
     conditions = FieldConditions.draw(seed, plans);
     int agentCount = plans.size();
@@ -60,12 +60,16 @@ final class SimulatedField {
             false);
   }
 
+  public CheckedCluster getCluster() {
+    return cluster;
+  }
+
   static long toNanos(double secondsAfterStart) {
     return (long) ((FieldConditions.LEAD_SECONDS + secondsAfterStart) * SECOND);
   }
 
   /** Returns the conditions and the score, or throws the first {@link Violation}. */
-  Map<String, Number> execute() {
+  public Map<String, Number> execute() {
     cluster.openRun(request, 0);
     IntStream.range(0, plans.size()).forEach(this::scheduleHome);
     NamedScenarios.addRoleFaults(cluster, request);

@@ -11,13 +11,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.node.plans.PlanFiles;
+import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
@@ -38,8 +38,13 @@ public final class PrivacyCommand implements Runnable {
   @Parameters(arity = "1..*", paramLabel = "DIR", description = "Directories of plan files in kW.")
   private List<Path> directories = new ArrayList<>();
 
-  @Option(names = "--hosts", description = "Simulated hosts.")
-  private int hostCount = 100;
+  @Option(names = "--hosts", description = "Stand-in hosts, or 0 for enrolled homes.")
+  private int hostCount;
+
+  @Option(
+      names = "--year",
+      description = "Instead, extrapolate a year's exposure from a run under field conditions.")
+  private boolean extrapolatesYear;
 
   @Option(names = "--cohort-size", description = "Agents per tree node.")
   private int cohortSize = TreeSettings.DEFAULT_COHORT_SIZE;
@@ -54,14 +59,20 @@ public final class PrivacyCommand implements Runnable {
   public void run() {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
+    if (extrapolatesYear) {
+      directories.forEach(
+          directory ->
+              output.println(
+                  Json.format(
+                      new YearlyExposure(seed, Workload.readPlanSets(directory))
+                          .computeFigures())));
+      return;
+    }
     output.println(
         "| workload | vectors | count | fewest homes in one | homes recovered | share |");
     output.println("| --- ".repeat(6) + "|");
     for (Path directory : directories) {
-      List<PlanSet> plans =
-          PlanFiles.listFiles(directory).values().parallelStream()
-              .map(file -> PlanFiles.readPlans(file, PlanFileWriter.WATTS_PER_UNIT))
-              .toList();
+      List<PlanSet> plans = Workload.readPlanSets(directory);
       measureRun(plans)
           .forEach(
               (vectors, exposure) ->
@@ -80,12 +91,13 @@ public final class PrivacyCommand implements Runnable {
   private Map<String, Exposure> measureRun(List<PlanSet> plans) {
     ClusterShape shape =
         new ClusterShape(
-            plans.size(),
-            Math.min(hostCount, plans.size()),
-            0,
-            3,
-            plans.get(0).getSlotCount(),
-            LinkModel.DATA_CENTER);
+                plans.size(),
+                Math.min(hostCount, plans.size()),
+                0,
+                3,
+                plans.get(0).getSlotCount(),
+                LinkModel.DATA_CENTER)
+            .withEnrolledHomes(hostCount == 0 ? plans.size() : 0);
     CheckedCluster cluster = new CheckedCluster(seed, shape);
     PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
     RunRequest request =

@@ -1,0 +1,103 @@
+package org.treeplan.testkit.privacy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.CohortSum;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/** Records the opened sums of one run that contain joins. The operator knows who joins in each. */
+final class JoinSums implements Observer {
+  /** The homes that join in a sum, and its other nonzero changes. */
+  record JoinSum(boolean isLate, int[] joiners, List<long[]> cover) {}
+
+  private final CheckedCluster cluster;
+  private final List<JoinSum> sums = new ArrayList<>();
+  private final Map<Integer, Token> polledTokens = new HashMap<>();
+  private final Map<Integer, List<CohortSum>> relayedByGateway = new HashMap<>();
+  private long iteration;
+  private boolean isLate;
+
+  JoinSums(CheckedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  List<JoinSum> getSums() {
+    return sums;
+  }
+
+  @Override
+  public void onDeliver(int from, int to, Message message) {
+    if (message instanceof Message.RelayPoll relay
+        && relay.poll().kind() == IterationKind.JOIN
+        && relay.poll().iteration() >= iteration) {
+      if (relay.poll().iteration() > iteration) {
+        relayedByGateway.clear();
+      }
+      iteration = relay.poll().iteration();
+      isLate = relay.poll().hasRounds();
+      for (CohortPoll cohort : relay.cohorts()) {
+        IntStream.range(0, cohort.agents().length)
+            .forEach(row -> polledTokens.put(cohort.agents()[row], cohort.tokens().get(row)));
+      }
+    } else if (message instanceof Message.RelayReply reply
+        && reply.iteration() == iteration
+        && !reply.sums().isEmpty()) {
+      relayedByGateway.put(from, reply.sums());
+    } else if (message instanceof Message.Forwarded forwarded
+        && forwarded.call() instanceof Call.RoleRequest request
+        && request.task() instanceof RoleTask.ReleaseMasks release
+        && release.release() == RoleTask.Release.DELTA
+        && release.scope().iteration() == iteration
+        && !relayedByGateway.isEmpty()) {
+      addSum(release);
+      relayedByGateway.clear();
+    }
+  }
+
+  private void addSum(RoleTask.ReleaseMasks release) {
+    Set<Integer> cohorts =
+        Stream.concat(
+                Stream.of(release.scope().cohort()), release.parts().stream().map(Sealed::cohort))
+            .collect(Collectors.toSet());
+    RunTruth run = cluster.getLatestRun();
+    IntStream.Builder joiners = IntStream.builder();
+    List<long[]> cover = new ArrayList<>();
+    for (CohortSum sum :
+        relayedByGateway.values().stream()
+            .flatMap(List::stream)
+            .filter(part -> cohorts.contains(part.cohort()))
+            .toList()) {
+      for (int row = 0; row < sum.agents().length; row++) {
+        int agent = sum.agents()[row];
+        Token polled = Objects.requireNonNull(polledTokens.get(agent));
+        if (!polled.isJoined()) {
+          joiners.add(agent);
+          continue;
+        }
+        int[] previous = run.resolveToken(agent, polled).watts();
+        int[] chosen = run.resolveToken(agent, sum.tokens().get(row)).watts();
+        if (!Arrays.equals(previous, chosen)) {
+          cover.add(ReplyTruth.subtractWatts(chosen, previous));
+        }
+      }
+    }
+    sums.add(new JoinSum(isLate, joiners.build().toArray(), cover));
+  }
+}

@@ -1,0 +1,38 @@
+package org.treeplan.testkit.privacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.testkit.privacy.ProfileRegression.DailySum;
+
+/** Compares the estimator with closed forms, for profiles and cover of equal variance. */
+class ProfileRegressionTest {
+  private final Random random = new Random(1);
+
+  @Test
+  void exactSumsExplainTheirShareOfTheUnknowns() {
+    List<DailySum> sums = List.of(new DailySum(IntStream.range(0, 20).toArray(), 0));
+
+    assertThat(ProfileRegression.computeRSquared(drawVectors(400), sums, List.of(), 100, random))
+        .isCloseTo(0.25, within(0.03));
+  }
+
+  @Test
+  void coverOfOneChangePerDayHidesHalfOfTheVariance() {
+    List<DailySum> sums =
+        IntStream.range(0, 50).mapToObj(home -> new DailySum(new int[] {home}, 40)).toList();
+
+    assertThat(
+            ProfileRegression.computeRSquared(drawVectors(50), sums, drawVectors(500), 40, random))
+        .isCloseTo(0.5, within(0.06));
+  }
+
+  private List<long[]> drawVectors(int count) {
+    return Stream.generate(() -> random.longs(24, -1_000, 1_000).toArray()).limit(count).toList();
+  }
+}
