@@ -19,11 +19,15 @@ import org.treeplan.protocol.member.AgentIdentity;
  * A home's side of the enrollment.
  *
  * @param restoredAgent the agent of a backup, whose secret the home keeps
+ * @param fallbackWatts see {@link org.treeplan.protocol.registry.FallbackCurve}; empty for the
+ *     standard profile
  */
 public record HomeEnrollment(
     Endpoint apiAddress,
     int powerLimitWatts,
     int minMoversFloor,
+    boolean acceptsExposure,
+    int[] fallbackWatts,
     Optional<AgentConfig> restoredAgent) {
   /** Generates the keys, redeems the token of {@code ledger} and writes {@code configDirectory}. */
   public HostConfig joinCluster(ApiClient ledger, X509Certificate authority, Path configDirectory)
@@ -34,7 +38,8 @@ public record HomeEnrollment(
         ledger.sendJson(
             "POST",
             "/v1/enrollments",
-            new JoinRequest(keys.tlsPublicKey(), AgentIdentity.derivePublicKey(secret), null),
+            new JoinRequest(
+                keys.tlsPublicKey(), AgentIdentity.derivePublicKey(secret), null, fallbackWatts),
             JoinResponse.class);
     keys.toCredentials(authority, response.certificate()).write(configDirectory);
     AgentConfig agent =
@@ -44,7 +49,8 @@ public record HomeEnrollment(
             secret,
             Secrets.generateToken(),
             powerLimitWatts,
-            minMoversFloor);
+            minMoversFloor,
+            acceptsExposure);
     HostConfig config =
         new HostConfig(
             ConfigFiles.VERSION,

@@ -3,18 +3,29 @@ package org.treeplan.cli.enroll;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
+import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
+import org.treeplan.node.series.Curve;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.node.series.Notation;
+import org.treeplan.node.series.Resampling;
+import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -78,6 +89,21 @@ final class JoinCommand implements Callable<Integer> {
               + ").")
   private @Nullable Integer minMoversFloor;
 
+  @Option(
+      names = "--accept-exposure",
+      description =
+          "Take part even with plans that are too large to hide in a sum (RMS above "
+              + AgentIdentity.MAX_HIDDEN_RMS_WATTS
+              + " W).")
+  private boolean acceptsExposure;
+
+  @Option(
+      names = "--fallback",
+      paramLabel = "FILE",
+      description =
+          "A public daily curve at which the home is counted while a run does not have its plans (default unit: kW).")
+  private @Nullable Path fallbackFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PendingKeys.requireUnconfigured(configDirectory);
@@ -101,7 +127,13 @@ final class JoinCommand implements Callable<Integer> {
     Arguments.requireAtLeast("--min-movers", floor, TreeSettings.MIN_ENROLLED_FLOOR);
 
     AgentConfig agent =
-        new HomeEnrollment(apiAddress, powerLimit, floor, backup)
+        new HomeEnrollment(
+                apiAddress,
+                powerLimit,
+                floor,
+                acceptsExposure || backup.filter(AgentConfig::acceptsExposure).isPresent(),
+                fallbackFile == null ? new int[0] : readFallback(fallbackFile, powerLimit),
+                backup)
             .joinCluster(
                 ApiClient.createForLedger(token.authority(), token.replicas(), token.secret()),
                 token.authority(),
@@ -127,6 +159,28 @@ final class JoinCommand implements Callable<Integer> {
           "--api-address is %s, but a home's certificate names only %s; to serve other machines, use 0.0.0.0:%d and have clients verify the name localhost"
               .formatted(apiAddress, CertificateAuthority.LOOPBACK_NAMES, apiAddress.port()));
     }
+  }
+
+  private static int[] readFallback(Path file, int powerLimitWatts) throws IOException {
+    String text = InputText.readFile(file);
+    DeliveryDay hourlyDay = new DeliveryDay(LocalDate.now(ZoneOffset.UTC), ZoneOffset.UTC, 3600);
+    double[] watts =
+        InputErrors.parseAt(
+            file.toString(),
+            () ->
+                Curve.parseWatts(
+                        text,
+                        Notation.UNSPECIFIED,
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.of(SeriesUnit.parse("kW")),
+                        Resampling.MEAN)
+                    .alignToWallClock(hourlyDay));
+    for (double value : watts) {
+      Arguments.requireRange(
+          "the power of --fallback in W", Math.round(value), -powerLimitWatts, powerLimitWatts);
+    }
+    return Arrays.stream(watts).mapToInt(value -> (int) Math.round(value)).toArray();
   }
 
   private static AgentConfig readBackup(Path directory) throws IOException {

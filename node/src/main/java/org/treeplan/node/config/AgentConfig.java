@@ -9,6 +9,8 @@ import org.treeplan.protocol.member.AgentIdentity;
  * @param apiToken grants access to this agent alone at its host's HTTP API
  * @param powerLimitWatts the largest magnitude that the host accepts in this agent's plans
  * @param minMoversFloor the agent refuses a run whose {@code min_movers} is lower
+ * @param acceptsExposure whether the agent takes part with plans that are too large to hide in a
+ *     sum
  */
 public record AgentConfig(
     String id,
@@ -16,7 +18,8 @@ public record AgentConfig(
     byte[] secret,
     String apiToken,
     int powerLimitWatts,
-    int minMoversFloor) {
+    int minMoversFloor,
+    boolean acceptsExposure) {
   public static final int DEFAULT_POWER_LIMIT_WATTS = 100_000;
 
   public AgentConfig {
@@ -32,7 +35,7 @@ public record AgentConfig(
   }
 
   public AgentIdentity toIdentity() {
-    return new AgentIdentity(number, secret, minMoversFloor, powerLimitWatts);
+    return new AgentIdentity(number, secret, minMoversFloor, powerLimitWatts, acceptsExposure);
   }
 
   /** Omits the secret and the token. */

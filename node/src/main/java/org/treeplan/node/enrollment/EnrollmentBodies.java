@@ -2,6 +2,7 @@ package org.treeplan.node.enrollment;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.ClusterConfig;
@@ -40,8 +41,9 @@ public final class EnrollmentBodies {
   public record InviteResponse(List<IssuedToken> invitations) {}
 
   public record JoinRequest(
-      byte[] tlsPublicKey, byte[] agentPublicKey, @Nullable Endpoint address) {
+      byte[] tlsPublicKey, byte[] agentPublicKey, @Nullable Endpoint address, int[] fallbackWatts) {
     public JoinRequest {
+      fallbackWatts = Objects.requireNonNullElse(fallbackWatts, new int[0]);
       Arguments.requirePresent("agent_public_key", agentPublicKey);
       requireTlsKey("tls_public_key", tlsPublicKey);
       if (agentPublicKey.length != Keys.KEY_BYTES) {

@@ -37,7 +37,8 @@ public record HostSpec(
               secrets.get(index),
               Secrets.generateToken(),
               agent.powerLimitWatts(),
-              minMoversFloor));
+              minMoversFloor,
+              true));
     }
     return new HostConfig(
         ConfigFiles.VERSION,

@@ -19,6 +19,7 @@ import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.registry.FallbackCurve;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -60,7 +61,8 @@ final class DeviceRoutes {
             tokenHash,
             Optional.ofNullable(request.address()).map(Endpoint::toString),
             Fingerprints.hashBytes(request.tlsPublicKey()),
-            request.agentPublicKey());
+            request.agentPublicKey(),
+            request.fallbackWatts());
     return access
         .updateRegistry(registry -> checkRedemption(registry, command))
         .thenCompose(redeemed -> access.readRegistry(registry -> findRedeemer(registry, command)))
@@ -73,7 +75,9 @@ final class DeviceRoutes {
     if (findRedeemer(registry, command).isPresent()) {
       return Optional.empty();
     }
-    registry.getPendingInvitation(command.tokenHash(), clock.millis());
+    FallbackCurve.validate(
+        command.fallbackWatts(),
+        registry.getPendingInvitation(command.tokenHash(), clock.millis()).dailyWattHours());
     return Optional.of(command);
   }
 

@@ -151,7 +151,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
         .array();
   }
 
-  private Path getFile(String date) {
+  public Path getFile(String date) {
     return directory.resolve(LocalDate.parse(date).toString());
   }
 }

@@ -347,6 +347,7 @@ paths:
                 tls_public_key: {$ref: "#/components/schemas/TlsPublicKey"}
                 agent_public_key: {type: string, contentEncoding: base64, description: X25519.}
                 address: {type: [string, "null"], description: "host:port, or null to dial out only."}
+                fallback_watts: {type: array, items: {type: integer}, description: The mean power in each of 24 local hours. It replaces the standard profile.}
       responses:
         "200":
           description: The device's identity.

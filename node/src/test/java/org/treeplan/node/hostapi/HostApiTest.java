@@ -142,8 +142,8 @@ class HostApiTest {
             unused,
             "host-token",
             List.of(
-                new AgentConfig("a", 0, new byte[32], "a-token", 100_000, 32),
-                new AgentConfig("b", 1, new byte[32], "b-token", 100_000, 32)));
+                new AgentConfig("a", 0, new byte[32], "a-token", 100_000, 32, false),
+                new AgentConfig("b", 1, new byte[32], "b-token", 100_000, 32, false)));
     store = new PlanStore(directory);
     rounds = new RoundFiles(roundDirectory);
     server = new TestServer(new HostApi(config, host, store, rounds));
@@ -410,7 +410,7 @@ class HostApiTest {
   /** Stores a final round that counts agent 0 at its only plan. */
   private void storeFinalRound() {
     PlanSet plans = store.getVersions(0, DATE).get(0);
-    var identity = new AgentIdentity(0, new byte[32], 32, 100_000);
+    var identity = new AgentIdentity(0, new byte[32], 32, 100_000, false);
     // With 256 plans, the ciphertext 0 decrypts to the pad.
     var probe = new PlanSet(new int[256][1], new long[256], 0);
     int pad =

@@ -209,7 +209,8 @@ final class FormatFixtures {
                 Fingerprints.hashToken("a"),
                 Optional.empty(),
                 "key-a",
-                AgentIdentity.derivePublicKey(createAgent(99).secret())),
+                AgentIdentity.derivePublicKey(createAgent(99).secret()),
+                new int[0]),
             new RegistryCommand.RotateKey("key-a", "key-a2"),
             new RegistryCommand.RevokeKey("key-3"),
             new RegistryCommand.RemoveAgent(1),
@@ -252,7 +253,8 @@ final class FormatFixtures {
         Arrays.copyOf(new byte[] {(byte) number}, AgentIdentity.SECRET_BYTES),
         "example",
         17_250,
-        2);
+        2,
+        false);
   }
 
   private static AgentTable createAgents(int host) {

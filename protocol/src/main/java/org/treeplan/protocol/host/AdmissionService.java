@@ -68,7 +68,7 @@ final class AdmissionService {
     boolean canRevise =
         join.isOpen()
             && join.digest().map(storedDigests::contains).orElse(true)
-            && run.filter(hosted -> hosted.isRefusedBy(identity)).isEmpty();
+            && run.filter(hosted -> hosted.isRefusedBy(identity, submitted)).isEmpty();
     if (!canRevise) {
       return isCounted ? Admission.COUNTED : Admission.NEXT_RUN;
     }

@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -103,8 +104,9 @@ final class HostedRun {
         run.rosterPolicy().roster().findIndex(agentNumber), Set.of());
   }
 
-  boolean isRefusedBy(AgentIdentity identity) {
-    return !identity.accepts(run.rosterPolicy());
+  boolean isRefusedBy(AgentIdentity identity, PlanSet plans) {
+    return !identity.accepts(run.rosterPolicy())
+        || identity.withholdsPlans(plans, run.rosterPolicy().roster());
   }
 
   void receivePoll(Message.HostPoll message) {

@@ -150,15 +150,24 @@ final class RoundSynchronizer {
                 })
             .whenComplete(
                 (reply, failure) -> {
-                  if (failure != null
-                      && !(failure.getCause() instanceof RefusedException refused
-                          && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
-                    LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
-                    state.isComplete = true;
+                  if (failure != null) {
+                    handleFailure(run, state, failure);
                   }
                   isFetching = false;
                   synchronizeDueRun();
                 });
+  }
+
+  /**
+   * Polls can still arrive while no request gets through, so this also counts as a lost connection.
+   */
+  private void handleFailure(Message.RunSummary run, RunState state, Throwable failure) {
+    storePolledTokens();
+    if (!(failure.getCause() instanceof RefusedException refused
+        && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
+      LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
+      state.isComplete = true;
+    }
   }
 
   private CompletableFuture<Reply.Done> storeLastRound(Reply.Tokens tokens, RunState state) {

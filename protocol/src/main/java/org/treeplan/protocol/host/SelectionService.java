@@ -140,7 +140,10 @@ final class SelectionService {
         .mapToObj(
             row ->
                 getReader(round, round.agents()[row])
-                    .resolve(round.tokens().get(row), round.dailyWattHours()[row]));
+                    .resolve(
+                        round.tokens().get(row),
+                        round.dailyWattHours()[row],
+                        round.fallbackWatts()));
   }
 
   private static int[] listUnresolved(Stream<Selection> selections) {

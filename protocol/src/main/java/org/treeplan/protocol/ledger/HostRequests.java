@@ -191,7 +191,8 @@ final class HostRequests {
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
-        backedUpRows);
+        backedUpRows,
+        numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts());
   }
 
   private AgentRecord getAgent(int number) {

@@ -86,7 +86,7 @@ public final class LedgerFormat {
       BackupTable backups = new BackupTable(bufferFactory);
 
       backups.readBlocks(input, version);
-      runs.add(new RunRecord(run, backups, registry::getDailyWattHours));
+      runs.add(new RunRecord(run, backups, registry::getAgent));
     }
     return new Loaded(head, registry, runs);
   }

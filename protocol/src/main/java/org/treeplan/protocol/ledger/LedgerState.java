@@ -213,7 +213,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns the summed standard profiles of the agents at the roster {@code indexes} of a run. */
   public synchronized long[] sumStandardProfiles(long key, IntStream indexes) {
     RunRecord run = runs.getByKey(key);
-    return run.getProfiles().sumProfiles(run.getSpec().request().profileShape(), indexes);
+    return run.getProfiles().sumProfiles(run.getSpec().request(), indexes);
   }
 
   public synchronized <T> T readRegistry(Function<Registry, T> reader) {

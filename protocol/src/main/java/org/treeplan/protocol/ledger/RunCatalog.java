@@ -177,7 +177,7 @@ final class RunCatalog {
                             AttendanceTable.inherit(roster, earlier.getAttendance(), nowMillis))
                     .orElse(AttendanceTable.EMPTY)),
             new BackupTable(bufferFactory),
-            registry::getDailyWattHours);
+            registry::getAgent);
     add(run);
     isRestored = false;
     return run;

@@ -6,7 +6,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
@@ -17,6 +17,7 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
@@ -62,7 +63,7 @@ final class RunRecord {
 
   private final RunHistory history;
   private final BackupTable backups;
-  private final IntToLongFunction dailyWattHoursByNumber;
+  private final IntFunction<AgentRecord> agentsByNumber;
   private RunSpec spec;
 
   /** Replaced, never modified, so that replies and snapshots can share it. */
@@ -89,7 +90,7 @@ final class RunRecord {
   /** By attendance revision, round count, phase and roster size, on which it depends. */
   private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
 
-  RunRecord(Snapshot snapshot, BackupTable backups, IntToLongFunction dailyWattHoursByNumber) {
+  RunRecord(Snapshot snapshot, BackupTable backups, IntFunction<AgentRecord> agentsByNumber) {
     spec = snapshot.spec();
     history = snapshot.history().copy();
     tokens = snapshot.tokens();
@@ -104,7 +105,7 @@ final class RunRecord {
     limitWatts = snapshot.limitWatts();
     isClosed = snapshot.isClosed();
     this.backups = backups;
-    this.dailyWattHoursByNumber = dailyWattHoursByNumber;
+    this.agentsByNumber = agentsByNumber;
   }
 
   static Snapshot createOpenedSnapshot(RunSpec spec, AttendanceTable attendance) {
@@ -392,8 +393,7 @@ final class RunRecord {
   }
 
   StandardProfiles getProfiles() {
-    return new StandardProfiles(
-        new RosterIndex(spec.roster(), Integer.MAX_VALUE), dailyWattHoursByNumber);
+    return new StandardProfiles(new RosterIndex(spec.roster(), Integer.MAX_VALUE), agentsByNumber);
   }
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
@@ -466,7 +466,7 @@ final class RunRecord {
   }
 
   private long[] sumUnjoinedProfiles(TokenTable table) {
-    return getProfiles().sumUnjoined(spec.request().profileShape(), table);
+    return getProfiles().sumUnjoined(spec.request(), table);
   }
 
   /** Returns the joined agents' part of a round's {@code total}. No agent ever leaves a run. */

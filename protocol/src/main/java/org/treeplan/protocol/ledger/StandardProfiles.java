@@ -1,23 +1,26 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.Optional;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
 
-/** The standard profiles of a roster, from its agents' declared energy. */
-record StandardProfiles(RosterIndex roster, IntToLongFunction dailyWattHoursByNumber) {
+/** The standard profiles of a roster, from its agents' declared energy or fallback curves. */
+record StandardProfiles(RosterIndex roster, IntFunction<AgentRecord> agentsByNumber) {
   /** Returns the {@link Aggregate} of the agents at the roster {@code indexes}. */
-  long[] sumProfiles(int[] shape, IntStream indexes) {
-    long[] total = new long[Aggregate.getWidth(shape.length)];
-    streamEnergies(indexes)
+  long[] sumProfiles(RunRequest request, IntStream indexes) {
+    long[] total = new long[Aggregate.getWidth(request.getSlotCount())];
+    streamAgents(indexes)
         .forEach(
-            wattHours -> {
-              int[] watts = StandardProfile.computeWatts(shape, wattHours);
+            agent -> {
+              int[] watts = request.computeProfile(agent.dailyWattHours(), agent.fallbackWatts());
               for (int slot = 0; slot < watts.length; slot++) {
                 total[slot] += watts[slot];
               }
@@ -25,9 +28,9 @@ record StandardProfiles(RosterIndex roster, IntToLongFunction dailyWattHoursByNu
     return total;
   }
 
-  long[] sumUnjoined(int[] shape, TokenTable tokens) {
+  long[] sumUnjoined(RunRequest request, TokenTable tokens) {
     return sumProfiles(
-        shape, IntStream.range(0, tokens.getSize()).filter(index -> !tokens.isJoined(index)));
+        request, IntStream.range(0, tokens.getSize()).filter(index -> !tokens.isJoined(index)));
   }
 
   /** Returns the shape of the joined agents' total per declared watt-hour, if it is usable. */
@@ -39,6 +42,10 @@ record StandardProfiles(RosterIndex roster, IntToLongFunction dailyWattHoursByNu
   }
 
   private LongStream streamEnergies(IntStream indexes) {
-    return indexes.map(roster::getAgentNumber).mapToLong(dailyWattHoursByNumber);
+    return streamAgents(indexes).mapToLong(AgentRecord::dailyWattHours);
+  }
+
+  private Stream<AgentRecord> streamAgents(IntStream indexes) {
+    return indexes.map(roster::getAgentNumber).mapToObj(agentsByNumber);
   }
 }

@@ -1,20 +1,30 @@
 package org.treeplan.protocol.member;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /** An agent's credentials and limits. Not a record, so the wire codec cannot encode it. */
 public final class AgentIdentity {
   public static final int SECRET_BYTES = 32;
 
+  /**
+   * About 50 households. A sum does not hide a plan with a higher RMS
+   * (journal/0184-large-sites.md).
+   */
+  public static final int MAX_HIDDEN_RMS_WATTS = 25_000;
+
   private final int number;
   private final byte[] secret;
   private final int minMoversFloor;
   private final int powerLimitWatts;
+  private final boolean acceptsExposure;
 
   /**
    * Creates an identity.
@@ -22,12 +32,15 @@ public final class AgentIdentity {
    * @param number assigned by the ledger at enrollment
    * @param minMoversFloor the agent refuses a run whose {@code min_movers} is lower
    * @param powerLimitWatts the largest magnitude that its host accepts in a plan
+   * @param acceptsExposure whether the owner lets plans take part that a sum does not hide
    */
-  public AgentIdentity(int number, byte[] secret, int minMoversFloor, int powerLimitWatts) {
+  public AgentIdentity(
+      int number, byte[] secret, int minMoversFloor, int powerLimitWatts, boolean acceptsExposure) {
     this.number = number;
     this.secret = secret.clone();
     this.minMoversFloor = minMoversFloor;
     this.powerLimitWatts = powerLimitWatts;
+    this.acceptsExposure = acceptsExposure;
   }
 
   /** Returns the X25519 public key that an agent with {@code secret} enrolls. */
@@ -56,6 +69,14 @@ public final class AgentIdentity {
     return accepts(policy.settings()) && policy.protectsAgent(policy.roster().findIndex(number));
   }
 
+  /** Returns whether {@code plans} are too large for this agent to offer. A stand-in offers any. */
+  public boolean withholdsPlans(PlanSet plans, RosterIndex roster) {
+    return !acceptsExposure
+        && roster.findIndex(number) >= roster.getStandInCount()
+        && IntStream.range(0, plans.getPlanCount())
+            .anyMatch(index -> computeRmsWatts(plans.getWatts(index)) > MAX_HIDDEN_RMS_WATTS);
+  }
+
   /** Returns the digest by which this agent's tokens in {@code run} refer to {@code plans}. */
   public long computeDigest(long run, PlanSet plans) {
     return new SelectionKey(this, run).computeDigest(plans);
@@ -72,6 +93,11 @@ public final class AgentIdentity {
 
   byte[] deriveKey(String label, long... context) {
     return Keys.deriveKey(secret, label, context);
+  }
+
+  private static double computeRmsWatts(int[] watts) {
+    return Math.sqrt(
+        Arrays.stream(watts).asDoubleStream().map(value -> value * value).sum() / watts.length);
   }
 
   private static byte[] derivePrivateKey(byte[] secret) {

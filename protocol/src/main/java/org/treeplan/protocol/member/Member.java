@@ -4,11 +4,14 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.CoverChooser;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
@@ -32,6 +35,7 @@ public final class Member {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final long[] NO_STATISTICS = {};
 
   private final AgentContext context;
@@ -44,6 +48,7 @@ public final class Member {
   private @Nullable LoadedPlans working;
   private @Nullable LoadedPlans latest;
   private boolean isLatestCurrent;
+  private boolean withholdsLatest;
 
   public Member(AgentContext context, AgentIdentity identity, PlanSource source) {
     this.context = context;
@@ -110,15 +115,28 @@ public final class Member {
     RunRequest request = context.getRequest();
     if (!isLatestCurrent) {
       isLatestCurrent = true;
-      latest =
+      Optional<PlanSet> stored =
           source
               .findLatestVersion(
                   identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
-              .filter(plans -> plans.getSlotCount() == request.getSlotCount())
+              .filter(plans -> plans.getSlotCount() == request.getSlotCount());
+      withholdsLatest =
+          stored
+              .filter(plans -> identity.withholdsPlans(plans, context.getRosterPolicy().roster()))
+              .isPresent();
+      if (withholdsLatest) {
+        LOG.warn(
+            "The plans for {} exceed an RMS of {} W, so a sum would not hide them. Set accepts_exposure in host.json to take part with them",
+            request.date(),
+            AgentIdentity.MAX_HIDDEN_RMS_WATTS);
+      }
+      latest =
+          stored
+              .filter(plans -> !withholdsLatest)
               .map(plans -> LoadedPlans.load(plans, key, request.search()))
               .orElse(null);
     }
-    if (!identity.accepts(context.getRosterPolicy())) {
+    if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
       return MemberStatus.REFUSING;
     }
     if (!token.isJoined()) {

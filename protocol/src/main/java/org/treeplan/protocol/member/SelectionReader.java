@@ -3,7 +3,6 @@ package org.treeplan.protocol.member;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
@@ -26,12 +25,16 @@ public final class SelectionReader {
   }
 
   public Selection resolve(Token token, long dailyWattHours) {
+    return resolve(token, dailyWattHours, new int[0]);
+  }
+
+  public Selection resolve(Token token, long dailyWattHours, int[] fallbackWatts) {
     if (!token.isJoined()) {
       return new Selection(
           agent,
           Selection.Kind.STANDARD_PROFILE,
           -1,
-          StandardProfile.computeWatts(request.profileShape(), dailyWattHours),
+          request.computeProfile(dailyWattHours, fallbackWatts),
           Optional.empty());
     }
     List<PlanSet> versions = source.getVersions(agent, request.date());

@@ -58,7 +58,8 @@ public sealed interface Reply {
       long openedAtMillis,
       long[] totalWatts,
       boolean isLast,
-      BitSet backedUpRows)
+      BitSet backedUpRows,
+      int[] fallbackWatts)
       implements Reply {}
 
   /**

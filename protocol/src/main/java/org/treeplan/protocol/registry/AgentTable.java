@@ -3,16 +3,24 @@ package org.treeplan.protocol.registry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.treeplan.protocol.crypto.Keys;
 
 /**
  * One host's agents in number order, stored by column.
  *
  * @param publicKeys the concatenated X25519 public keys
+ * @param fallbackWatts the {@link FallbackCurve} that these agents share
  */
-public record AgentTable(List<String> ids, byte[] publicKeys, long[] dailyWattHours) {
+public record AgentTable(
+    List<String> ids, byte[] publicKeys, long[] dailyWattHours, int[] fallbackWatts) {
   /** One agent of a table. */
   public record Row(String id, byte[] publicKey, long dailyWattHours) {}
+
+  public AgentTable {
+    // Absent from the initial registry files of release 0.1.0.
+    fallbackWatts = Objects.requireNonNullElse(fallbackWatts, new int[0]);
+  }
 
   public static AgentTable of(List<Row> rows) {
     ByteBuffer publicKeys = ByteBuffer.allocate(rows.size() * Keys.KEY_BYTES);
@@ -28,7 +36,12 @@ public record AgentTable(List<String> ids, byte[] publicKeys, long[] dailyWattHo
     return new AgentTable(
         rows.stream().map(Row::id).toList(),
         publicKeys.array(),
-        rows.stream().mapToLong(Row::dailyWattHours).toArray());
+        rows.stream().mapToLong(Row::dailyWattHours).toArray(),
+        new int[0]);
+  }
+
+  AgentTable withFallback(int[] hourlyWatts) {
+    return new AgentTable(ids, publicKeys, dailyWattHours, hourlyWatts);
   }
 
   byte[] getPublicKey(int index) {

@@ -148,7 +148,8 @@ public final class Registry {
         agents.ids().get(index),
         entry.host().number(),
         agents.getPublicKey(index),
-        agents.dailyWattHours()[index]);
+        agents.dailyWattHours()[index],
+        agents.fallbackWatts());
   }
 
   /** Returns the agent that is currently enrolled as {@code agentId}. */
@@ -289,9 +290,12 @@ public final class Registry {
     }
     Invitation invitation = invitations.getPending(command.tokenHash(), nowMillis);
     String agentId = invitation.agentId();
+    FallbackCurve.validate(command.fallbackWatts(), invitation.dailyWattHours());
     AgentTable agents =
         AgentTable.of(
-            List.of(new AgentTable.Row(agentId, command.publicKey(), invitation.dailyWattHours())));
+                List.of(
+                    new AgentTable.Row(agentId, command.publicKey(), invitation.dailyWattHours())))
+            .withFallback(command.fallbackWatts());
     Optional<AgentRecord> previous = findAgent(agentId);
     if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
       HostEntry entry = hosts.get(previous.get().host());
@@ -301,6 +305,12 @@ public final class Registry {
           "agent '%s' shares host '%s' with other agents; enroll it with a new secret",
           agentId,
           entry.host().name());
+      Checks.require(
+          command.fallbackWatts().length == 0
+              || Arrays.equals(command.fallbackWatts(), previous.get().fallbackWatts()),
+          Reason.CONFLICT,
+          "agent '%s' keeps its fallback curve; enroll it with a new secret to change that",
+          agentId);
       replaceKey(entry.host(), command.address(), key);
       invitations.closeInvitations(agentId);
     } else {
@@ -369,9 +379,5 @@ public final class Registry {
   /** Includes removed hosts. */
   public int getHostCount() {
     return hosts.size();
-  }
-
-  public long getDailyWattHours(int agentNumber) {
-    return getAgent(agentNumber).dailyWattHours();
   }
 }

@@ -17,7 +17,12 @@ public sealed interface RegistryCommand {
   record CancelInvitations(List<Invitation> invitations) implements RegistryCommand {}
 
   /** Consumes an invitation for the device with the given TLS key and agent public key. */
-  record Redeem(String tokenHash, Optional<String> address, String keyFingerprint, byte[] publicKey)
+  record Redeem(
+      String tokenHash,
+      Optional<String> address,
+      String keyFingerprint,
+      byte[] publicKey,
+      int[] fallbackWatts)
       implements RegistryCommand {}
 
   /** Excludes an agent from later rosters, and revokes its host if that has no other agent. */

@@ -1,5 +1,10 @@
 package org.treeplan.protocol.run;
 
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.stream.IntStream;
+import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.optimize.SearchSettings;
 
 /**
@@ -66,6 +71,20 @@ public record RunRequest(
 
   public int getSlotCount() {
     return profileShape.length;
+  }
+
+  /**
+   * Returns the load of an agent that has not joined: its fallback by local hour, or if that is
+   * empty its standard profile.
+   */
+  public int[] computeProfile(long dailyWattHours, int[] fallbackWatts) {
+    if (fallbackWatts.length == 0) {
+      return StandardProfile.computeWatts(profileShape, dailyWattHours);
+    }
+    ZonedDateTime start = Instant.ofEpochMilli(dayStartMillis).atZone(ZoneId.of(timeZone));
+    return IntStream.range(0, getSlotCount())
+        .map(slot -> fallbackWatts[start.plusSeconds((long) slot * slotSeconds).getHour()])
+        .toArray();
   }
 
   public RunRequest withProfileShape(int[] shape) {

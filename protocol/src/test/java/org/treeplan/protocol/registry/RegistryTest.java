@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -31,6 +32,22 @@ class RegistryTest {
   private static final Codec<Registry.Snapshot> CODEC = Codec.of(Registry.Snapshot.class);
 
   private final Registry registry = new Registry();
+
+  @Test
+  void aFallbackCurveIsValidatedAndNeverChanges() {
+    int[] curve = IntStream.range(0, 24).toArray();
+    applyCommands(createInvite("first", "a", false));
+    assertRefused(createRedeem("first", "key-1", 1, new int[23]), "23 values, expected 24");
+    assertRefused(
+        createRedeem("first", "key-1", 1, Arrays.copyOf(new int[] {Integer.MIN_VALUE}, 24)),
+        "magnitude");
+
+    applyCommands(createRedeem("first", "key-1", 1, curve), createInvite("restored", "a", true));
+    assertRefused(createRedeem("restored", "key-2", 1, new int[24]), "keeps its fallback curve");
+    applyCommands(createRedeem("restored", "key-2", 1));
+
+    assertThat(registry.findAgent("a").orElseThrow().fallbackWatts()).isEqualTo(curve);
+  }
 
   @Test
   void splitsRosterRangesAtRemovedAgents() {
@@ -177,9 +194,14 @@ class RegistryTest {
         List.of(new Invitation(tokenHash, agentId, 8000, EXPIRY_MILLIS, replacesDevice)));
   }
 
-  private static Redeem createRedeem(String tokenHash, String key, int publicKeyByte) {
+  private static Redeem createRedeem(
+      String tokenHash, String key, int publicKeyByte, int... fallbackWatts) {
     return new Redeem(
-        tokenHash, Optional.empty(), key, Arrays.copyOf(new byte[] {(byte) publicKeyByte}, 32));
+        tokenHash,
+        Optional.empty(),
+        key,
+        Arrays.copyOf(new byte[] {(byte) publicKeyByte}, 32),
+        fallbackWatts);
   }
 
   private static AddCredential createCredential(String token, Role role) {

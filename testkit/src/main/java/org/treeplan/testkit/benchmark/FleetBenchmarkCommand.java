@@ -2,12 +2,14 @@ package org.treeplan.testkit.benchmark;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -138,6 +140,13 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
             .toList();
     Map<String, Double> figures = run.computeConvergenceFigures();
     figures.put(RunMeasurement.GAP_FIGURE, run.computeGapPercent(uncounted));
+    figures.put(
+        "final_to_disk_ms",
+        (double)
+            Duration.between(
+                    Objects.requireNonNull(run.getResult().run().finalizedAt()).toInstant(),
+                    cluster.awaitStoredRounds(date))
+                .toMillis());
     figures.put("uncounted_homes", (double) uncounted.size());
     figures.put("iterations", (double) run.getResult().getFinalRound().iteration());
     figures.put("median_home_kb", bytes[bytes.length / 2] / 1e3);

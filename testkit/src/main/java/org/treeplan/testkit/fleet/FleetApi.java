@@ -4,6 +4,8 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +22,7 @@ import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.process.HostRuntime;
+import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -57,6 +60,9 @@ final class FleetApi implements HttpApi {
                 fleet.listRunningHomes().stream()
                     .mapToLong(home -> home.getTransport().getTransferredBytes())
                     .toArray()));
+    routes.get(
+        "/v1/stored-at/{date}",
+        context -> context.json(findStoredAtMillis(context.pathParam("date"))));
     routes.put(
         "/v1/faults/agents",
         context ->
@@ -140,6 +146,25 @@ final class FleetApi implements HttpApi {
                       .flatMap(answer -> answer.unresolvedAgentIds().stream())
                       .toList());
             });
+  }
+
+  /**
+   * Returns when the last running home wrote the final round of {@code date}, or fails if one has
+   * not.
+   */
+  private long findStoredAtMillis(String date) throws IOException {
+    long latestMillis = 0;
+    for (HostRuntime home : fleet.listRunningHomes()) {
+      if (home.getRounds().getRounds(date).rounds().stream().noneMatch(KnownRound::isFinal)) {
+        throw new RefusedException(
+            RefusedException.Reason.UNAVAILABLE,
+            home.getConfig().name() + " has not stored the final round of " + date);
+      }
+      latestMillis =
+          Math.max(
+              latestMillis, Files.getLastModifiedTime(home.getRounds().getFile(date)).toMillis());
+    }
+    return latestMillis;
   }
 
   private void replaceAgentFaults(AgentFaultInjector.Request request) {

@@ -2,8 +2,11 @@ package org.treeplan.testkit.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -144,5 +147,17 @@ public final class FleetCluster extends ClusterClient {
         .stream()
         .flatMapToLong(Arrays::stream)
         .toArray();
+  }
+
+  /**
+   * Waits until every running home has the final round of {@code date} on disk, and returns when
+   * the last one wrote it.
+   */
+  public Instant awaitStoredRounds(LocalDate date) {
+    return Instant.ofEpochMilli(
+        Collections.max(
+            callHosts(
+                (fleet, client) ->
+                    client.sendJson("GET", "/v1/stored-at/" + date, null, Long.class))));
   }
 }

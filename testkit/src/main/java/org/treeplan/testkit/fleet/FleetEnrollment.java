@@ -79,6 +79,8 @@ record FleetEnrollment(ApiClient operator, PlanFileOptions planFiles, Path direc
             Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1),
             agent.powerLimitWatts(),
             TreeSettings.DEFAULT_MIN_MOVERS,
+            true,
+            new int[0],
             Optional.empty())
         .joinCluster(operator.withToken(token.secret()), token.authority(), configDirectory);
   }

@@ -3,9 +3,11 @@ package org.treeplan.testkit.simulation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
@@ -26,6 +28,7 @@ import org.treeplan.protocol.registry.RegistryCommand;
  */
 public final class Population {
   private final long seed;
+  private final Set<Integer> privateSites = new HashSet<>();
   private final ClusterShape shape;
   private final List<IntFunction<AgentIdentity>> identityFactories = new ArrayList<>();
   private final Map<Integer, Integer> minMoversFloors = new HashMap<>();
@@ -46,7 +49,10 @@ public final class Population {
       random.nextBytes(secret);
 
       int number = agent;
-      identityFactories.add(floor -> new AgentIdentity(number, secret, floor, PlanSet.MAX_WATTS));
+      identityFactories.add(
+          floor ->
+              new AgentIdentity(
+                  number, secret, floor, PlanSet.MAX_WATTS, !privateSites.contains(number)));
       byte[] publicKey = getIdentity(agent).computePublicKey(cryptography);
       enrollments.add(
           new AgentTable.Row(
@@ -75,12 +81,18 @@ public final class Population {
   }
 
   AgentIdentity createIdentityWithWrongSecret(int agent) {
-    return new AgentIdentity(agent, new byte[AgentIdentity.SECRET_BYTES], 1, PlanSet.MAX_WATTS);
+    return new AgentIdentity(
+        agent, new byte[AgentIdentity.SECRET_BYTES], 1, PlanSet.MAX_WATTS, true);
   }
 
   /** Sets an agent's privacy floor, which applies from the next start of its host. */
   public void setMinMoversFloor(int agent, int floor) {
     minMoversFloors.put(agent, floor);
+  }
+
+  /** Makes {@code agent} withhold plans that are too large to hide, from its next start. */
+  public void declineExposure(int agent) {
+    privateSites.add(agent);
   }
 
   public AgentTable.Row getEnrollment(int agent) {

@@ -84,7 +84,20 @@ class EnrollmentIT {
     for (String host : List.of("home-a", "home-b", "home-c", "host-0", "host-1", "host-2", "old")) {
       submitPlans(host);
     }
+    Files.write(
+        root.resolve("fallback.csv"),
+        IntStream.range(0, 24).mapToObj(hour -> "%02d:00,%d.5".formatted(hour, hour)).toList());
+    joinHome(
+        "absent",
+        deployment.runAsOperator("enroll invite absent --daily-kwh 24"),
+        " --min-movers 2 --accept-exposure --fallback ~/fallback.csv");
+    deployment.startProcess("host", "absent");
     completeRun();
+    ApiClient absent = deployment.createHostClient("absent");
+    deployment.waitUntil(() -> absent.getJson("/health").isObject());
+    assertThat(absent.getJson("/v1/agents/absent/selection/" + date).get("values").toString())
+        .startsWith("[500,1500,2500,");
+    assertThat(deployment.readHost("absent").agents().get(0).acceptsExposure()).isTrue();
     String path = "/v1/agents/home/selection/" + date;
     ApiClient oldDevice = deployment.createHostClient("old");
     JsonNode expected = oldDevice.getJson(path);
@@ -102,9 +115,6 @@ class EnrollmentIT {
                 "host-0", neighbor.agents().get(0).apiToken(), "/v1/agents/1/selection/" + date))
         .isEqualTo(403);
 
-    // A revoked device can no longer store the backup that its replacement reads.
-    deployment.waitUntil(() -> Files.readString(root.resolve("old.log")).contains("Backed up"));
-
     // Only a host that the ledger still accepts can confirm that a run does not exist.
     String unknownRunPath = "/v1/runs/2020-01-01-1/selections";
     String oldToken = deployment.readHost("old").apiToken();
@@ -117,6 +127,12 @@ class EnrollmentIT {
     ApiClient newDevice = deployment.createHostClient("new");
     deployment.waitUntil(() -> newDevice.getJson("/health").isObject());
     assertThat(newDevice.getJson(path).get("values")).isEqualTo(expected.get("values"));
+    deployment.waitUntil(
+        () ->
+            newDevice
+                .getJson("/v1/agents/home/instruction/" + date)
+                .get("values")
+                .equals(expected.get("values")));
     assertThat(deployment.readHost("new").agents().get(0))
         .usingRecursiveComparison()
         .ignoringFields("apiToken")
@@ -243,7 +259,7 @@ class EnrollmentIT {
     RunClient runs = new RunClient(ApiClient.createForLedger(root.resolve("operator")));
     OpenRunBody body = new OpenRunBody();
     body.date = date;
-    body.startAt = Instant.now().plus(Duration.ofMinutes(1)).atOffset(ZoneOffset.UTC);
+    body.startAt = Instant.now().plus(Duration.ofSeconds(15)).atOffset(ZoneOffset.UTC);
     body.cutoff = body.startAt.plusHours(1);
     body.finalize = OpenRunBody.Finalization.CONVERGED;
     body.minMovers = 2;

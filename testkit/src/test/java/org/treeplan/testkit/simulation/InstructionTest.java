@@ -68,10 +68,7 @@ class InstructionTest {
   void homesWhosePlansAreNotCountedGetARecommendation() {
     run.simulation.getPopulation().setMinMoversFloor(0, 1000);
     run.openRun().runForSeconds(50);
-    int[][] watts = new int[2][run.request.getSlotCount()];
-    Arrays.fill(watts[0], 90_000);
-    Arrays.fill(watts[1], 89_000);
-    run.simulation.submitPlans(1, run.request.date(), new PlanSet(watts, new long[2], 0));
+    submitLargePlans(1);
     run.waitUntil(run.getTruth()::isFinal);
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
 
@@ -79,6 +76,21 @@ class InstructionTest {
         .allMatch(agent -> getInstruction(agent).source() == Source.RECOMMENDATION);
     assertThat(getInstruction(0).isJoined()).isFalse();
     assertThat(getInstruction(1).plan().watts()).containsOnly(89_000);
+  }
+
+  @Test
+  void aLargeSiteTakesPartOnlyIfItsOwnerAccepts() {
+    run.simulation.getPopulation().declineExposure(0);
+    run.simulation.getPopulation().declineExposure(2);
+    run.openRun();
+    submitLargePlans(0);
+    submitLargePlans(1);
+    run.waitUntil(run.getTruth()::isFinal);
+
+    assertThat(run.getTruth().getLatestRound().standardProfileCount()).isEqualTo(1);
+    assertThat(getInstruction(0).source()).isEqualTo(Source.RECOMMENDATION);
+    assertFollowsCountedPlan(1);
+    assertFollowsCountedPlan(2);
   }
 
   @Test
@@ -139,6 +151,13 @@ class InstructionTest {
     assertThat(run.simulation.getWallClockMillis())
         .isLessThan(run.getTruth().getSpec().getCloseAtMillis());
     assertFollowsCountedPlan(0);
+  }
+
+  private void submitLargePlans(int agent) {
+    int[][] watts = new int[2][run.request.getSlotCount()];
+    Arrays.fill(watts[0], 90_000);
+    Arrays.fill(watts[1], 89_000);
+    run.simulation.submitPlans(agent, run.request.date(), new PlanSet(watts, new long[2], 0));
   }
 
   private void assertFollowsCountedPlan(int agent) {
