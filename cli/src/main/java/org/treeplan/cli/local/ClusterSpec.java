@@ -60,7 +60,11 @@ public record ClusterSpec(
 
   /** Returns the same cluster without stand-in hosts, for homes that enroll themselves. */
   public ClusterSpec withoutHosts() {
+    return withProcessCounts(0, replicaCount);
+  }
+
+  public ClusterSpec withProcessCounts(int hosts, int replicas) {
     return new ClusterSpec(
-        plans, day, dayCount, 0, replicaCount, minMoversFloor, enablesFaultInjection, jvmOptions);
+        plans, day, dayCount, hosts, replicas, minMoversFloor, enablesFaultInjection, jvmOptions);
   }
 }

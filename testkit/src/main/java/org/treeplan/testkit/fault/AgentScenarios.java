@@ -20,6 +20,7 @@ record AgentScenarios(FaultCluster cluster, FaultRun run, Random random) {
   void injectStandardFaults() throws IOException, InterruptedException {
     StandardFaults faults = new StandardFaults(cluster.local(), listAgentIds(), random.nextLong());
     faults.injectInitialFaults();
+    run.allowAbsence(faults.getOfflineAgentIds());
     run.openRun(OpenRunBody.Finalization.CONVERGED, JOIN_SECONDS, 120);
     run.waitForRound(0);
     Polling.waitUntil(

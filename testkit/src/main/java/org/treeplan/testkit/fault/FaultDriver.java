@@ -3,7 +3,7 @@ package org.treeplan.testkit.fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -16,6 +16,7 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.history.Deployment;
+import org.treeplan.testkit.history.Exemptions;
 import org.treeplan.testkit.history.HistoryChecker;
 import org.treeplan.testkit.history.Recorder;
 import org.treeplan.testkit.history.Verdict;
@@ -33,6 +34,7 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
       throws IOException, InterruptedException, ExecutionException {
     Path historyFile = directory.resolve("history.jsonl");
     String failure = null;
+    List<FaultRun> runs = new ArrayList<>();
     try (ExitCleanup cleanup = new ExitCleanup()) {
       FaultCluster cluster =
           FaultCluster.start(directory, spec.withDayCount(scenarios.size()), cleanup);
@@ -44,7 +46,11 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
       recorder.startClients(LEDGER_QUERIES_PER_SECOND, HOST_QUERIES_PER_SECOND);
       for (int index = 0; index < scenarios.size() && failure == null; index++) {
         try {
-          runScenario(scenarios.get(index), cluster, spec.day().date().plusDays(index));
+          Scenario scenario = scenarios.get(index);
+          Random random =
+              new Random(new SplittableRandom(seed ^ scenario.name().hashCode()).nextLong());
+          runs.add(new FaultRun(cluster, spec.day().date().plusDays(index), random));
+          runScenario(scenario, cluster, runs.get(index), random);
         } catch (IOException | RuntimeException error) {
           System.out.println("FAIL: " + error);
           failure = scenarios.get(index) + ": " + error;
@@ -52,19 +58,23 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
       }
       recorder.finishRecording(Integer.MAX_VALUE, SWEEP_RETRY_TIMEOUT);
     }
-    Verdict verdict = HistoryChecker.checkFile(historyFile, Set.of());
+    Verdict verdict =
+        HistoryChecker.checkFile(
+            historyFile,
+            new Exemptions(
+                Set.of(),
+                (id, host) ->
+                    runs.stream().mapToInt(run -> run.countAbsentAgents(id, host)).sum()));
     if (failure != null) {
       verdict.addViolation(Verdict.Property.LIVENESS, failure);
     }
     return verdict;
   }
 
-  private void runScenario(Scenario scenario, FaultCluster cluster, LocalDate date)
+  private void runScenario(Scenario scenario, FaultCluster cluster, FaultRun run, Random random)
       throws IOException, InterruptedException {
     System.out.printf("%-24s", scenario);
     long startNanos = System.nanoTime();
-    Random random = new Random(new SplittableRandom(seed ^ scenario.name().hashCode()).nextLong());
-    FaultRun run = new FaultRun(cluster, date, random);
     scenario.injectFaults(cluster, run, random);
     cluster.processes().waitUntilHealthy(cluster.listProcesses());
     cluster.network().resetLinks(0);

@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -28,6 +31,7 @@ final class FaultRun {
   private final FaultCluster cluster;
   private final LocalDate date;
   private final Random random;
+  private final Set<String> absentAgentIds = new HashSet<>();
   private ProcessEntry observer;
   private String id = "";
 
@@ -71,6 +75,22 @@ final class FaultRun {
     if (fetchStatus().isFinal()) {
       throw new IllegalStateException("run " + id + " was final before the fault");
     }
+  }
+
+  /** Exempts {@code agentIds} from having to be counted at a plan in the final round. */
+  void allowAbsence(Collection<String> agentIds) {
+    absentAgentIds.addAll(agentIds);
+  }
+
+  int countAbsentAgents(String runId, String hostName) {
+    return runId.equals(id)
+        ? (int)
+            absentAgentIds.stream()
+                .filter(
+                    agentId ->
+                        cluster.local().getManifest().findHost(agentId).name().equals(hostName))
+                .count()
+        : 0;
   }
 
   RunView fetchStatus() throws IOException, InterruptedException {

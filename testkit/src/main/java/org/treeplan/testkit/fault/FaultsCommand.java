@@ -71,26 +71,22 @@ public final class FaultsCommand implements Callable<Integer> {
     PlanFileWriter.writeHomes(planDirectory, seed, IntStream.range(0, agentCount));
     PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     Workload workload = Workload.readFiles(plans);
-    FaultDriver driver =
-        new FaultDriver(
-            workload,
-            cluster.createSpec(
-                plans,
-                ClusterSpec.createNominalDay(),
-                new RunOptions().createTreeSettings(seed),
-                true),
-            seed);
-    scenarios.removeAll(excludedScenarios);
-    Collections.shuffle(scenarios, new Random(seed));
+    ClusterSpec spec =
+        cluster.createSpec(
+            plans, ClusterSpec.createNominalDay(), new RunOptions().createTreeSettings(seed), true);
+    List<List<Scenario>> groups = groupScenarios();
     int failureCount = 0;
-    for (int first = 0; first < scenarios.size(); first += SCENARIOS_PER_CLUSTER) {
-      Path directory = outputDirectory.resolve("cluster-" + first / SCENARIOS_PER_CLUSTER);
+    for (int index = 0; index < groups.size(); index++) {
+      Path directory = outputDirectory.resolve("cluster-" + index);
       System.out.println(directory);
+      ClusterSpec groupSpec =
+          groups.get(index).contains(Scenario.OVERLAPPING)
+              ? spec.withProcessCounts(
+                  OverlappingFaults.HOST_COUNT, OverlappingFaults.REPLICA_COUNT)
+              : spec;
       try {
         Verdict verdict =
-            driver.runScenarios(
-                scenarios.subList(first, Math.min(first + SCENARIOS_PER_CLUSTER, scenarios.size())),
-                directory);
+            new FaultDriver(workload, groupSpec, seed).runScenarios(groups.get(index), directory);
         System.out.println(verdict);
         failureCount += verdict.isPassed() ? 0 : 1;
       } catch (IOException | ExecutionException | RuntimeException error) {
@@ -101,5 +97,21 @@ public final class FaultsCommand implements Callable<Integer> {
     System.out.println(
         "seed " + seed + ": " + (failureCount == 0 ? "PASS" : failureCount + " clusters FAILED"));
     return failureCount == 0 ? 0 : 1;
+  }
+
+  /** Returns the scenarios of each cluster. {@link Scenario#OVERLAPPING} has its own. */
+  private List<List<Scenario>> groupScenarios() {
+    scenarios.removeAll(excludedScenarios);
+    boolean hasOverlapping = scenarios.removeIf(Scenario.OVERLAPPING::equals);
+    Collections.shuffle(scenarios, new Random(seed));
+    List<List<Scenario>> groups = new ArrayList<>();
+    for (int first = 0; first < scenarios.size(); first += SCENARIOS_PER_CLUSTER) {
+      groups.add(
+          scenarios.subList(first, Math.min(first + SCENARIOS_PER_CLUSTER, scenarios.size())));
+    }
+    if (hasOverlapping) {
+      groups.add(List.of(Scenario.OVERLAPPING));
+    }
+    return groups;
   }
 }

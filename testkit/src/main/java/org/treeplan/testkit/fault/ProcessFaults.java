@@ -4,10 +4,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.ProcessGroup;
@@ -16,7 +16,7 @@ import org.treeplan.cli.local.ProcessGroup;
 public final class ProcessFaults implements Closeable {
   private final LocalCluster cluster;
   private final ProcessGroup restartedProcesses = new ProcessGroup();
-  private final Map<String, ProcessHandle> handles = new HashMap<>();
+  private final Map<String, ProcessHandle> handles = new ConcurrentHashMap<>();
 
   public ProcessFaults(LocalCluster cluster) {
     this.cluster = cluster;

@@ -2,6 +2,7 @@ package org.treeplan.testkit.fault;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -61,8 +62,14 @@ record ProcessScenarios(FaultCluster cluster, FaultRun run, Random random) {
       cluster.network().installRaftProxies();
     }
     run.startOptimizing();
-    cluster.network().isolateProcess(findProcess(target), direction);
+    ProcessEntry process = findProcess(target);
+    int epoch = run.fetchStatus().tree().epoch();
+    cluster.network().isolateProcess(process, direction);
     run.waitForProgress();
+    if (target != Target.ROOT_CHILD) {
+      // This shows that the partition isolates: an epoch ends with its root or its coordinator.
+      run.waitForStatus("has a new epoch", status -> status.tree().epoch() > epoch);
+    }
     cluster.network().resetLinks(FaultRun.LINK_DELAY_MILLIS);
     run.waitForProgress();
   }
@@ -104,7 +111,10 @@ record ProcessScenarios(FaultCluster cluster, FaultRun run, Random random) {
   void isolateJoiningRoot() throws IOException, InterruptedException {
     cluster.network().resetLinks(FaultRun.LINK_DELAY_MILLIS);
     run.openRun(OpenRunBody.Finalization.CONVERGED, 60, 120);
-    cluster.network().isolateProcess(run.findRootHost(), NetworkFaults.Direction.INBOUND);
+    ProcessEntry host = run.findRootHost();
+    // The run may converge before this host is connected again.
+    run.allowAbsence(Objects.requireNonNull(host.agentIds()));
+    cluster.network().isolateProcess(host, NetworkFaults.Direction.INBOUND);
     int epoch = run.fetchStatus().tree().epoch();
     run.waitForStatus("has a new root", status -> status.tree().epoch() > epoch);
   }

@@ -35,7 +35,8 @@ enum Scenario {
   FULL_DISKS,
   WRONG_CLOCKS,
   STANDARD_FAULTS,
-  OUTAGE;
+  OUTAGE,
+  OVERLAPPING;
 
   /** Opens {@code run}, injects the faults and ends them. */
   void injectFaults(FaultCluster cluster, FaultRun run, Random random)
@@ -74,6 +75,7 @@ enum Scenario {
       case WRONG_CLOCKS -> processes.offsetClocks();
       case STANDARD_FAULTS -> agents.injectStandardFaults();
       case OUTAGE -> agents.injectOutage();
+      case OVERLAPPING -> new OverlappingFaults(cluster, run, random).injectFaults();
     }
   }
 }

@@ -104,12 +104,21 @@ public final class CheckCommand implements Callable<Integer> {
       description = "A run that had no ledger quorum at its cutoff, and so may become final later.")
   private Set<String> lateRunIds = new HashSet<>();
 
+  @Option(
+      names = "--allow-absent",
+      paramLabel = "N",
+      description =
+          "Agents per host that had no plans or no connection, and so may get no plan (default: 0).")
+  private int absentCount;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     if (recording != null) {
       recording.recordHistory(historyFile);
     }
-    Verdict verdict = HistoryChecker.checkFile(historyFile, lateRunIds);
+    Verdict verdict =
+        HistoryChecker.checkFile(
+            historyFile, new Exemptions(lateRunIds, (run, host) -> absentCount));
     System.out.println(verdict);
     return verdict.isPassed() ? 0 : 1;
   }

@@ -17,12 +17,11 @@ public final class HistoryChecker {
 
   private HistoryChecker() {}
 
-  /** {@code lateRunIds} had no ledger quorum at their cutoff, so they may become final after it. */
-  public static Verdict checkFile(Path historyFile, Set<String> lateRunIds) throws IOException {
-    return checkHistory(HistoryFile.readHistory(historyFile), lateRunIds);
+  public static Verdict checkFile(Path historyFile, Exemptions exemptions) throws IOException {
+    return checkHistory(HistoryFile.readHistory(historyFile), exemptions);
   }
 
-  static Verdict checkHistory(History history, Set<String> lateRunIds) {
+  static Verdict checkHistory(History history, Exemptions exemptions) {
     Verdict verdict = new Verdict();
     List<Operation> operations =
         history.operations().stream().sorted(Comparator.comparing(Operation::invokedAt)).toList();
@@ -42,8 +41,8 @@ public final class HistoryChecker {
               .filter(read -> read.call().kind() != Kind.UNAUTHORIZED)
               .filter(read -> read.call().kind() == Kind.RUNS || read.call().run().equals(run.id()))
               .toList();
-      new OrderChecker(run, verdict).checkReads(reads, lateRunIds.contains(run.id()));
-      new RoundChecker(run, history.hosts(), verdict).checkReads(reads);
+      new OrderChecker(run, verdict).checkReads(reads, exemptions.lateRunIds().contains(run.id()));
+      new RoundChecker(run, history.hosts(), exemptions, verdict).checkReads(reads);
       new ProfileChecker(run, history.hosts(), verdict).checkReads(reads);
     }
     return verdict;

@@ -22,13 +22,15 @@ import org.treeplan.testkit.history.Verdict.Property;
 final class RoundChecker {
   private final RunState run;
   private final List<String> hosts;
+  private final Exemptions exemptions;
   private final Verdict verdict;
   private final NavigableMap<Integer, RoundTotal> totals = new TreeMap<>();
   private final Map<Integer, Map<String, SelectionSum>> sumsByRound = new TreeMap<>();
 
-  RoundChecker(RunState run, List<String> hosts, Verdict verdict) {
+  RoundChecker(RunState run, List<String> hosts, Exemptions exemptions, Verdict verdict) {
     this.run = run;
     this.hosts = hosts;
+    this.exemptions = exemptions;
     this.verdict = verdict;
   }
 
@@ -48,6 +50,9 @@ final class RoundChecker {
       }
     }
     checkProfileCounts();
+    if (run.finalizedAt() != null && !totals.isEmpty()) {
+      checkParticipation(totals.lastKey());
+    }
   }
 
   private void addTotals(Operation read) {
@@ -148,6 +153,21 @@ final class RoundChecker {
                         "an agent of " + host + " reverted to its standard profile");
                   }
                 }));
+  }
+
+  private void checkParticipation(int finalRound) {
+    getSums(finalRound)
+        .forEach(
+            (host, sum) -> {
+              int absentCount = exemptions.absentCounts().applyAsInt(run.id(), host);
+              if (sum.standardProfileCount() > absentCount) {
+                addViolation(
+                    Property.PARTICIPATION,
+                    finalRound,
+                    "%s agents of %s have no plan, but only %s were absent"
+                        .formatted(sum.standardProfileCount(), host, absentCount));
+              }
+            });
   }
 
   private void checkCost(RoundTotal total) {

@@ -26,6 +26,8 @@ public final class Verdict {
     LINEARIZABILITY,
     /** A run is final by its cutoff, and gets no round after the cutoff or the final round. */
     FINALITY,
+    /** The final round counts every agent that had plans and a connection at one of its plans. */
+    PARTICIPATION,
     ACCESS_CONTROL,
     /** An authorized query gets status 200, 404 or 503, or no response. */
     VALID_STATUS,

@@ -66,7 +66,8 @@ class HistoryCheckerTest {
         history.appendLine(operation);
       }
     }
-    assertThat(HistoryChecker.checkFile(file, Set.of()).toString())
+    assertThat(
+            HistoryChecker.checkFile(file, new Exemptions(Set.of(), (run, host) -> 0)).toString())
         .contains("rounds summed over all agents: 2")
         .endsWith("verdict: PASS");
   }
@@ -210,6 +211,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAConnectedAgentWithoutAFinalPlan() {
+    assertThat(checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}))).isEmpty();
+    readRun(0, Instant.ofEpochSecond(nowSeconds));
+
+    assertViolation(Property.PARTICIPATION);
+    assertThat(checkHistory(new Exemptions(Set.of(), (run, host) -> 1))).isEmpty();
+  }
+
+  @Test
   void detectsARoundAfterTheFinalRound() {
     readLatestRound(FINAL_ROUND_1);
     readLatestRound(createRound(2, false, 2000, 3500, 1));
@@ -321,7 +331,11 @@ class HistoryCheckerTest {
   }
 
   private Set<Property> checkHistory(Set<String> lateRunIds) {
-    return HistoryChecker.checkHistory(new History(List.of("host"), operations), lateRunIds)
+    return checkHistory(new Exemptions(lateRunIds, (run, host) -> 0));
+  }
+
+  private Set<Property> checkHistory(Exemptions exemptions) {
+    return HistoryChecker.checkHistory(new History(List.of("host"), operations), exemptions)
         .getViolatedProperties();
   }
 
