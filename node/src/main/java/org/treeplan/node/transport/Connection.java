@@ -287,10 +287,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     context
         .log()
         .logWarning(
-            "Dropped a message of {} bytes from peer {}: the input buffer has {} bytes free; raise -Xmx",
+            "Dropped a message of {} bytes from peer {}: the input buffer is full; the peer is slow, or -Xmx is too low",
             length,
-            peer,
-            context.getInputBudget(kind).getFreeBytes());
+            peer);
   }
 
   /** Frames under an injected delay count as in flight, so the close must not overtake them. */

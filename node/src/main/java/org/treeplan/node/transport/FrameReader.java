@@ -2,6 +2,7 @@ package org.treeplan.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,7 @@ final class FrameReader {
     void onMessageSkipped(int length);
   }
 
-  /** Messages up to this length are buffered even when large ones have exhausted the budget. */
-  private static final int SMALL_MESSAGE_BYTES = 16 << 10;
-
-  private final Supplier<ByteBudget> budget;
+  private final Supplier<InputBudget> budget;
   private final Listener listener;
   private int header;
   private int headerByteCount;
@@ -33,7 +31,7 @@ final class FrameReader {
   private @Nullable ByteBuf partialBody;
 
   /** The result of {@code budget} must not change after the first message header. */
-  FrameReader(Supplier<ByteBudget> budget, Listener listener) {
+  FrameReader(Supplier<InputBudget> budget, Listener listener) {
     this.budget = budget;
     this.listener = listener;
   }
@@ -57,10 +55,17 @@ final class FrameReader {
 
   void releaseBuffer() {
     if (partialBody != null) {
-      budget.get().release(partialBody.maxCapacity());
+      budget.get().releaseFrame(this);
       partialBody.release();
       partialBody = null;
     }
+  }
+
+  /** Drops the buffered part of the current frame, and skips the rest when it arrives. */
+  void skipFrame() {
+    int length = Objects.requireNonNull(partialBody).maxCapacity();
+    releaseBuffer();
+    listener.onMessageSkipped(length);
   }
 
   private void startFrame(int length, ByteBuf input) {
@@ -76,9 +81,8 @@ final class FrameReader {
       return;
     }
     missingBodyBytes = length;
-    if (length <= Math.max(SMALL_MESSAGE_BYTES, budget.get().getFreeBytes())) {
+    if (budget.get().reserveFrame(this, length)) {
       partialBody = input.alloc().ioBuffer(length, length);
-      budget.get().reserve(length);
     } else {
       listener.onMessageSkipped(length);
     }

@@ -68,8 +68,8 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             new TransportMetrics(),
             new ThrottledLog(LOG),
             new PeerVersions(),
-            new ByteBudget(settings.bufferBytes()),
-            new ByteBudget(settings.bufferBytes()),
+            new InputBudget(settings.bufferBytes()),
+            new InputBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
             this::deliverMessage);
     connector = new Connector(context, credentials, this::getLink);

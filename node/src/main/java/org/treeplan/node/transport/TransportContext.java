@@ -12,12 +12,12 @@ record TransportContext(
     TransportMetrics metrics,
     ThrottledLog log,
     PeerVersions versions,
-    ByteBudget homeInputBudget,
-    ByteBudget operatorInputBudget,
+    InputBudget homeInputBudget,
+    InputBudget operatorInputBudget,
     ByteBudget outputBudget,
     Transport.Receiver<ByteBuffer> receiver) {
   /** Homes have their own budget, so that their incomplete frames cannot displace a replica's. */
-  ByteBudget getInputBudget(PeerKind kind) {
+  InputBudget getInputBudget(PeerKind kind) {
     return kind == PeerKind.HOME ? homeInputBudget : operatorInputBudget;
   }
 }

@@ -30,6 +30,7 @@ import org.treeplan.protocol.topology.RosterIndex;
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
 final class HostRequests {
   private static final int MAX_BACKUP_BYTES = 64 + Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
+  private static final int MAX_NAME_LENGTH = 256;
 
   private final Ledger ledger;
   private final LedgerState state;
@@ -44,10 +45,10 @@ final class HostRequests {
   }
 
   CompletableFuture<Reply> serveRequest(int host, Request request) {
-    if (countLookups(request) > Query.MAX_LOOKUP_COUNT) {
+    int maxCount = getMaxItemCount(host, request);
+    if (countItems(request) > maxCount) {
       return CompletableFuture.completedFuture(
-          new Reply.Refused(
-              INVALID, "the query exceeds the limit of " + Query.MAX_LOOKUP_COUNT + " numbers"));
+          new Reply.Refused(INVALID, "the request exceeds the limit of " + maxCount + " items"));
     }
     if (request instanceof Query.Linearizable query) {
       return ledger.read(unused -> answerQuery(host, query));
@@ -67,7 +68,32 @@ final class HostRequests {
         .thenComposeAsync(backupQueue::submitCommand, environment.scheduler());
   }
 
-  private static int countLookups(Request request) {
+  /** A pending request and its reply take memory in proportion to the host's own agents. */
+  private int getMaxItemCount(int host, Request request) {
+    if (request instanceof Query.GetTokens || request instanceof Query.GetJoin) {
+      return MAX_NAME_LENGTH;
+    }
+    long agentCount =
+        state.readRegistry(
+            registry ->
+                registry.findHost(host).isPresent()
+                    ? registry.streamAgentNumbers(host).count()
+                    : Integer.MAX_VALUE);
+    return (int)
+        (request instanceof Query ? Math.min(agentCount, Query.MAX_LOOKUP_COUNT) : agentCount);
+  }
+
+  /** Returns the length of the list or name in {@code request}. */
+  private static int countItems(Request request) {
+    if (request instanceof Query.GetTokens query) {
+      return query.selector().name().length();
+    }
+    if (request instanceof Query.GetJoin query) {
+      return query.date().length();
+    }
+    if (request instanceof Command.StoreBackups store) {
+      return store.backups().size();
+    }
     if (request instanceof Query.GetAgents query) {
       return query.agents().length;
     }

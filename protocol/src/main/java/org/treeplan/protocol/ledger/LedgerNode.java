@@ -31,6 +31,7 @@ public final class LedgerNode {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerNode.class);
   private static final int MAX_PENDING_REQUESTS = 100_000;
   private static final int MAX_PENDING_REQUESTS_PER_PEER = 256;
+  private static final int MAX_PENDING_REQUESTS_PER_HOME = 16;
 
   private final ReplicaEnvironment environment;
   private final LedgerState state;
@@ -65,7 +66,10 @@ public final class LedgerNode {
         .drops()
         .check(
             pendingRequestCount < MAX_PENDING_REQUESTS
-                && pendingCountsByPeer.getOrDefault(peer, 0) < MAX_PENDING_REQUESTS_PER_PEER,
+                && pendingCountsByPeer.getOrDefault(peer, 0)
+                    < (peer >= state.getFirstEnrolledHost()
+                        ? MAX_PENDING_REQUESTS_PER_HOME
+                        : MAX_PENDING_REQUESTS_PER_PEER),
             DropReason.OVERLOAD)) {
       return;
     }

@@ -263,9 +263,9 @@ class LedgerStateTest {
   }
 
   @Test
-  void refusesALookupAboveTheLimit() {
+  void refusesALookupOfMoreNumbersThanTheHostHasAgents() {
     HostRequests requests = createHostRequests();
-    int[] numbers = new int[Query.MAX_LOOKUP_COUNT + 1];
+    int[] numbers = new int[31];
     assertThat(
             Stream.of(
                     new Query.GetAgents(numbers),
@@ -273,8 +273,7 @@ class LedgerStateTest {
                     new Query.GetBackups(run, numbers))
                 .map(query -> requests.serveRequest(0, query).join()))
         .hasOnlyElementsOfType(Reply.Refused.class);
-    assertThat(
-            requests.serveRequest(0, new Query.GetAgents(new int[Query.MAX_LOOKUP_COUNT])).join())
+    assertThat(requests.serveRequest(0, new Query.GetAgents(new int[30])).join())
         .isInstanceOf(Reply.Agents.class);
   }
 
