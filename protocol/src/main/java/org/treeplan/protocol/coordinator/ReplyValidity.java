@@ -35,8 +35,10 @@ final class ReplyValidity {
         waitNanos);
   }
 
-  private static boolean haveEquivalentReplies(Poll first, Poll second) {
-    return (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
+  static boolean haveEquivalentReplies(Poll first, Poll second) {
+    // An epoch in between may be another coordinator's, with polls of any kind.
+    return second.grant().grant().epoch() - first.grant().grant().epoch() <= 1
+        && (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
         && (first.hasRounds() || haveSimilarCover(first.coverShare(), second.coverShare()));
   }
 
