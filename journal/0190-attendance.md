@@ -46,5 +46,6 @@ instead of downloading the list on every poll.
 ## A wrong guess
 
 The simulator test expected a crashed host to be offline within 2 s. It took 19 s, and only because a new leader polled
-everyone. An idle root does not poll settled members, and a simulated crash closes no connection. Real processes rely on
-the transport's keepalive timeout for that case.
+everyone. An idle root does not poll settled members, and a simulated crash closes no connection. Relying on the transport's
+keepalive timeout would take 3 minutes. Hosts probe their gateway every 1.5 s once a run has started, so the recorder
+counts a host as offline after 8 s without a message. This affects neither routing nor the search.

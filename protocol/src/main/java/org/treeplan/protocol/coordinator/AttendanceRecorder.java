@@ -6,10 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.RunAttendance;
@@ -18,6 +20,7 @@ import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Commits the differences between the coordinator's {@link Attendance} and the ledger's table, with
@@ -31,6 +34,13 @@ final class AttendanceRecorder {
 
   private final CoordinatedRun run;
   private final Supplier<TreeHealth> health;
+
+  /**
+   * When this recorder first saw joins in the ledger. From then on, hosts probe their gateway
+   * often.
+   */
+  private OptionalLong startedNanos = OptionalLong.empty();
+
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
   AttendanceRecorder(CoordinatedRun run, Supplier<TreeHealth> health) {
@@ -71,6 +81,9 @@ final class AttendanceRecorder {
             .listHostGroups(run.environment.wallClockMillis().getAsLong());
     RunAttendance committed = run.getState().getAttendance(run.spec.id());
     long nowNanos = run.scheduler.getNanoTime();
+    if (startedNanos.isEmpty() && committed.countAgents(AgentStatus.SELECTED) > 0) {
+      startedNanos = OptionalLong.of(nowNanos);
+    }
     Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
     for (int agent = 0; agent < run.rosterPolicy.roster().getSize(); agent++) {
       AgentCondition previous = stored.getCondition(agent);
@@ -102,11 +115,19 @@ final class AttendanceRecorder {
     return changes;
   }
 
+  /** An idle root polls no settled member, and a dead connection stays open for minutes. */
+  private boolean isHostSilent(int agent, long nowNanos) {
+    long sinceNanos = nowNanos - Timeouts.MAX_LATENCY_NANOS;
+    return startedNanos.orElse(nowNanos) - sinceNanos < 0
+        && !run.routes.isActiveSince(run.getHost(agent), sinceNanos);
+  }
+
   /** An agent that has not yet answered this coordinator keeps what the previous one recorded. */
   private AgentCondition observeCondition(int agent, RunAttendance committed, long nowNanos) {
     AgentCondition previous = committed.getCondition(agent);
     MemberStatus status = run.attendance.getStatus(agent);
-    if (status != MemberStatus.FAULTY && !run.attendance.isReachable(agent, nowNanos)) {
+    if (status != MemberStatus.FAULTY
+        && (!run.attendance.isReachable(agent, nowNanos) || isHostSilent(agent, nowNanos))) {
       boolean hasAnswered = status != MemberStatus.UNKNOWN || previous.isInContact();
       return hasAnswered ? AgentCondition.UNREACHABLE : previous;
     }

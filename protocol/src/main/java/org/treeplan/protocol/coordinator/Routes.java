@@ -19,6 +19,7 @@ final class Routes {
   private final Scheduler scheduler;
   private final Map<Integer, Report> reportsByGateway = new TreeMap<>();
   private int[] gatewaysByHost = {};
+  private long[] lastActiveNanos = {};
 
   Routes(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -33,7 +34,10 @@ final class Routes {
     changed.or(presence.activeHosts());
     if (changed.length() > gatewaysByHost.length) {
       gatewaysByHost = Arrays.copyOf(gatewaysByHost, 2 * changed.length());
+      lastActiveNanos = Arrays.copyOf(lastActiveNanos, gatewaysByHost.length);
     }
+    long nowNanos = scheduler.getNanoTime();
+    presence.activeHosts().stream().forEach(host -> lastActiveNanos[host] = nowNanos);
     changed.stream()
         .forEach(
             host ->
@@ -64,6 +68,13 @@ final class Routes {
   /** Returns the gateway of {@code host}, or {@link #NONE}. */
   int getGateway(int host) {
     return host < gatewaysByHost.length ? gatewaysByHost[host] : NONE;
+  }
+
+  /**
+   * Returns whether a gateway has reported a message from {@code host} since {@code sinceNanos}.
+   */
+  boolean isActiveSince(int host, long sinceNanos) {
+    return host < lastActiveNanos.length && lastActiveNanos[host] - sinceNanos >= 0;
   }
 
   /** Returns the gateways that serve any host, in ascending order. */

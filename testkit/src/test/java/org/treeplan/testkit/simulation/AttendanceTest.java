@@ -68,12 +68,9 @@ class AttendanceTest {
         .as("an idle run appends nothing")
         .isEqualTo(entryCount);
     simulation.getMachine(LAST_HOST).crashFor(100 * SECOND);
-    // The simulator has no keepalives, so the next leader's poll detects the crash. The leader
-    // after it must keep that record.
-    for (int change = 0; change < 2; change++) {
-      simulation.getLog().findLeader().orElseThrow().crashFor(5 * SECOND);
-      simulation.getEvents().runFor(25 * SECOND);
-    }
+    simulation.getEvents().runFor(15 * SECOND);
+    simulation.getLog().findLeader().orElseThrow().crashFor(5 * SECOND);
+    simulation.getEvents().runFor(35 * SECOND);
 
     for (SimulatedReplica replica : simulation.getReplicas()) {
       RunAttendance attendance =
