@@ -33,6 +33,17 @@ final class Certifier {
     return -(-regret >> REGRET_SHIFT);
   }
 
+  /**
+   * Returns the mean of the slots of {@code aggregate} under {@code weights}; 0 without weights.
+   */
+  static double computeWeightedWatts(int[] weights, long[] aggregate) {
+    double sum = 0;
+    for (int slot = 0; slot < weights.length; slot++) {
+      sum += (double) weights[slot] * aggregate[slot];
+    }
+    return sum / MAX_WEIGHT_SUM;
+  }
+
   /** Returns the members' summed regret, or 0 if the signal had no weights. */
   static double computeRegretWatts(IterationOutcome outcome) {
     return (double) outcome.statistics()[0] / (MAX_WEIGHT_SUM >> REGRET_SHIFT);

@@ -8,6 +8,16 @@ public final class ClassicChooser {
 
   private ClassicChooser() {}
 
+  static MemberChooser.UnboundChooser createUnbound(Objective objective) {
+    return plans ->
+        (signal, workingIndex, privateRandomSeed, statistics) -> {
+          long[] otherTotal = signal.total().clone();
+          plans.addTo(otherTotal, workingIndex, -1);
+          statistics[0] = 0;
+          return choosePlan(objective, plans, otherTotal);
+        };
+  }
+
   /** Returns the best plan to add to {@code otherTotal}; the lowest index wins a tie. */
   public static int choosePlan(Objective objective, PlanSet plans, long[] otherTotal) {
     ApproximateCost cost =

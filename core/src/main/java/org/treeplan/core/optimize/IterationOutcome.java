@@ -19,6 +19,13 @@ public record IterationOutcome(
     int moverCount,
     long[] statistics,
     int activeAgentCount) {
+  /**
+   * Returns about the share of approved proposals minus {@code targetShare}; 0 without proposals.
+   */
+  double computeApprovalExcess(double targetShare) {
+    return (approvedCount - targetShare * proposals.size()) / (proposals.size() + 1);
+  }
+
   double computeAttendance() {
     return (double) replyCount / Math.max(activeAgentCount, 1);
   }

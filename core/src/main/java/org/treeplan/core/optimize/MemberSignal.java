@@ -11,6 +11,7 @@ package org.treeplan.core.optimize;
  * @param localTermPrice per unit of {@link org.treeplan.core.cost.Weights#computeLocalTerms}
  * @param total in a classic run the working total plus the subtree's change; with an alpha the
  *     working total without its slots; otherwise empty
+ * @param choiceNoise see {@link Signal}; in the unit of the prices
  */
 public record MemberSignal(
     int[] prices,
@@ -19,4 +20,5 @@ public record MemberSignal(
     float localCostPrice,
     int[] boundWeights,
     float localTermPrice,
-    long[] total) {}
+    long[] total,
+    float choiceNoise) {}

@@ -7,10 +7,10 @@ import java.util.List;
 
 /**
  * Estimates how the total responds to prices from the covariance of recent proposals, and turns a
- * residual into a Newton step. It is not checkpointed: one iteration refills it.
+ * residual into a Newton step. It is not checkpointed: a few iterations refill it.
  */
 final class Preconditioner {
-  private static final int MAX_SAMPLE_COUNT = 160;
+  private static final int MAX_SAMPLE_COUNT = 240;
   private static final int MAX_SOLVER_STEPS = 20;
   private static final double SOLVER_TOLERANCE = 1e-4;
 
@@ -18,6 +18,10 @@ final class Preconditioner {
   private static final double MIN_WEIGHT_SHARE = 0.01;
 
   private final Deque<double[]> samples = new ArrayDeque<>();
+
+  double computeFillShare() {
+    return (double) samples.size() / MAX_SAMPLE_COUNT;
+  }
 
   void addProposals(List<long[]> proposals) {
     if (proposals.isEmpty()) {

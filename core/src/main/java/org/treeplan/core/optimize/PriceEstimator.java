@@ -1,6 +1,7 @@
 package org.treeplan.core.optimize;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.cost.CostFunction;
 
@@ -13,15 +14,14 @@ final class PriceEstimator {
   static final double LOG_PRICE_RANGE = 8;
 
   private static final double INITIAL_SMOOTHING_SHARE = 0.27;
-  private static final double MIN_SMOOTHING_PER_PROPOSAL_WATT = 5;
+  private static final double AVERAGE_RATE = 0.4;
 
   /**
    * A slot with a negligible price would exceed the peak for dozens of iterations before its price
-   * matters. If its residual is above this many deviations, its price grows by up to e^2 instead.
+   * matters. If its residual is above this many deviations, its price takes the violation step.
    */
   private static final double VIOLATION_DEVIATIONS = 2;
 
-  private static final double VIOLATION_LOG_PRICE_STEP = 2;
   private static final double NEGLIGIBLE_WEIGHT_SHARE = 0.01;
 
   /**
@@ -34,113 +34,116 @@ final class PriceEstimator {
       double smoothing,
       double spread) {}
 
+  /**
+   * The distance of a total from the one at which the estimated prices would be optimal.
+   *
+   * @param weights the surrogate's curvature per slot, with a sum of about 1
+   * @param deviation the weighted root mean square of {@code watts}
+   * @param proposalWatts the same for the mean proposal
+   */
+  record Residual(double[] watts, double[] weights, double deviation, double proposalWatts) {}
+
   private final boolean isPeak;
   private final CostFunction function;
   private final Preconditioner preconditioner = new Preconditioner();
   private State state;
 
-  PriceEstimator(CostFunction function, Gains gains, long[] total, Optional<State> saved) {
+  /** The moving average of the prices before the current estimate. */
+  private double[] averagePrices;
+
+  PriceEstimator(
+      CostFunction function, State initialState, Optional<Controller.Checkpoint> checkpoint) {
     this.function = function;
     isPeak = function.isPeak();
-    state = saved.orElseGet(() -> createInitialState(gains, Vectors.convertWatts(total)));
+    state = checkpoint.map(Controller.Checkpoint::prices).orElse(initialState);
+    averagePrices =
+        checkpoint
+            .map(Controller.Checkpoint::averagePrices)
+            .orElse(new double[initialState.forecast().length]);
+  }
+
+  /**
+   * Returns uniform prices.
+   *
+   * @param forecastShare the share of the total's deviation from its mean in the first forecast
+   * @param noise the forecast noise, relative to the root mean square of that deviation
+   */
+  static State createInitialState(
+      CostFunction function, long[] total, double forecastShare, double noise) {
+    double[] watts = Vectors.convertWatts(total);
+    double spread = computeSpread(watts);
+    double mean = Arrays.stream(watts).average().orElseThrow();
+    double[] multiplier = Vectors.createVector(watts.length, slot -> function.isPeak() ? 0 : mean);
+    double smoothing = INITIAL_SMOOTHING_SHARE * spread;
+    Residual residual = computeResidual(function, watts, multiplier, smoothing, List.of());
+    double[] forecast = multiplier.clone();
+    Vectors.addScaled(forecast, forecastShare, residual.watts());
+    return new State(multiplier, forecast, noise * residual.deviation(), smoothing, spread);
   }
 
   State getState() {
     return state;
   }
 
-  /** Starts at 0: a large site's move is approved only while the residual is as large as it. */
-  double computeAmplitudeGain(Gains gains) {
-    return StrictMath.pow(1 - computeRemainingShare(), gains.amplitudeRampExponent())
-        * gains.amplitudeGain()
-        / (isPeak ? state.smoothing() : state.spread());
+  double[] getAveragePrices() {
+    return averagePrices;
   }
 
-  float[] computeApprovalOffset(Gains gains) {
+  double getMaxSmoothing() {
+    return INITIAL_SMOOTHING_SHARE * state.spread();
+  }
+
+  float[] computeApprovalOffset(double approvalSmoothingShare) {
     double[] multiplier = state.multiplier();
-    double share = isPeak ? gains.approvalSmoothingShare() : 0;
+    double share = isPeak ? approvalSmoothingShare : 0;
     return Vectors.toFloats(
         Vectors.createVector(multiplier.length, slot -> share * multiplier[slot]));
   }
 
-  /**
-   * Moves the multiplier toward the total after approval, and anneals the smoothing. Both steps are
-   * proportional to the attendance.
-   *
-   * @param minSmoothing annealing pauses at or below this value
-   */
-  void update(Gains gains, IterationOutcome outcome, double extraDecayRate, double minSmoothing) {
-    double[] watts = Vectors.convertWatts(outcome.total());
+  int[] computeBoundWeights() {
+    return Certifier.createWeights(computeAveragePrices());
+  }
+
+  /** Returns the residual of the total after approval. */
+  Residual computeResidual(IterationOutcome outcome) {
+    return computeResidual(
+        function,
+        Vectors.convertWatts(outcome.total()),
+        state.multiplier(),
+        state.smoothing(),
+        outcome.proposals());
+  }
+
+  /** Moves the multiplier along the residual, in proportion to the attendance. */
+  void update(PriceGains gains, Residual residual, IterationOutcome outcome) {
+    averagePrices = computeAveragePrices();
     double[] multiplier = state.multiplier().clone();
-    double smoothing = state.smoothing();
     double attendance = outcome.computeAttendance();
-    double[] weights = computeWeights(watts, multiplier, smoothing);
-    double[] residual = computeResidual(watts, multiplier, weights);
-    double deviation = Vectors.computeNorm(residual, weights);
     preconditioner.addProposals(outcome.proposals());
-    double[] step = preconditioner.computeStep(residual, weights, gains.regularization());
-    Vectors.addScaled(multiplier, attendance * gains.residualRate(), residual);
-    Vectors.addScaled(multiplier, attendance * gains.stepRate(), step);
+    double[] step =
+        preconditioner.computeStep(residual.watts(), residual.weights(), gains.regularization());
+    double stepScale = gains.needsFullCovariance() ? preconditioner.computeFillShare() : 1;
+    Vectors.addScaled(multiplier, attendance * gains.residualRate(), residual.watts());
+    Vectors.addScaled(multiplier, attendance * stepScale * gains.stepRate(), step);
     if (isPeak) {
-      adjustPeakMultiplier(multiplier, residual, weights, deviation);
+      adjustPeakMultiplier(multiplier, residual, gains.violationStep());
     }
     double[] forecast = multiplier.clone();
-    Vectors.addScaled(forecast, gains.forecastGain(), step);
-    double proposalWatts =
-        outcome.proposals().stream()
-            .mapToDouble(delta -> Vectors.computeNorm(Vectors.convertWatts(delta), weights))
-            .average()
-            .orElse(0);
-    double noise = gains.noise() * Math.max(deviation, proposalWatts);
-    state = new State(multiplier, forecast, noise, smoothing, state.spread());
-
-    double floor = Math.max(minSmoothing, 1 + MIN_SMOOTHING_PER_PROPOSAL_WATT * proposalWatts);
-    double annealed =
-        smoothing * StrictMath.exp(-attendance * (computeDecayRate(gains) + extraDecayRate));
-    setSmoothing(Math.max(annealed, Math.min(smoothing, floor)));
+    Vectors.addScaled(forecast, stepScale * gains.forecastGain(), step);
+    double noise = gains.noise() * Math.max(residual.deviation(), residual.proposalWatts());
+    state = new State(multiplier, forecast, noise, state.smoothing(), state.spread());
   }
 
-  /** Returns the smoothing as a share of its initial value. */
-  double computeRemainingShare() {
-    return state.smoothing() / (INITIAL_SMOOTHING_SHARE * state.spread());
-  }
-
-  /** Returns the rate of a power law in the iteration count, as a function of the smoothing. */
-  private double computeDecayRate(Gains gains) {
-    return gains.decayRate()
-        * gains.annealingExponent()
-        * StrictMath.pow(computeRemainingShare(), 1 / gains.annealingExponent());
-  }
-
-  /** Raises the negligible prices of violated slots, and limits the range of the prices. */
-  private void adjustPeakMultiplier(
-      double[] multiplier, double[] residual, double[] weights, double deviation) {
-    double negligibleWeight = NEGLIGIBLE_WEIGHT_SHARE * Vectors.computeDot(weights, weights);
-    for (int slot = 0; slot < multiplier.length; slot++) {
-      if (residual[slot] > VIOLATION_DEVIATIONS * deviation) {
-        multiplier[slot] +=
-            VIOLATION_LOG_PRICE_STEP * state.smoothing() / (1 + weights[slot] / negligibleWeight);
-      }
-    }
-    double max = Vectors.findMax(multiplier);
-    Arrays.setAll(
-        multiplier, slot -> Math.max(multiplier[slot] - max, -LOG_PRICE_RANGE * state.smoothing()));
-  }
-
-  /**
-   * Raises the smoothing to {@code minSmoothing}, but not above that of a start at {@code total}.
-   */
-  void raiseSmoothing(long[] total, double minSmoothing) {
+  /** Raises the spread to that of {@code total}, if that is larger. */
+  void raiseSpread(long[] total) {
     double spread = Math.max(state.spread(), computeSpread(Vectors.convertWatts(total)));
     state =
         new State(
             state.multiplier(), state.forecast(), state.forecastNoise(), state.smoothing(), spread);
-    setSmoothing(
-        Math.max(state.smoothing(), Math.min(minSmoothing, INITIAL_SMOOTHING_SHARE * spread)));
   }
 
   /** Changes the smoothing and keeps the prices. */
-  private void setSmoothing(double smoothing) {
+  void setSmoothing(double smoothing) {
     State old = state;
     double ratio = isPeak ? smoothing / old.smoothing() : 1;
     int slotCount = old.multiplier().length;
@@ -153,41 +156,62 @@ final class PriceEstimator {
             old.spread());
   }
 
-  private State createInitialState(Gains gains, double[] watts) {
-    double spread = computeSpread(watts);
-    double smoothing = INITIAL_SMOOTHING_SHARE * spread;
-    double mean = Arrays.stream(watts).average().orElseThrow();
-    double[] multiplier = Vectors.createVector(watts.length, slot -> isPeak ? 0 : mean);
-    double[] weights = computeWeights(watts, multiplier, smoothing);
-    double[] residual = computeResidual(watts, multiplier, weights);
-    double[] forecast = multiplier.clone();
-    Vectors.addScaled(forecast, isPeak ? gains.initialForecastShare() : 1, residual);
-    Vectors.addScaled(multiplier, gains.initialMultiplierShare(), residual);
-    return new State(
-        multiplier,
-        forecast,
-        gains.noise() * Vectors.computeNorm(residual, weights),
-        smoothing,
-        spread);
+  /** Returns the moving average of the estimated prices, including the current estimate. */
+  private double[] computeAveragePrices() {
+    double[] prices = PriceStrategy.computePrices(function, state.multiplier(), state.smoothing());
+    double[] average =
+        Vectors.createVector(
+            prices.length,
+            slot ->
+                prices[slot] == 0
+                    ? 0
+                    : averagePrices[slot] + AVERAGE_RATE * (prices[slot] - averagePrices[slot]));
+    double sum = Arrays.stream(average).map(Math::abs).sum();
+    return sum == 0 ? average : Vectors.createVector(average.length, slot -> average[slot] / sum);
   }
 
-  /** Returns the surrogate's curvature per slot, scaled to a sum of 1. */
-  private double[] computeWeights(double[] watts, double[] multiplier, double smoothing) {
+  /** Raises the negligible prices of violated slots, and limits the range of the prices. */
+  private void adjustPeakMultiplier(double[] multiplier, Residual residual, double violationStep) {
+    double[] weights = residual.weights();
+    double negligibleWeight = NEGLIGIBLE_WEIGHT_SHARE * Vectors.computeDot(weights, weights);
+    for (int slot = 0; slot < multiplier.length; slot++) {
+      if (residual.watts()[slot] > VIOLATION_DEVIATIONS * residual.deviation()) {
+        multiplier[slot] +=
+            violationStep * state.smoothing() / (1 + weights[slot] / negligibleWeight);
+      }
+    }
+    double max = Vectors.findMax(multiplier);
+    Arrays.setAll(
+        multiplier, slot -> Math.max(multiplier[slot] - max, -LOG_PRICE_RANGE * state.smoothing()));
+  }
+
+  private static Residual computeResidual(
+      CostFunction function,
+      double[] watts,
+      double[] multiplier,
+      double smoothing,
+      List<long[]> proposals) {
     double[] weights = Vectors.createVector(watts.length, slot -> 1.0 / watts.length);
-    if (isPeak) {
+    double[] target = multiplier.clone();
+    if (function.isPeak()) {
       function.computeSurrogate(
           Vectors.createVector(watts.length, slot -> watts[slot] + multiplier[slot]),
           smoothing,
           weights);
+      // A slot that is below the level at a price of 0 has no error.
+      double[] prices = PriceStrategy.computePrices(function, multiplier, smoothing);
+      double level = Vectors.computeDot(weights, watts);
+      Arrays.setAll(
+          weights, slot -> prices[slot] == 0 && watts[slot] < level - 1 ? 0 : weights[slot]);
+      Arrays.fill(target, Vectors.computeDot(weights, watts) / Arrays.stream(weights).sum());
     }
-    return weights;
-  }
-
-  /** Returns the total minus the total at which the estimated prices would be optimal. */
-  private double[] computeResidual(double[] watts, double[] multiplier, double[] weights) {
-    double level = Vectors.computeDot(weights, watts);
-    return Vectors.createVector(
-        watts.length, slot -> watts[slot] - (isPeak ? level : multiplier[slot]));
+    double[] residual = Vectors.createVector(watts.length, slot -> watts[slot] - target[slot]);
+    double proposalWatts =
+        proposals.stream()
+            .mapToDouble(delta -> Vectors.computeNorm(Vectors.convertWatts(delta), weights))
+            .average()
+            .orElse(0);
+    return new Residual(residual, weights, Vectors.computeNorm(residual, weights), proposalWatts);
   }
 
   private static double computeSpread(double[] watts) {

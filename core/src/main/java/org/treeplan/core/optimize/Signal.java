@@ -17,6 +17,11 @@ import java.util.Optional;
  * @param localCostPrice surrogate units per millionth of local cost
  * @param boundWeights the prices of the certificate; empty if this iteration computes none
  * @param limitPenalty present if the objective has limits
+ * @param choiceNoise the range of a member's private noise on the score of a change, per watt of
+ *     the change's norm and relative to the mean magnitude of the prices. It makes identical
+ *     members propose different changes
+ * @param approvalSmoothingPerGain the increase of {@code approvalSmoothing} per watt that all
+ *     proposals together save at {@code boundWeights}, so that valuable large changes are approved
  */
 public record Signal(
     long[] total,
@@ -30,4 +35,11 @@ public record Signal(
     double amplitudeGain,
     double localCostPrice,
     int[] boundWeights,
-    Optional<LimitPenalty> limitPenalty) {}
+    Optional<LimitPenalty> limitPenalty,
+    double choiceNoise,
+    double approvalSmoothingPerGain) {
+  static Signal createUnpriced(long[] total) {
+    return new Signal(
+        total, new float[0], 0, new float[0], 0, 1, 0, 0, 0, 0, new int[0], Optional.empty(), 0, 0);
+  }
+}

@@ -38,11 +38,22 @@ final class SubsetSearch {
 
   SubsetSearch(CostFunction function, Weights weights, Signal signal, List<long[]> deltas) {
     this.function = function;
-    smoothing = signal.approvalSmoothing();
+    double offeredGain =
+        -deltas.stream()
+            .mapToDouble(
+                delta ->
+                    Certifier.computeWeightedWatts(signal.boundWeights(), delta)
+                        + signal.localCostPrice() * Aggregate.getLocalCost(delta))
+            .sum();
+    smoothing =
+        signal.approvalSmoothing() + signal.approvalSmoothingPerGain() * Math.max(offeredGain, 0);
+    // The offset stands for prices, so it is proportional to the smoothing.
+    double offsetScale = smoothing / signal.approvalSmoothing();
     int slotCount = signal.approvalOffset().length;
     point =
         Vectors.createVector(
-            slotCount, slot -> (double) signal.total()[slot] + signal.approvalOffset()[slot]);
+            slotCount,
+            slot -> (double) signal.total()[slot] + offsetScale * signal.approvalOffset()[slot]);
     trialPoint = new double[slotCount];
     prices = new double[slotCount];
     changes = deltas.stream().map(Vectors::convertWatts).toArray(double[][]::new);

@@ -15,7 +15,8 @@ class ApproverTest {
   private static final long[] TOTAL = {1000, 0, 0, 0, 0};
   private final Approver approver = new Approver(SETTINGS);
   private final Signal signal =
-      new Controller(SETTINGS, 2, 1, TOTAL, Optional.empty()).createSignal(TOTAL, TOTAL);
+      new Controller(SETTINGS, Effort.QUICK, 2, 1, TOTAL, Optional.empty())
+          .createSignal(TOTAL, TOTAL);
 
   @Test
   void rootApprovesOnlyAsManyDeltasAsLevelTheTotal() {

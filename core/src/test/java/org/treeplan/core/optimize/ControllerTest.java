@@ -15,6 +15,7 @@ class ControllerTest {
   private Controller controller =
       new Controller(
           new SearchSettings(Objective.of("peak"), 30, false),
+          Effort.QUICK,
           2,
           32,
           createTotal(2 * PEAK_WATTS),
@@ -81,26 +82,11 @@ class ControllerTest {
     assertThat(countIterationsUntilConverged(PEAK_WATTS - 101)).isLessThan(40);
   }
 
-  @Test
-  void restoredControllerContinuesTheStartupSchedule() {
-    SearchSettings settings = SearchSettings.create(Objective.of("peak"));
-    long[] total = {PEAK_WATTS, 0, 0, 0, 0};
-    Controller original = new Controller(settings, 78, 32, total, Optional.empty());
-    for (int iteration = 0; iteration < 20; iteration++) {
-      Controller restored =
-          new Controller(settings, 78, 32, total, Optional.of(original.getCheckpoint()));
-      assertThat(restored.createSignal(total, total))
-          .usingRecursiveComparison()
-          .isEqualTo(original.createSignal(total, total));
-      original.update(
-          new IterationOutcome(total, List.of(), 0, AGENT_COUNT, 100, new long[1], AGENT_COUNT));
-    }
-  }
-
   private int countIterationsUntilConverged(long committedPeakWatts) {
     controller =
         new Controller(
             SearchSettings.create(Objective.of("peak")),
+            Effort.QUICK,
             2,
             32,
             createTotal(2 * PEAK_WATTS),

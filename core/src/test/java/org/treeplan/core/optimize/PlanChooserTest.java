@@ -37,7 +37,7 @@ class PlanChooserTest {
     int choice =
         new PlanChooser(new PlanSet(watts, new long[planCount], 0), PEAK)
             .choosePlan(
-                new MemberSignal(prices, 0, 0, 0, weights, 0, new long[0]),
+                new MemberSignal(prices, 0, 0, 0, weights, 0, new long[0], 0),
                 working,
                 seed,
                 statistics);
@@ -54,15 +54,21 @@ class PlanChooserTest {
     int[] prices = {2, 1};
     assertThat(
             chooser.choosePlan(
-                new MemberSignal(prices, 0.1f, 0, 0, new int[0], 0, new long[0]), 0, 1, statistics))
+                new MemberSignal(prices, 0.1f, 0, 0, new int[0], 0, new long[0], 0),
+                0,
+                1,
+                statistics))
         .isOne();
     assertThat(
             chooser.choosePlan(
-                new MemberSignal(prices, 10, 0, 0, new int[0], 0, new long[0]), 0, 1, statistics))
+                new MemberSignal(prices, 10, 0, 0, new int[0], 0, new long[0], 0),
+                0,
+                1,
+                statistics))
         .isZero();
     assertThat(
             chooser.choosePlan(
-                new MemberSignal(prices, 0, 0, 1, new int[0], 0, new long[0]), 1, 1, statistics))
+                new MemberSignal(prices, 0, 0, 1, new int[0], 0, new long[0], 0), 1, 1, statistics))
         .isZero();
     assertThat(statistics).containsOnly(0);
   }
@@ -72,9 +78,19 @@ class PlanChooserTest {
     int[][] watts = {{0, 10}, {10, 0}, {0, 10}, {0, 10}};
     PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0), PEAK);
     MemberSignal signal =
-        new MemberSignal(new int[] {2, 1}, 0.1f, 0, 1, new int[0], 0, new long[0]);
+        new MemberSignal(new int[] {2, 1}, 0.1f, 0, 1, new int[0], 0, new long[0], 0);
     assertThat(chooser.choosePlan(signal, 1, 1, statistics)).isZero();
     assertThat(chooser.choosePlan(signal, 3, 1, statistics)).isEqualTo(3);
+  }
+
+  @Test
+  void choiceNoiseMovesIndifferentMembersOnlyByChangesBelowNoiseOverDamping() {
+    int[][] watts = {{1000, 0}, {990, 10}, {0, 1000}};
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[3], 0), PEAK);
+    MemberSignal signal =
+        new MemberSignal(new int[] {1, 1}, 0, 1, 0, new int[0], 0, new long[0], 100);
+    assertThat(IntStream.range(0, 100).map(seed -> chooser.choosePlan(signal, 0, seed, statistics)))
+        .containsOnly(0, 1);
   }
 
   private static long computeMinPrice(int[] prices, int[]... plans) {

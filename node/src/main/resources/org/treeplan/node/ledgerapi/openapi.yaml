@@ -580,7 +580,7 @@ components:
         min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum.}
         max_iterations: {type: integer, minimum: 1}
         seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
-        comfort_phase: {type: boolean, description: Lower the local costs after convergence.}
+        comfort_phase: {type: boolean, description: Prefer low local costs among near-optimal peaks.}
         subtree_feedback: {type: boolean, description: Members decide after their subtree.}
         holder_count: {type: integer, maximum: 8, description: "Mask holders per cohort, at least 3 with enrolled homes. 0 selects 3, or 2 on up to four stand-in hosts."}
         relays: {type: boolean, deprecated: true, description: "Has no effect, because every gateway is a relay."}

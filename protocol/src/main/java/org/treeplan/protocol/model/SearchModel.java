@@ -11,12 +11,15 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
@@ -30,8 +33,8 @@ import org.treeplan.protocol.topology.CohortTree;
 import org.treeplan.protocol.topology.Topology;
 
 /**
- * Runs the real controller, approver and plan choosers in one thread, with cohorts, pooling and
- * drops, but without a network, masks or a ledger. Deterministic for a given tree seed.
+ * Runs the real controller, approver and plan choosers in one thread, with cohorts, pooling, drops
+ * and late replies, but without a network, masks or a ledger. Deterministic for a given tree seed.
  */
 public final class SearchModel {
   /** A sum of deltas, and the agents that move in it. */
@@ -42,10 +45,8 @@ public final class SearchModel {
     }
   }
 
-  /** What a collector sends up: opened batches, and one that has too few movers to open. */
   private final List<PlanSet> plans;
-
-  private final List<PlanChooser> choosers;
+  private final List<ModelMember> members;
   private final SearchSettings search;
   private final TreeSettings settings;
   private final CohortTree tree;
@@ -61,6 +62,10 @@ public final class SearchModel {
   private int[] committedSelections;
   private List<long[]> offeredDeltas = List.of();
   private IntPredicate isAbsent = agent -> false;
+  private IntUnaryOperator replyDelays = agent -> 0;
+  private Effort effort = Effort.QUICK;
+  private Optional<Certificate> lastCertificate = Optional.empty();
+  private int iteration;
   private double dropRate;
   private int joinedCount;
   private int replyCount;
@@ -77,7 +82,10 @@ public final class SearchModel {
     this.plans = plans;
     this.search = search.withAgentCount(plans.size());
     this.settings = settings;
-    choosers = plans.stream().map(planSet -> new PlanChooser(planSet, this.search)).toList();
+    members =
+        plans.stream()
+            .map(planSet -> new ModelMember(new PlanChooser(planSet, this.search)))
+            .toList();
     tree = new CohortTree(Topology.computeCohortCount(plans.size(), settings), settings.fanout());
     approver = new Approver(this.search);
     random = new SplittableRandom(settings.seed());
@@ -86,7 +94,7 @@ public final class SearchModel {
     selections = plans.stream().mapToInt(PlanSet::getDefaultIndex).toArray();
     proposedSelections = selections.clone();
     total = new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
-    if (search.isClassic()) {
+    if (Controller.createJoinSignal(search, Aggregate.getSlotCount(total)).isPresent()) {
       Aggregate.add(total, joinSubtree(0));
       this.joinedCount = plans.size();
     } else {
@@ -104,6 +112,33 @@ public final class SearchModel {
 
   public void setAbsentAgents(IntPredicate isAbsent) {
     this.isAbsent = isAbsent;
+  }
+
+  /** Sets, for each agent, the iterations between a poll and the one in which its reply counts. */
+  public void setReplyDelays(IntUnaryOperator replyDelays) {
+    this.replyDelays = replyDelays;
+  }
+
+  /** Replaces the default, {@link Effort#QUICK}. */
+  public void setEffort(Effort effort) {
+    this.effort = effort;
+    restoreController();
+  }
+
+  /**
+   * Runs an iteration that discards the replies in transit and waits for every agent that is not
+   * absent. Returns its bound, which holds for slow agents too.
+   */
+  public Optional<Certificate> runCertification() {
+    IntUnaryOperator savedDelays = replyDelays;
+    double savedDropRate = dropRate;
+    members.forEach(ModelMember::discardPendingReply);
+    replyDelays = agent -> 0;
+    dropRate = 0;
+    runIteration();
+    replyDelays = savedDelays;
+    dropRate = savedDropRate;
+    return lastCertificate;
   }
 
   /** Adds the remaining agents to the working and committed totals, and resumes the search. */
@@ -154,7 +189,7 @@ public final class SearchModel {
       Aggregate.add(total, batch.delta());
       batch.movers().forEach(agent -> selections[agent] = proposedSelections[agent]);
     }
-    controller.update(
+    IterationOutcome outcome =
         new IterationOutcome(
             total.clone(),
             offeredDeltas,
@@ -162,7 +197,10 @@ public final class SearchModel {
             replyCount,
             moverCount,
             statistics.clone(),
-            joinedCount));
+            joinedCount);
+    lastCertificate = controller.computeCertificate(outcome);
+    controller.update(outcome);
+    iteration++;
     if (controller.needsReshuffle()) {
       Collections.shuffle(shuffledAgents, new Random(random.nextLong()));
     }
@@ -226,18 +264,26 @@ public final class SearchModel {
 
   private Batch pollMembers(int cohort, MemberSignal signal) {
     Batch batch = createBatch();
-    long[] memberStatistics = new long[statistics.length];
     for (int position = cohort; position < plans.size(); position += tree.getCohortCount()) {
       int agent = shuffledAgents.get(position);
       if (agent >= joinedCount || isAbsent.test(agent) || random.nextDouble() < dropRate) {
         continue;
       }
-      int choice =
-          choosers
+      Optional<ModelMember.Reply> reply =
+          members
               .get(agent)
-              .choosePlan(signal, selections[agent], random.nextLong(), memberStatistics);
+              .pollReply(
+                  signal,
+                  selections[agent],
+                  random.nextLong(),
+                  iteration,
+                  replyDelays.applyAsInt(agent));
+      if (reply.isEmpty()) {
+        continue;
+      }
+      int choice = reply.get().planIndex();
       replyCount++;
-      Aggregate.add(statistics, memberStatistics);
+      Aggregate.add(statistics, reply.get().statistics());
       if (choice != selections[agent]) {
         moverCount++;
         proposedSelections[agent] = choice;
@@ -277,6 +323,7 @@ public final class SearchModel {
   }
 
   private Controller createController(Optional<Controller.Checkpoint> checkpoint) {
-    return new Controller(search, tree.getCohortCount(), settings.minMovers(), total, checkpoint);
+    return new Controller(
+        search, effort, tree.getCohortCount(), settings.minMovers(), total, checkpoint);
   }
 }

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
@@ -196,6 +197,7 @@ final class Search {
     TreeSettings tree = spec.request().tree();
     return new Controller(
         spec.request().search(),
+        spec.request().finalizeWhenConverged() ? Effort.QUICK : Effort.THOROUGH,
         Topology.computeCohortCount(spec.roster().getAgentCount(), tree),
         tree.minMovers(),
         committed.total(),

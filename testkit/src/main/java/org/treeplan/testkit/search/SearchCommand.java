@@ -7,11 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -32,6 +34,8 @@ import picocli.CommandLine.Spec;
     description = "Measure the search without a cluster.",
     showDefaultValues = true)
 public final class SearchCommand implements Callable<Integer> {
+  private static final int MAX_REPLY_DELAY = 30;
+
   @Spec private @Nullable CommandSpec spec;
 
   @Parameters(arity = "1..*", paramLabel = "DIR", description = "Directories of plan files in kW.")
@@ -55,6 +59,17 @@ public final class SearchCommand implements Callable<Integer> {
       names = "--late-share",
       description = "Share of agents that join after convergence; the recovery is measured.")
   private double lateShare;
+
+  @Option(
+      names = "--slow-share",
+      description =
+          "Share of agents that always reply 1 to " + MAX_REPLY_DELAY + " iterations late.")
+  private double slowShare;
+
+  @Option(
+      names = "--effort",
+      description = "QUICK as in solve, or THOROUGH as in a run with a cutoff.")
+  private Effort effort = Effort.THOROUGH;
 
   @Option(names = "--no-comfort", description = "Skip the comfort phase.")
   private boolean skipsComfort;
@@ -100,7 +115,15 @@ public final class SearchCommand implements Callable<Integer> {
             1);
     SearchModel model =
         new SearchModel(plans, (int) (plans.size() * (1 - lateShare)), search, tree);
+    model.setEffort(effort);
     model.setDropRate(dropRate);
+    SplittableRandom random = new SplittableRandom(seed).split();
+    int[] delays =
+        IntStream.generate(
+                () -> random.nextDouble() < slowShare ? 1 + random.nextInt(MAX_REPLY_DELAY) : 0)
+            .limit(plans.size())
+            .toArray();
+    model.setReplyDelays(agent -> delays[agent]);
     if (lateShare > 0) {
       model.runUntilConverged();
       model.joinRemainingAgents();
@@ -119,9 +142,7 @@ public final class SearchCommand implements Callable<Integer> {
         missCount < totals.size() ? String.valueOf(missCount + 1) : "never",
         totals.size(),
         formatPercent((Aggregate.getPeakWatts(result) - bound) / Math.abs(bound)),
-        model
-            .getController()
-            .getCertificate()
+        (slowShare > 0 ? model.runCertification() : model.getController().getCertificate())
             .map(proof -> formatPercent((bound - proof.lowerBoundWatts()) / Math.abs(bound)))
             .orElse("none"),
         (double) Aggregate.getLocalCost(result) / Aggregate.LOCAL_COST_SCALE / plans.size(),

@@ -13,9 +13,12 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -81,6 +84,54 @@ class SearchModelTest {
     assertThat(model.getController().getCertificate()).isEmpty();
     model.runUntilConverged();
     assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
+  }
+
+  @Test
+  void countsLateRepliesAndCertifiesSlowHomes() {
+    SearchModel model = createModel(HOMES, HOMES.size(), PEAK);
+    model.setReplyDelays(agent -> agent % 4 == 0 ? 1 + agent / 4 % 30 : 0);
+    model.runUntilConverged();
+    assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
+
+    Certificate certificate = model.runCertification().orElseThrow();
+    assertThat(certificate.coveredAgentCount()).isEqualTo(HOMES.size());
+    assertThat((double) certificate.lowerBoundWatts()).isBetween(0.99 * BOUND, getPeak(model));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 50, 100})
+  void recoversFromAnOutageWithoutAResumption(int absentPercent) {
+    SearchModel model = createModel(HOMES, HOMES.size(), PEAK);
+    double targetWatts = BOUND + 0.01 * (getPeak(model) - BOUND);
+    model.setAbsentAgents(agent -> agent % 100 < absentPercent);
+    IntStream.range(0, 50).forEach(iteration -> model.runIteration());
+    assertThat(getPeak(model)).isGreaterThan(targetWatts);
+
+    model.setAbsentAgents(agent -> false);
+    IntStream.range(0, 20).forEach(iteration -> model.runIteration());
+    assertThat(getPeak(model)).isLessThan(targetWatts);
+  }
+
+  @Test
+  void thoroughSearchContinuesTheQuickOneAndResumesBriefly() {
+    SearchModel quick = createModel(HOMES, HOMES.size(), PEAK);
+    SearchModel thorough = createModel(HOMES, HOMES.size(), PEAK);
+    thorough.setEffort(Effort.THOROUGH);
+    assertThat(quick.runUntilConverged()).hasSizeLessThan(75);
+    assertThat(thorough.runUntilConverged()).hasSize(PEAK.maxIterations());
+    assertThat(getPeak(thorough)).isLessThanOrEqualTo(getPeak(quick));
+
+    quick.getController().resume();
+    assertThat(quick.runUntilConverged()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20, 45})
+  void stopsAtMaxIterationsWithACertificate(int maxIterations) {
+    SearchModel model =
+        createModel(HOMES, HOMES.size(), new SearchSettings(PEAK.objective(), maxIterations, true));
+    assertThat(model.runUntilConverged()).hasSize(maxIterations);
+    assertThat(model.getController().getCertificate()).isPresent();
   }
 
   @Test

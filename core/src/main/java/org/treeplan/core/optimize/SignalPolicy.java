@@ -1,0 +1,24 @@
+package org.treeplan.core.optimize;
+
+import java.util.Optional;
+
+/** Sets the signals of one run and decides when they can gain no more. Not thread-safe. */
+interface SignalPolicy {
+  Signal createSignal(long[] total);
+
+  /**
+   * Learns from the answer to {@code sent}, which the run's {@link Progress} has already recorded.
+   *
+   * @return whether the search is finished
+   */
+  boolean update(Signal sent, IterationOutcome outcome, Optional<Certificate> certificate);
+
+  Controller.Checkpoint getCheckpoint();
+
+  /** Restarts the {@link Progress} because agents have joined or returned. */
+  void resume();
+
+  default boolean needsReshuffle() {
+    return false;
+  }
+}

@@ -1,0 +1,40 @@
+package org.treeplan.protocol.model;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.MemberSignal;
+import org.treeplan.core.optimize.PlanChooser;
+
+/** A member of a {@link SearchModel}. It is not polled while its reply is in transit. */
+final class ModelMember {
+  /** A proposal, which counts in the first poll from {@code arrivalIteration} on. */
+  record Reply(int planIndex, long[] statistics, int arrivalIteration) {}
+
+  private final PlanChooser chooser;
+  private @Nullable Reply pendingReply;
+
+  ModelMember(PlanChooser chooser) {
+    this.chooser = chooser;
+  }
+
+  /** Returns the reply that arrives in {@code iteration}, which may answer an earlier signal. */
+  Optional<Reply> pollReply(
+      MemberSignal signal, int workingIndex, long randomSeed, int iteration, int delayIterations) {
+    Reply reply = pendingReply;
+    if (reply == null) {
+      long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
+      reply =
+          new Reply(
+              chooser.choosePlan(signal, workingIndex, randomSeed, statistics),
+              statistics,
+              iteration + delayIterations);
+    }
+    boolean hasArrived = reply.arrivalIteration() <= iteration;
+    pendingReply = hasArrived ? null : reply;
+    return hasArrived ? Optional.of(reply) : Optional.empty();
+  }
+
+  void discardPendingReply() {
+    pendingReply = null;
+  }
+}
