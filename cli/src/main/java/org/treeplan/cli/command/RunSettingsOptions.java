@@ -3,6 +3,7 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.node.series.Curve;
@@ -13,6 +14,15 @@ import picocli.CommandLine.Option;
 /** The picocli mixin for {@link RunOptions}. The ledger validates the values. */
 public final class RunSettingsOptions {
   @Mixin private CostOptions costOptions = new CostOptions();
+
+  @Option(
+      names = "--lookahead-hours",
+      paramLabel = "N",
+      description =
+          "Hours after the delivery day that count too, if homes submit plans for them (default: "
+              + Horizon.DEFAULT_LOOKAHEAD_HOURS
+              + ").")
+  private @Nullable Integer lookaheadHours;
 
   @Option(
       names = "--fanout",
@@ -55,6 +65,7 @@ public final class RunSettingsOptions {
       RunOptions options, @Nullable Double planUnitWatts, Function<Curve, double[]> alignCurve)
       throws IOException {
     costOptions.applyTo(options, planUnitWatts, alignCurve);
+    options.lookaheadHours = lookaheadHours;
     options.fanout = fanout;
     options.cohortSize = cohortSize;
     options.minMovers = minMovers;

@@ -78,6 +78,9 @@ final class StatusPrinter {
           String.format(
               Locale.ROOT, "%,d W (%,d W in round 0)", run.peakWatts(), run.baselinePeakWatts()));
     }
+    if (run.lookaheadPeakWatts() != null) {
+      printRow("Lookahead peak", String.format(Locale.ROOT, "%,d W", run.lookaheadPeakWatts()));
+    }
     if (!run.limitViolations().isEmpty()) {
       printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
     }

@@ -40,4 +40,9 @@ public interface CostFunction {
   default boolean isPeak() {
     return false;
   }
+
+  /** For a peak, returns by how much each slot may exceed the level that the others share. */
+  default double[] computeLevelOffsets(double[] watts, double smoothing) {
+    return new double[watts.length];
+  }
 }

@@ -13,8 +13,10 @@ import org.treeplan.core.validation.Arguments;
  *
  * @param curve the cost function's parameter per slot: a target in watts, prices in millionths, or
  *     empty
+ * @param lookaheadSlotCount how many of the last slots follow the delivery day
  */
-public record Objective(String name, long[] curve, Weights weights, Limits limits) {
+public record Objective(
+    String name, long[] curve, Weights weights, Limits limits, int lookaheadSlotCount) {
   /** Integer units per unit of price. */
   public static final long PRICE_SCALE = 1_000_000;
 
@@ -25,20 +27,27 @@ public record Objective(String name, long[] curve, Weights weights, Limits limit
     CostFunctions.createFunction(name, curve);
   }
 
+  public Objective(String name, long[] curve, Weights weights, Limits limits) {
+    this(name, curve, weights, limits, 0);
+  }
+
   public static Objective of(String name, long... curve) {
     return new Objective(name, curve, Weights.NONE, Limits.NONE);
   }
 
   public Objective withWeights(Weights newWeights) {
-    return new Objective(name, curve, newWeights, limits);
+    return new Objective(name, curve, newWeights, limits, lookaheadSlotCount);
   }
 
   public Objective withLimits(Limits newLimits) {
-    return new Objective(name, curve, weights, newLimits);
+    return new Objective(name, curve, weights, newLimits, lookaheadSlotCount);
   }
 
   public CostFunction getCostFunction() {
-    return CostFunctions.createFunction(name, curve);
+    CostFunction function = CostFunctions.createFunction(name, curve);
+    return function instanceof PeakCost && lookaheadSlotCount > 0
+        ? new LookaheadPeakCost(lookaheadSlotCount)
+        : function;
   }
 
   /** Returns whether this is the peak without weights or limits. */

@@ -187,10 +187,16 @@ final class PriceEstimator {
 
   private static Residual computeResidual(
       CostFunction function,
-      double[] watts,
+      double[] total,
       double[] multiplier,
       double smoothing,
       List<long[]> proposals) {
+    double[] watts = total.clone();
+    Vectors.addScaled(
+        watts,
+        -1,
+        function.computeLevelOffsets(
+            Vectors.createVector(total.length, slot -> total[slot] + multiplier[slot]), smoothing));
     double[] weights = Vectors.createVector(watts.length, slot -> 1.0 / watts.length);
     double[] target = multiplier.clone();
     if (function.isPeak()) {

@@ -1,13 +1,16 @@
 package org.treeplan.node.hostapi;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * The body of {@code GET /v1/runs/{id}/selections}.
@@ -30,20 +33,39 @@ public record HostSelections(
       if (selection.kind() == Selection.Kind.UNRESOLVED) {
         unresolvedIds.add(id);
       } else {
-        entries.add(AgentEntry.of(id, selection));
+        entries.add(AgentEntry.of(id, selection, round.request()));
       }
     }
     return new HostSelections(
         round.runId(), round.round(), round.isFinal(), entries, unresolvedIds);
   }
 
-  /** {@code planIndex} is null for an agent that is counted at its standard profile. */
+  /**
+   * {@code planIndex} is null for an agent that is counted at its standard profile. {@code watts}
+   * and {@code lookaheadWatts} are its parts of the round's total.
+   */
   public record AgentEntry(
-      String agentId, String countedAs, @Nullable Integer planIndex, int[] watts) {
-    static AgentEntry of(String agentId, Selection selection) {
+      String agentId,
+      String countedAs,
+      @Nullable Integer planIndex,
+      int[] watts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) int[] lookaheadWatts) {
+    public AgentEntry {
+      lookaheadWatts = Objects.requireNonNullElse(lookaheadWatts, new int[0]);
+    }
+
+    public AgentEntry(String agentId, String countedAs, @Nullable Integer planIndex, int[] watts) {
+      this(agentId, countedAs, planIndex, watts, new int[0]);
+    }
+
+    static AgentEntry of(String agentId, Selection selection, RunRequest request) {
+      int[] counted = selection.countedWatts();
+      int[] watts =
+          request.includesLookahead() ? Arrays.copyOf(counted, request.getDaySlotCount()) : counted;
+      int[] lookaheadWatts = Arrays.copyOfRange(counted, watts.length, counted.length);
       return selection.kind() == Selection.Kind.PLAN
-          ? new AgentEntry(agentId, "plan", selection.planIndex(), selection.watts())
-          : new AgentEntry(agentId, "standard_profile", null, selection.watts());
+          ? new AgentEntry(agentId, "plan", selection.planIndex(), watts, lookaheadWatts)
+          : new AgentEntry(agentId, "standard_profile", null, watts, lookaheadWatts);
     }
   }
 }

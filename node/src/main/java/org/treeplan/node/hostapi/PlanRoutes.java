@@ -245,7 +245,7 @@ final class PlanRoutes {
       Context context, byte[] body, DeliveryDay day, int maxWatts) {
     checkValueCount(body);
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
-      return new JsonPlans(day, maxWatts).parseSubmission(body);
+      return new JsonPlans(host.getHorizon(day), maxWatts).parseSubmission(body);
     }
     for (String name : context.queryParamMap().keySet()) {
       if (!CSV_PARAMETERS.contains(name)) {
@@ -262,6 +262,6 @@ final class PlanRoutes {
             Optional.ofNullable(context.queryParam("unit")),
             Optional.ofNullable(context.queryParam("time_zone")),
             Optional.ofNullable(context.queryParam("decimal")));
-    return new CsvPlans(day, maxWatts, options).parseSubmission(body);
+    return new CsvPlans(host.getHorizon(day), maxWatts, options).parseSubmission(body);
   }
 }

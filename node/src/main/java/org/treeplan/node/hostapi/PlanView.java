@@ -40,7 +40,7 @@ record PlanView(
                         (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
                         index == plans.getDefaultIndex(),
                         OffsetDateTime.ofInstant(day.getStart(), day.timeZone()),
-                        Duration.ofSeconds((long) day.slotSeconds() * day.getSlotCount()),
+                        Duration.ofSeconds((long) day.slotSeconds() * plans.getSlotCount()),
                         "W",
                         plans.getWatts(index),
                         submission.getAnnotation(index).payload().orElse(null)))

@@ -113,7 +113,7 @@ final class SelectionRoutes {
         round.runId(),
         round.round(),
         round.isFinal(),
-        AgentEntry.of(agent.id(), selection).countedAs(),
+        AgentEntry.of(agent.id(), selection, request).countedAs(),
         SelectedPlan.describe(selection, store, request));
   }
 }

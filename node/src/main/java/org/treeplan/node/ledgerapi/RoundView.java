@@ -9,6 +9,7 @@ import org.treeplan.core.cost.Limits;
  * A committed round, as JSON.
  *
  * @param globalCost the unweighted value of the cost function, with power in the run's cost unit
+ * @param lookaheadWatts the total in the slots after the delivery day; empty if the run has none
  * @param lowerBoundAgentCount the agents that the bound lets choose any plan; all others are fixed
  * @param meanLocalCost the mean over the agents that are counted at a plan
  * @param movedCount the agents that are counted at a plan other than their default plan
@@ -21,6 +22,7 @@ public record RoundView(
     @JsonProperty("final") boolean isFinal,
     long elapsedMs,
     long[] totalWatts,
+    long[] lookaheadWatts,
     long peakWatts,
     List<String> cost,
     double globalCost,

@@ -34,6 +34,8 @@ public class RunOptions extends DailyInputs {
   /** For plans without a calendar: the number of equal slots into which the day is divided. */
   public @Nullable Integer slotCount;
 
+  public @Nullable Integer lookaheadHours;
+
   public TreeSettings createTreeSettings(long defaultSeed) {
     TreeSettings shape =
         Boolean.TRUE.equals(classic)

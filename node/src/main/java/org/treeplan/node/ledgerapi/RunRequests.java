@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -52,18 +53,28 @@ final class RunRequests {
 
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
   static Optional<RunRequest> reviseRequest(RunRequest request, DailyInputs change, Instant now) {
-    Objective previous = request.search().objective();
+    Objective previous = request.withLookaheadIncluded(true).search().objective();
     DailyInputs inputs = DailyInputs.of(previous);
     inputs.applyOverrides(change);
     Objective objective = inputs.createObjective(previous.weights());
-    if (Json.format(DailyInputs.of(objective)).equals(Json.format(DailyInputs.of(previous)))) {
-      return Optional.empty();
-    }
+
     Instant joinDeadline = computeJoinDeadline(now, Instant.ofEpochMilli(request.cutoffMillis()));
-    return Optional.of(
-        request.withSearch(
-            request.search().withObjective(objective),
-            Math.max(request.startAtMillis(), joinDeadline.toEpochMilli())));
+    RunRequest delayed =
+        request
+            .withLookaheadIncluded(false)
+            .withSearch(
+                request.search().withObjective(objective),
+                Math.max(request.startAtMillis(), joinDeadline.toEpochMilli()));
+    RunRequest revised =
+        request
+            .lookahead()
+            .map(lookahead -> delayed.withLookahead(lookahead.slotCount(), objective))
+            .orElse(delayed);
+    DailyInputs revisedInputs =
+        DailyInputs.of(revised.withLookaheadIncluded(true).search().objective());
+    return Json.format(revisedInputs).equals(Json.format(DailyInputs.of(previous)))
+        ? Optional.empty()
+        : Optional.of(revised);
   }
 
   /** Returns the run that the request with {@code nonce} has opened. */
@@ -111,19 +122,34 @@ final class RunRequests {
     int slotCount = Objects.requireNonNullElse(body.slotCount, day.getSlotCount());
     boolean followsCalendar = slotCount == day.getSlotCount();
     SearchSettings search = body.createSearchSettings();
-    search.objective().validate(slotCount);
-    return new RunRequest(
-        nonce,
-        body.date.toString(),
-        cluster.timeZone().getId(),
-        day.getStart().toEpochMilli(),
-        followsCalendar ? day.slotSeconds() : SECONDS_PER_DAY / slotCount,
-        followsCalendar ? StandardProfile.createShape(day) : StandardProfile.createShape(slotCount),
-        selectStartAt(body, now, cutoff).toEpochMilli(),
-        cutoff.toEpochMilli(),
-        body.finalize == OpenRunBody.Finalization.CONVERGED,
-        body.createTreeSettings(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
-        search);
+    if (!followsCalendar) {
+      search.objective().validate(slotCount);
+      if (Objects.requireNonNullElse(body.lookaheadHours, 0) != 0) {
+        throw new IllegalArgumentException(
+            "lookahead_hours requires the calendar's slots, but slot_count is " + slotCount);
+      }
+    }
+    Horizon horizon =
+        Horizon.ofHours(
+            day, Objects.requireNonNullElse(body.lookaheadHours, Horizon.DEFAULT_LOOKAHEAD_HOURS));
+    RunRequest request =
+        new RunRequest(
+            nonce,
+            body.date.toString(),
+            cluster.timeZone().getId(),
+            day.getStart().toEpochMilli(),
+            followsCalendar ? day.slotSeconds() : SECONDS_PER_DAY / slotCount,
+            followsCalendar
+                ? StandardProfile.createShape(day)
+                : StandardProfile.createShape(slotCount),
+            selectStartAt(body, now, cutoff).toEpochMilli(),
+            cutoff.toEpochMilli(),
+            body.finalize == OpenRunBody.Finalization.CONVERGED,
+            body.createTreeSettings(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
+            search);
+    return followsCalendar
+        ? request.withLookahead(horizon.lookaheadSlotCount(), search.objective())
+        : request;
   }
 
   private static Instant selectStartAt(OpenRunBody body, Instant now, Instant cutoff) {

@@ -17,7 +17,8 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param state {@code joining}, {@code optimizing}, {@code final} or {@code abandoned}
  * @param waitingCount late joiners that are recorded but not yet counted at their own plans
  * @param baselinePeakWatts the peak of round 0
- * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound)
+ * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
+ *     the whole horizon
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
  * @param replacedBy the later, final run that stands for this date
  * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention
@@ -42,6 +43,7 @@ public record RunView(
     @Nullable Integer latestRound,
     @Nullable Long baselinePeakWatts,
     @Nullable Long peakWatts,
+    @Nullable Long lookaheadPeakWatts,
     @Nullable Long lowerBoundWatts,
     @Nullable Double certifiedGap,
     List<Limits.Violation> limitViolations,

@@ -34,6 +34,7 @@ final class RunViews {
 
   static RoundView createRoundView(RunStatus run, Round round) {
     long[] total = round.total();
+
     int planCount = round.agentCount() - round.standardProfileCount();
     return new RoundView(
         round.runId(),
@@ -41,8 +42,9 @@ final class RunViews {
         round.iteration(),
         round.isFinal(),
         round.elapsedMillis(),
-        Aggregate.getWatts(total),
-        Aggregate.getPeakWatts(total),
+        Arrays.copyOf(total, run.request().getDaySlotCount()),
+        getLookaheadWatts(run.request(), round),
+        run.request().computeDayPeakWatts(total),
         run.request().search().objective().computeCost(total).terms().stream()
             .map(BigInteger::toString)
             .toList(),
@@ -62,10 +64,10 @@ final class RunViews {
     RunRequest request = run.request();
     ZoneId zone = ZoneId.of(request.timeZone());
     Optional<Round> latest = run.latestRound();
-    Long baselinePeak =
-        getPeakWatts(
-            state.getRounds(run.id()).stream().filter(round -> round.number() == 0).findFirst());
-    Long peak = getPeakWatts(latest);
+    Optional<Round> baseline =
+        state.getRounds(run.id()).stream().filter(round -> round.number() == 0).findFirst();
+    Long baselinePeak = baseline.map(Round::total).map(request::computeDayPeakWatts).orElse(null);
+    Long peak = latest.map(Round::total).map(request::computeDayPeakWatts).orElse(null);
     Long bound = latest.flatMap(Round::certificate).map(Certificate::lowerBoundWatts).orElse(null);
     Limits limits = request.search().objective().limits();
     List<Limits.Violation> violations =
@@ -79,7 +81,7 @@ final class RunViews {
         zone,
         toDateTime(request.dayStartMillis(), zone),
         request.slotSeconds(),
-        request.getSlotCount(),
+        request.getDaySlotCount(),
         toDateTime(request.startAtMillis(), zone),
         toDateTime(request.cutoffMillis(), zone),
         request.finalizeWhenConverged()
@@ -94,8 +96,13 @@ final class RunViews {
         latest.map(Round::number).orElse(null),
         baselinePeak,
         peak,
+        latest
+            .flatMap(
+                round ->
+                    Arrays.stream(getLookaheadWatts(request, round)).boxed().max(Long::compare))
+            .orElse(null),
         bound,
-        computeGap(baselinePeak, peak, bound),
+        computeGap(computeCost(request, baseline), computeCost(request, latest), bound),
         violations,
         request.tree(),
         state.readRegistry(registry -> createTreeView(run, attendance, registry)),
@@ -154,8 +161,22 @@ final class RunViews {
     return peak <= bound ? 0 : (double) (peak - bound) / (Math.max(baselinePeak, peak) - bound);
   }
 
-  private static @Nullable Long getPeakWatts(Optional<Round> round) {
-    return round.map(Round::total).map(Aggregate::getPeakWatts).orElse(null);
+  private static long[] getLookaheadWatts(RunRequest request, Round round) {
+    return Arrays.copyOfRange(round.total(), request.getDaySlotCount(), request.getSlotCount());
+  }
+
+  /** Returns the global cost. It is in watts in every run that has a bound. */
+  private static @Nullable Long computeCost(RunRequest request, Optional<Round> round) {
+    return round
+        .map(
+            present ->
+                request
+                    .search()
+                    .objective()
+                    .getCostFunction()
+                    .computeExact(Aggregate.getWatts(present.total()))
+                    .longValue())
+        .orElse(null);
   }
 
   private static OffsetDateTime toDateTime(long epochMillis, ZoneId zone) {

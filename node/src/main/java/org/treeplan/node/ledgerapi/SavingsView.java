@@ -8,7 +8,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunStatus;
@@ -93,14 +92,14 @@ public record SavingsView(
     long[] before = state.getRounds(baselineRun).get(0).total();
     long[] after = run.latestRound().orElseThrow().total();
     double reductionWatts =
-        IntStream.range(0, Aggregate.getSlotCount(after))
+        IntStream.range(0, run.request().getDaySlotCount())
             .mapToDouble(slot -> (double) Math.max(0, before[slot] - after[slot]))
             .sum();
     return new Day(
         LocalDate.parse(run.request().date()),
         run.id(),
-        Aggregate.getPeakWatts(before),
-        Aggregate.getPeakWatts(after),
+        run.request().computeDayPeakWatts(before),
+        run.request().computeDayPeakWatts(after),
         Math.round(reductionWatts * run.request().slotSeconds() / 3600),
         baselineRun);
   }

@@ -5,15 +5,23 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.InputErrors;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
- * One parsed plan, aligned to the delivery day.
+ * One parsed plan.
  *
+ * @param watts the result of {@link PlanSeries#alignWatts}
  * @param localCost in millionths
  */
-record Candidate(int[] watts, long localCost, boolean isDefault, Submission.Annotation annotation) {
+record Candidate(
+    PlanSeries series,
+    int[] watts,
+    long localCost,
+    boolean isDefault,
+    Submission.Annotation annotation) {
   static final int MAX_ID_LENGTH = 128;
 
   /** Keeps a selection below the 16,384 bytes of attributes that Home Assistant records. */
@@ -32,8 +40,17 @@ record Candidate(int[] watts, long localCost, boolean isDefault, Submission.Anno
     }
   }
 
-  /** Combines {@code candidates}. The default plan is the marked one, or else the first. */
-  static Submission createSubmission(List<Candidate> candidates, Optional<Double> beta) {
+  Candidate(
+      PlanSeries series, long localCost, boolean isDefault, Submission.Annotation annotation) {
+    this(series, series.alignWatts(), localCost, isDefault, annotation);
+  }
+
+  /**
+   * Combines {@code candidates}, and extends them to the longest. The default plan is the marked
+   * one, or else the first.
+   */
+  static Submission createSubmission(
+      Horizon horizon, List<Candidate> candidates, Optional<Double> beta) {
     PlanValues.checkPlanCount(candidates.size());
     int[] defaults =
         IntStream.range(0, candidates.size())
@@ -43,11 +60,30 @@ record Candidate(int[] watts, long localCost, boolean isDefault, Submission.Anno
       throw InputErrors.createError(
           "plans " + Arrays.toString(defaults) + " are marked as default, expected at most one");
     }
+    int defaultIndex = defaults.length == 0 ? 0 : defaults[0];
+    var check = new OutsideEnergyCheck(horizon, candidates.get(defaultIndex));
+    for (int index = 0; index < candidates.size(); index++) {
+      Candidate candidate = candidates.get(index);
+      try {
+        if (index != defaultIndex) {
+          check.checkCandidate(candidate.series());
+        }
+      } catch (RefusedException e) {
+        throw InputErrors.addLocation(
+            describePlan(index, candidate.annotation().id().orElse("")), e);
+      }
+    }
+    int slotCount =
+        candidates.stream().mapToInt(candidate -> candidate.watts().length).max().orElseThrow();
+    int[] daySlots =
+        new Horizon(horizon.day(), slotCount - horizon.day().getSlotCount()).mapToDaySlots();
     return new Submission(
         new PlanSet(
-            candidates.stream().map(Candidate::watts).toArray(int[][]::new),
+            candidates.stream()
+                .map(candidate -> Horizon.fitValues(candidate.watts(), daySlots))
+                .toArray(int[][]::new),
             candidates.stream().mapToLong(Candidate::localCost).toArray(),
-            defaults.length == 0 ? 0 : defaults[0],
+            defaultIndex,
             beta),
         candidates.stream().map(Candidate::annotation).toList());
   }

@@ -5,8 +5,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.DoubleStream;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
@@ -37,13 +37,15 @@ public final class CsvPlans {
   public record Options(
       Optional<String> unit, Optional<String> timeZone, Optional<String> decimal) {}
 
+  private final Horizon horizon;
   private final DeliveryDay day;
   private final long maxWatts;
   private final Options options;
 
   /** {@code maxWatts} is the largest magnitude that a value may have. */
-  public CsvPlans(DeliveryDay day, long maxWatts, Options options) {
-    this.day = day;
+  public CsvPlans(Horizon horizon, long maxWatts, Options options) {
+    this.horizon = horizon;
+    day = horizon.day();
     this.maxWatts = maxWatts;
     this.options = options;
   }
@@ -76,7 +78,7 @@ public final class CsvPlans {
         addSpreadsheetPlans(table, candidates);
       }
     }
-    return Candidate.createSubmission(candidates, Optional.empty());
+    return Candidate.createSubmission(horizon, candidates, Optional.empty());
   }
 
   private Candidate parseEmhassTable(SeriesTable table) {
@@ -86,7 +88,7 @@ public final class CsvPlans {
     }
     EmhassPlan plan = EmhassPlan.fromTable(table, day);
     return new Candidate(
-        plan.alignColumn(EmhassPlan.GRID_COLUMN, day, maxWatts),
+        plan.readColumn(EmhassPlan.GRID_COLUMN, day, maxWatts),
         0,
         false,
         new Submission.Annotation(Optional.empty(), Optional.of(plan.createPayload(day))));
@@ -118,11 +120,12 @@ public final class CsvPlans {
                     InputErrors.createError(
                         "unit is missing; add (kW) for mean power or (kWh) for energy per step to the"
                             + " header, or set the parameter unit"));
-    var values = DoubleStream.builder();
-    int[] watts =
-        PlanValues.alignWatts(
-            timeline,
+    var values = new ArrayList<Double>();
+    PlanSeries series =
+        PlanSeries.create(
             day,
+            timeline,
+            rowIndex -> PlanValues.hasDigit(table.rows().get(rowIndex).getCell(column.index())),
             (rowIndex, stepSeconds) -> {
               CsvRow row = table.rows().get(rowIndex);
               return InputErrors.parseAt(
@@ -134,7 +137,7 @@ public final class CsvPlans {
                   });
             });
     if (unit.isEnergy()) {
-      checkNotCumulative(values.build().toArray());
+      checkNotCumulative(values.stream().mapToDouble(Double::doubleValue).toArray());
     }
     String cost =
         table
@@ -147,7 +150,7 @@ public final class CsvPlans {
             .orElse("0");
     Optional<String> id = Optional.of(column.getName()).filter(name -> !name.isEmpty());
     return new Candidate(
-        watts,
+        series,
         PlanValues.parseLocalCost(cost),
         false,
         new Submission.Annotation(id, Optional.empty()));

@@ -82,11 +82,11 @@ record EmhassPlan(
         rows, table.createTimeline(day), table.resolveDecimalSeparator(powerColumns)::parseNumber);
   }
 
-  /** Returns a power column for each slot of {@code day}. */
-  int[] alignColumn(String column, DeliveryDay day, long maxWatts) {
-    return PlanValues.alignWatts(
-        timeline,
+  PlanSeries readColumn(String column, DeliveryDay day, long maxWatts) {
+    return PlanSeries.create(
         day,
+        timeline,
+        slot -> PlanValues.hasDigit(rows.get(slot).getOrDefault(column, "")),
         (slot, stepSeconds) ->
             InputErrors.parseAt(
                 "slot " + slot,
@@ -101,7 +101,9 @@ record EmhassPlan(
     for (String column : rows.get(0).keySet()) {
       if (column.matches("(?i)P_deferrable\\d+|P_batt|P_PV_curtailment")) {
         setpoints.put(
-            column, InputErrors.parseAt(column, () -> alignColumn(column, day, PlanSet.MAX_WATTS)));
+            column,
+            InputErrors.parseAt(
+                column, () -> readColumn(column, day, PlanSet.MAX_WATTS).alignWatts()));
       }
     }
     return Json.format(setpoints);

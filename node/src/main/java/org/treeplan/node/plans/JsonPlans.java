@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
@@ -47,12 +48,14 @@ public final class JsonPlans {
   private static final Set<String> IGNORED_FLEXMEASURES_FIELDS =
       Set.of("status", "message", "scheduler_info");
 
+  private final Horizon horizon;
   private final DeliveryDay day;
   private final long maxWatts;
 
   /** {@code maxWatts} is the largest magnitude that a value may have. */
-  public JsonPlans(DeliveryDay day, long maxWatts) {
-    this.day = day;
+  public JsonPlans(Horizon horizon, long maxWatts) {
+    this.horizon = horizon;
+    day = horizon.day();
     this.maxWatts = maxWatts;
   }
 
@@ -78,7 +81,7 @@ public final class JsonPlans {
               () -> parsePlan(plan)));
     }
     return Candidate.createSubmission(
-        candidates, findText(document, "beta").map(PlanValues::parseBeta));
+        horizon, candidates, findText(document, "beta").map(PlanValues::parseBeta));
   }
 
   private static JsonNode readDocument(byte[] body) {
@@ -102,7 +105,7 @@ public final class JsonPlans {
       throw InputErrors.createError("expected a JSON object with start, duration, unit and values");
     }
     Optional<String> payload = findField(plan, "payload").map(Json::format);
-    int[] watts;
+    PlanSeries series;
     if (plan.has("plan")) {
       for (String name : List.of("values", "unit", "sign-convention")) {
         if (plan.has(name)) {
@@ -110,10 +113,10 @@ public final class JsonPlans {
         }
       }
       EmhassPlan emhass = EmhassPlan.fromResponse(plan);
-      watts = emhass.alignColumn(EmhassPlan.GRID_COLUMN, day, maxWatts);
+      series = emhass.readColumn(EmhassPlan.GRID_COLUMN, day, maxWatts);
       payload = payload.or(() -> Optional.of(emhass.createPayload(day)));
     } else {
-      watts = parseSchedule(plan);
+      series = parseSchedule(plan);
     }
     String isDefault = findText(plan, "default").orElse("false");
     if (!isDefault.matches("true|false")) {
@@ -121,13 +124,13 @@ public final class JsonPlans {
           "default is " + InputErrors.quoteText(isDefault) + ", expected true or false");
     }
     return new Candidate(
-        watts,
+        series,
         PlanValues.parseLocalCost(findText(plan, "cost").orElse("0")),
         isDefault.equals("true"),
         new Submission.Annotation(findText(plan, "id"), payload));
   }
 
-  private int[] parseSchedule(JsonNode plan) {
+  private PlanSeries parseSchedule(JsonNode plan) {
     plan.fieldNames()
         .forEachRemaining(
             name -> {
@@ -153,9 +156,10 @@ public final class JsonPlans {
     if (duration.equals(Duration.ofDays(1)) && day.hasTransition()) {
       throw timeline.createMismatchError("ignore the daylight saving time transition", day);
     }
-    return PlanValues.alignWatts(
-        timeline,
+    return PlanSeries.create(
         day,
+        timeline,
+        slot -> PlanValues.hasDigit(values.get(slot).asText()),
         (slot, stepSeconds) ->
             InputErrors.parseAt(
                 "slot " + slot,

@@ -1,13 +1,9 @@
 package org.treeplan.node.plans;
 
-import java.util.Arrays;
-import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
-import org.treeplan.node.series.Resampling;
-import org.treeplan.node.series.Timeline;
 
 /** Parses, range-checks and rounds the numbers of a plan. Every input format uses these rules. */
 final class PlanValues {
@@ -33,11 +29,9 @@ final class PlanValues {
     return watts;
   }
 
-  /** Resamples the rows to the slots of {@code day}, and only then rounds them. */
-  static int[] alignWatts(Timeline timeline, DeliveryDay day, Timeline.ValueReader wattsReader) {
-    return Arrays.stream(timeline.resampleValues(day, Resampling.MEAN, wattsReader))
-        .mapToInt(watts -> roundWatts(watts, PlanSet.MAX_WATTS))
-        .toArray();
+  /** Returns false for a blank, and for a placeholder such as null or NaN. */
+  static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
   }
 
   /** Parses a local cost into millionths. */

@@ -8,15 +8,17 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** When each row of a time series applies. Every input format is aligned to a day's slots here. */
 public final class Timeline {
   private static final int SECONDS_PER_HOUR = 3600;
 
-  /** Supplies a row's value. It is called only for rows that overlap the day. */
+  /** Supplies a row's value. It is called only for rows that overlap the requested period. */
   public interface ValueReader {
     double readValue(int rowIndex, double stepSeconds);
   }
@@ -122,18 +124,24 @@ public final class Timeline {
 
   /** Returns a value for each slot of {@code day}. Rows outside the day are dropped. */
   public double[] resampleValues(DeliveryDay day, Resampling resampling, ValueReader reader) {
+    return resampleValues(new Horizon(day, 0), resampling, reader);
+  }
+
+  /** Returns a value for each slot of {@code horizon}. */
+  public double[] resampleValues(Horizon horizon, Resampling resampling, ValueReader reader) {
+    DeliveryDay day = horizon.day();
     if (!hasExplicitEnds) {
       checkInferredSteps(day);
     }
     long dayStart = day.getStart().getEpochSecond();
-    long daySeconds = computeDaySeconds(day);
     long slotSeconds = day.slotSeconds();
-    double[] values = new double[day.getSlotCount()];
+    long horizonSeconds = horizon.getSlotCount() * slotSeconds;
+    double[] values = new double[horizon.getSlotCount()];
     Arrays.fill(values, resampling.getIdentity());
     long coveredUntil = 0;
     for (Step step : steps) {
       long start = Math.max(step.start.getEpochSecond() - dayStart, 0);
-      long end = Math.min(step.end.getEpochSecond() - dayStart, daySeconds);
+      long end = Math.min(step.end.getEpochSecond() - dayStart, horizonSeconds);
       if (start >= end) {
         continue;
       }
@@ -148,12 +156,54 @@ public final class Timeline {
       }
       coveredUntil = end;
     }
-    if (resampling.allowsMissingValues() ? coveredUntil == 0 : coveredUntil < daySeconds) {
+    if (resampling.allowsMissingValues() ? coveredUntil == 0 : coveredUntil < horizonSeconds) {
       Instant gap = day.getStart().plusSeconds(coveredUntil);
       throw createMismatchError(
           "leave a gap at " + OffsetDateTime.ofInstant(gap, day.timeZone()), day);
     }
     return values;
+  }
+
+  /**
+   * Returns the steps that cover {@code day}, and those before and after it up to the first gap or
+   * row without a value.
+   */
+  public Timeline selectContiguousSteps(DeliveryDay day, IntPredicate hasValue) {
+    Instant dayEnd = new Horizon(day, 0).getEnd();
+    Instant dayStart = day.getStart();
+    int from = (int) steps.stream().takeWhile(step -> !step.end.isAfter(dayStart)).count();
+    int to = (int) steps.stream().takeWhile(step -> step.start.isBefore(dayEnd)).count();
+
+    while (from > 0 && isAdjacent(from) && hasValue.test(steps.get(from - 1).rowIndex)) {
+      from--;
+    }
+    while (to < steps.size() && isAdjacent(to) && hasValue.test(steps.get(to).rowIndex)) {
+      to++;
+    }
+    return new Timeline(steps.subList(from, to), hasExplicitEnds);
+  }
+
+  /**
+   * Returns the sum of each value times the hours that it applies between {@code from} and {@code
+   * to}.
+   */
+  public double integrateValues(Instant from, Instant to, ValueReader reader) {
+    double sum = 0;
+    for (Step step : steps) {
+      long seconds =
+          Math.min(step.end.getEpochSecond(), to.getEpochSecond())
+              - Math.max(step.start.getEpochSecond(), from.getEpochSecond());
+      if (seconds > 0) {
+        sum +=
+            reader.readValue(step.rowIndex, (double) step.getLength().toSeconds())
+                * (double) seconds;
+      }
+    }
+    return sum / SECONDS_PER_HOUR;
+  }
+
+  private boolean isAdjacent(int index) {
+    return steps.get(index - 1).end.equals(steps.get(index).start);
   }
 
   public RefusedException createMismatchError(String cause, DeliveryDay day) {
@@ -190,11 +240,11 @@ public final class Timeline {
     }
   }
 
-  private Instant getStart() {
+  public Instant getStart() {
     return steps.get(0).start;
   }
 
-  private Instant getEnd() {
+  public Instant getEnd() {
     return steps.get(steps.size() - 1).end;
   }
 

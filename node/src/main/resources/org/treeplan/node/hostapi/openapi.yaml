@@ -200,7 +200,7 @@ components:
             start: {type: string, format: date-time}
             duration: {type: string, example: PT24H, description: The ISO 8601 duration of all values.}
             unit: {$ref: "#/components/schemas/Unit"}
-            values: {type: array, items: {type: number}, description: Must cover the delivery day.}
+            values: {type: array, items: {type: number}, description: Must cover the delivery day and may go past it.}
             sign-convention: {type: string, enum: [consumption-positive, production-positive]}
         - title: EMHASS response
           required: [plan]
@@ -266,7 +266,7 @@ components:
         duration: {type: string}
         slot_seconds: {type: integer}
         unit: {type: string, enum: [W]}
-        values: {type: array, items: {type: integer}}
+        values: {type: array, items: {type: integer}, description: The whole plan from the start of the day.}
         payload: {description: The submitted payload or null.}
     HostSelections:
       type: object
@@ -282,7 +282,8 @@ components:
               agent_id: {type: string}
               counted_as: {$ref: "#/components/schemas/CountedAs"}
               plan_index: {type: integer, nullable: true}
-              watts: {type: array, items: {type: integer}}
+              watts: {type: array, items: {type: integer}, description: Adds up to the round's total_watts.}
+              lookahead_watts: {type: array, items: {type: integer}, description: Adds up to the round's; absent if that is empty.}
         unresolved_agent_ids:
           type: array
           items: {type: string}

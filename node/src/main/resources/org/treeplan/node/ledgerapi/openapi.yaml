@@ -585,6 +585,14 @@ components:
         holder_count: {type: integer, maximum: 8, description: "Mask holders per cohort, at least 3 with enrolled homes. 0 selects 3, or 2 on up to four stand-in hosts."}
         relays: {type: boolean, deprecated: true, description: "Has no effect, because every gateway is a relay."}
         close_fraction: {type: number, maximum: 1, description: Share of replies that ends a step.}
+        lookahead_hours:
+          type: integer
+          minimum: 0
+          maximum: 24
+          default: 12
+          description: >-
+            Hours after the delivery day that count too, if at least min_movers homes have plans for them.
+            A curve may have values for these slots; otherwise it repeats by local time.
         slot_count:
           type: integer
           minimum: 1
@@ -623,8 +631,9 @@ components:
         iteration: {type: integer}
         final: {type: boolean}
         elapsed_ms: {type: integer, format: int64, description: Since the commit of round 0.}
-        total_watts: {type: array, items: {type: integer, format: int64}}
-        peak_watts: {type: integer, format: int64}
+        total_watts: {type: array, items: {type: integer, format: int64}, description: The delivery day.}
+        lookahead_watts: {type: array, items: {type: integer, format: int64}, description: "The slots that follow it, if the run counts any."}
+        peak_watts: {type: integer, format: int64, description: Of the delivery day.}
         cost:
           type: array
           items: {type: string}
@@ -644,7 +653,7 @@ components:
           items:
             type: object
             properties:
-              slot: {type: integer}
+              slot: {type: integer, description: Continues from the delivery day into the lookahead.}
               total_watts: {type: integer, format: int64}
               limit_watts: {type: integer, format: int64}
     Run:
@@ -669,10 +678,11 @@ components:
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
         peak_watts: {type: [integer, "null"], format: int64}
+        lookahead_peak_watts: {type: [integer, "null"], format: int64}
         lower_bound_watts: {type: [integer, "null"], format: int64}
         certified_gap:
           type: [number, "null"]
-          description: (peak - lower bound) / (baseline peak - lower bound).
+          description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead.
         limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -258,7 +259,7 @@ class CsvPlansTest {
   }
 
   private static Submission parseSheet(DeliveryDay day, String sheet, CsvPlans.Options options) {
-    return new CsvPlans(day, 100_000, options)
+    return new CsvPlans(Horizon.ofHours(day, 12), 100_000, options)
         .parseSubmission(sheet.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -45,7 +46,10 @@ class JsonPlansTest {
       2027-01-12, 2027-01-11T23:00:00.000Z,  PT24H,  48,  2,  96,  0
       2027-01-12, 2027-01-12 00:00:00+0100,  P1D,    24,  1,  96,  0
       2027-01-12, 2027-01-12T00:00+01:00,    PT24H, 288, 12,  96,  0
-      2027-01-12, 2027-01-11T14:00+01:00,    PT48H, 192,  4,  96, 10
+      2027-01-12, 2027-01-11T14:00+01:00,    PT48H, 192,  4, 152, 10
+      2027-01-12, 2027-01-12T00:00+01:00,    P3D,    72,  1, 192,  0
+      2027-03-27, 2027-03-27T00:00+01:00,    P2D,    47,  1, 188,  0
+      2027-10-31, 2027-10-31T00:00+02:00,    P2D,    49,  1, 196,  0
       2027-03-28, 2027-03-28T00:00+01:00,    PT23H,  92,  4,  92,  0
       2027-03-28, 2027-03-28T00:00+01:00,    P1D,    23,  1,  92,  0
       2027-10-31, 2027-10-31T00:00+02:00,    P1D,   100,  4, 100,  0
@@ -177,9 +181,9 @@ class JsonPlansTest {
   @ValueSource(strings = {"Optimal", "Optimal_Inaccurate"})
   void readsGridPowerAndSetpointsFromEmhass(String status) {
     Submission submission = parseDocument(WINTER, EMHASS_RESPONSE.replace("Optimal", status));
-    assertThat(submission.plans().getWatts(0)).isEqualTo(createHourlyRamp(96, 10));
+    assertThat(submission.plans().getWatts(0)).isEqualTo(createHourlyRamp(152, 10));
     assertThat(submission.getAnnotation(0).payload())
-        .contains("{\"P_batt\":[" + joinItems(96, ",", slot -> -50) + "]}");
+        .contains("{\"P_batt\":[" + joinItems(152, ",", slot -> -50) + "]}");
   }
 
   @ParameterizedTest
@@ -216,7 +220,7 @@ class JsonPlansTest {
                     .formatted(
                         WINTER.getStart().plusSeconds(600L * (row - 1)), row == 2 ? 3300 : 300));
     assertThat(parsePlans("{'plan':[" + rows + "]}").plans().getWatts(0))
-        .hasSize(96)
+        .hasSize(99)
         .startsWith(1300, 1300, 300);
   }
 
@@ -260,7 +264,7 @@ class JsonPlansTest {
   }
 
   private static Submission parseDocument(DeliveryDay day, String document) {
-    return new JsonPlans(day, 100_000)
+    return new JsonPlans(Horizon.ofHours(day, 12), 100_000)
         .parseSubmission(document.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
   }
 }

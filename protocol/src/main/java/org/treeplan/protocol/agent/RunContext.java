@@ -12,7 +12,6 @@ import org.treeplan.protocol.runtime.Scheduler;
 
 /** What a host's agents share in one run. It contains no plan data and no keys. */
 public record RunContext(
-    RunSpec spec,
     RosterPolicy rosterPolicy,
     RunAuthority authority,
     Scheduler scheduler,
@@ -20,4 +19,8 @@ public record RunContext(
     Cryptography cryptography,
     RandomGenerator random,
     AgentFaults faults,
-    DropCounter drops) {}
+    DropCounter drops) {
+  public RunSpec spec() {
+    return authority.getSpec();
+  }
+}

@@ -13,8 +13,15 @@ import org.treeplan.protocol.topology.RoleDraw;
  * seed.
  *
  * @param root a roster index
+ * @param includesLookahead the horizon of every vector in this epoch
  */
-public record Grant(long run, int epoch, int root, byte[] ledgerSeedShare, long homeSeedShare) {
+public record Grant(
+    long run,
+    int epoch,
+    int root,
+    byte[] ledgerSeedShare,
+    long homeSeedShare,
+    boolean includesLookahead) {
   public static byte[] computeCommitment(byte[] ledgerSeedShare) {
     return Keys.deriveKey(ledgerSeedShare, "seed-commitment");
   }
@@ -29,6 +36,7 @@ public record Grant(long run, int epoch, int root, byte[] ledgerSeedShare, long 
 
   /** Returns the signed bytes, which do not depend on the wire schema. */
   byte[] computeDigest() {
-    return Keys.deriveKey(ledgerSeedShare, "grant", run, epoch, root, homeSeedShare);
+    return Keys.deriveKey(
+        ledgerSeedShare, "grant", run, epoch, root, homeSeedShare, includesLookahead ? 1 : 0);
   }
 }

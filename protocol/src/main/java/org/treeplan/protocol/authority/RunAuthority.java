@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.Topology;
@@ -15,16 +16,17 @@ import org.treeplan.protocol.topology.Topology;
  * follows from its seed. Not thread-safe.
  */
 public final class RunAuthority {
-  private final long run;
+
   private final byte[] seedCommitment;
   private final RosterPolicy policy;
   private final Cryptography cryptography;
   private final LruCache<Integer, Topology> topologies = new LruCache<>(2);
   private @Nullable Grant grant;
+  private RunSpec spec;
 
   public RunAuthority(
-      long run, byte[] seedCommitment, RosterPolicy policy, Cryptography cryptography) {
-    this.run = run;
+      RunSpec spec, byte[] seedCommitment, RosterPolicy policy, Cryptography cryptography) {
+    this.spec = spec;
     this.seedCommitment = seedCommitment;
     this.policy = policy;
     this.cryptography = cryptography;
@@ -33,13 +35,19 @@ public final class RunAuthority {
   /** Adopts {@code signed} if it is valid and newer, and returns whether its epoch is current. */
   public boolean acceptGrant(SignedGrant signed) {
     Grant offered = signed.grant();
-    if (offered.run() == run
+    if (offered.run() == spec.key()
         && (grant == null || offered.epoch() > grant.epoch())
         && Arrays.equals(Grant.computeCommitment(offered.ledgerSeedShare()), seedCommitment)
         && cryptography.isSignedByLedger(offered.computeDigest(), signed.signature())) {
       grant = offered;
+      spec = spec.withLookaheadIncluded(offered.includesLookahead());
     }
     return grant != null && grant.epoch() == offered.epoch();
+  }
+
+  /** Returns the run with the horizon of the newest granted epoch. */
+  public RunSpec getSpec() {
+    return spec;
   }
 
   /** Returns the current grant. Like the methods below, it requires that one has been accepted. */

@@ -57,6 +57,11 @@ final class Committer {
     return baseTokens.countJoined();
   }
 
+  void setHorizon(boolean includesLookahead, Runnable onRecorded) {
+    execute(new Command.SetHorizon(run.spec.key(), epoch, includesLookahead));
+    whenIdle(onRecorded);
+  }
+
   void recordJoinOpening(Runnable onRecorded) {
     execute(new Command.OpenJoins(run.spec.key(), epoch));
     whenIdle(onRecorded);

@@ -38,13 +38,17 @@ final class CoordinatedRun {
   final ReplicaEnvironment environment;
   final CancellableScheduler scheduler;
   final Routes routes;
-  final RunSpec spec;
+
   final RosterPolicy rosterPolicy;
   final OpeningPolicy openingPolicy;
   final Attendance attendance;
   final JoinCover joinCover;
+  final LookaheadPolicy lookaheadPolicy;
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
+
+  /** Has the horizon of the current epoch. */
+  RunSpec spec;
 
   /** The roster index of the latest root. */
   int root = -1;
@@ -64,6 +68,7 @@ final class CoordinatedRun {
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
     attendance = new Attendance(this, hosts.length);
     joinCover = new JoinCover(openingPolicy);
+    lookaheadPolicy = new LookaheadPolicy(spec.request(), rosterPolicy);
     for (Step step : Step.values()) {
       detectors.put(step, new FailureDetector(scheduler::getNanoTime));
     }

@@ -73,6 +73,7 @@ final class Coordinator {
     Grant grant = elected.grant().grant();
     LOG.info("Run {} has a root in epoch {}", run.spec.id(), grant.epoch());
     run.root = grant.root();
+    run.spec = run.spec.withLookaheadIncluded(grant.includesLookahead());
     epochNumber = grant.epoch();
     Layout layout = epoch == null ? takeOver(grant) : epoch.getLayout();
     epoch = new Epoch(run, elected, layout, health, recorder, election::start);

@@ -69,7 +69,8 @@ final class Epoch {
     scheduler = new CancellableScheduler(run.scheduler);
     calls = new RoleCalls(run, scheduler, grant);
     committer = new Committer(run, scheduler, grant.grant().epoch(), recorder, this::handleRefusal);
-    joinGate = new JoinGate(run, committer, elected.head().mayHaveOpenedJoins());
+    joinGate =
+        new JoinGate(run, committer, this::changeHorizon, elected.head().mayHaveOpenedJoins());
     lastId = (long) grant.grant().epoch() << Integer.SIZE;
   }
 
@@ -213,7 +214,25 @@ final class Epoch {
         this::handleRefusal);
   }
 
+  /** An epoch has one horizon, so this ends it. */
+  private void changeHorizon(boolean includesLookahead) {
+    committer.setHorizon(
+        includesLookahead,
+        () ->
+            end(
+                "the horizon now "
+                    + (includesLookahead ? "includes" : "excludes")
+                    + " the lookahead"));
+  }
+
   private void startIteration(Order order) {
+    if (!hasRounds
+        && order.kind() != IterationKind.ROLL_CALL
+        && !run.spec.request().includesLookahead()
+        && run.lookaheadPolicy.isExpected()) {
+      changeHorizon(true);
+      return;
+    }
     if (order.redraws() || layout.needsRedraw()) {
       layout =
           new Layout(

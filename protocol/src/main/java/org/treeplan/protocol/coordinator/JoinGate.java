@@ -1,6 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.SumSize;
@@ -14,13 +15,19 @@ final class JoinGate {
 
   private final CoordinatedRun run;
   private final Committer committer;
+  private final Consumer<Boolean> changeHorizon;
   private boolean mayHaveBeenOpened;
   private int firstAttemptCount;
   private boolean canRetry;
 
-  JoinGate(CoordinatedRun run, Committer committer, boolean mayHaveBeenOpened) {
+  JoinGate(
+      CoordinatedRun run,
+      Committer committer,
+      Consumer<Boolean> changeHorizon,
+      boolean mayHaveBeenOpened) {
     this.run = run;
     this.committer = committer;
+    this.changeHorizon = changeHorizon;
     this.mayHaveBeenOpened = mayHaveBeenOpened;
   }
 
@@ -51,6 +58,11 @@ final class JoinGate {
     canRetry = false;
     if (isIncomplete || size.joinCount() == 0) {
       onRefused.run();
+      return;
+    }
+    boolean includesLookahead = run.spec.request().includesLookahead();
+    if (!poll.hasRounds() && run.lookaheadPolicy.checkJoins(batches) != includesLookahead) {
+      changeHorizon.accept(!includesLookahead);
       return;
     }
     boolean hasEnoughMovers = run.openingPolicy.canOpenDelta(size, participantCount);

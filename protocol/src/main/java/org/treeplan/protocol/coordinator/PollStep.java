@@ -82,6 +82,7 @@ final class PollStep {
                 && pendingByGateway.remove(gateway) != null,
             DropReason.OUT_OF_TURN)) {
       run.attendance.recordReply(gateway, reply);
+      run.lookaheadPolicy.recordReply(reply);
       reply
           .sums()
           .forEach(

@@ -39,6 +39,7 @@ final class ReplyValidity {
     // An epoch in between may be another coordinator's, with polls of any kind.
     return second.grant().grant().epoch() - first.grant().grant().epoch() <= 1
         && (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
+        && first.grant().grant().includesLookahead() == second.grant().grant().includesLookahead()
         && (first.hasRounds() || haveSimilarCover(first.coverShare(), second.coverShare()));
   }
 

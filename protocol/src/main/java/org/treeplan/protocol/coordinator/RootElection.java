@@ -46,7 +46,8 @@ final class RootElection {
     this.onElected = onElected;
     invitations = new CancellableScheduler(run.scheduler);
     seedShare = run.environment.key().deriveSeedShare(run.spec.key());
-    candidates = new Grant(run.spec.key(), 0, 0, seedShare, 0).createPlacement(run.rosterPolicy);
+    candidates =
+        new Grant(run.spec.key(), 0, 0, seedShare, 0, false).createPlacement(run.rosterPolicy);
     nextCandidate = SHORTLIST_SIZE * run.getState().getEpoch(run.spec.key());
   }
 
@@ -110,7 +111,14 @@ final class RootElection {
         ledger ->
             ledger.execute(claim).thenCompose(reply -> ledger.read(state -> state.getHead(key))),
         head -> {
-          Grant grant = new Grant(key, epoch, root.agent(), seedShare, head.homeSeedShare());
+          Grant grant =
+              new Grant(
+                  key,
+                  epoch,
+                  root.agent(),
+                  seedShare,
+                  head.homeSeedShare(),
+                  head.includesLookahead());
           onElected.accept(new Result(SignedGrant.sign(grant, run.environment.key()), root, head));
         },
         refusal -> run.scheduler.schedule(INVITE_INTERVAL_NANOS, this::start));

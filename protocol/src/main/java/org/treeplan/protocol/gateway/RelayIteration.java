@@ -2,6 +2,7 @@ package org.treeplan.protocol.gateway;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ final class RelayIteration {
   private final List<SumBuilder> sums = new ArrayList<>();
   private final AnswerGroups answers = new AnswerGroups();
   private final List<Message.Announcement> announcements = new ArrayList<>();
+  private final BitSet longPlanAgents = new BitSet();
   private final ReplyWindow window;
   private Message.@Nullable RelayReply reply;
 
@@ -119,7 +121,8 @@ final class RelayIteration {
               answers.build(),
               announcements,
               relay.takeRequestingAgents(),
-              isFirst);
+              isFirst,
+              longPlanAgents.stream().toArray());
       rows.clear();
       sums.clear();
     }
@@ -159,6 +162,7 @@ final class RelayIteration {
       answers.add(agent, MemberStatus.FAULTY, false);
       return false;
     }
+    longPlanAgents.set(agent, answer.hasLongPlans());
     int keyId = Party.computeKeyId(answer.member().publicKey());
     if (keyId != row.keyId) {
       row.keyId = keyId;
@@ -203,6 +207,8 @@ final class RelayIteration {
     return answer.member().publicKey().length == Keys.KEY_BYTES
         && answer.member().powerLimitWatts() > 0
         && (masked == null
+            // A void reply may have an earlier horizon.
+            || answer.iteration() < rules.firstValidIteration()
             || (masked.words().length == ReplyLayout.getWidth(rules.slotCount())
                 && masked.token().iteration() == answer.iteration()));
   }

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.host;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,11 +12,14 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.agent.RunContext;
@@ -28,6 +32,7 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.GatewayRecord;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
 import org.treeplan.protocol.runtime.LruCache;
@@ -63,6 +68,10 @@ public final class HostNode implements HostQueries {
   private final AdmissionService admissions;
   private final Map<Long, HostedRun> runs = new HashMap<>();
   private Optional<GatewayListWatcher> gatewayWatcher = Optional.empty();
+
+  /** The requests of {@link #runs}, newest first, for other threads. */
+  private final Map<Long, RunRequest> requests =
+      new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
   /** The deliveries that wait for a run's definition. */
   private final Map<Long, List<Consumer<HostedRun>>> loadingRuns = new HashMap<>();
@@ -169,6 +178,16 @@ public final class HostNode implements HostQueries {
   }
 
   @Override
+  public Horizon getHorizon(DeliveryDay day) {
+    return requests.values().stream()
+        .filter(request -> request.date().equals(day.date().toString()))
+        .findFirst()
+        .flatMap(RunRequest::lookahead)
+        .map(lookahead -> new Horizon(day, lookahead.slotCount()))
+        .orElseGet(() -> HostQueries.super.getHorizon(day));
+  }
+
+  @Override
   public OptionalLong getLedgerTimeMillis() {
     return ledgerClockOffset.stream().map(offset -> offset + getMonotonicMillis()).findAny();
   }
@@ -216,6 +235,7 @@ public final class HostNode implements HostQueries {
       if (spec.number() <= list.runCount() && !unfinished.contains(spec.key())) {
         run.stop();
         runs.remove(spec.key());
+        requests.remove(spec.key());
         finalRuns.computeIfAbsent(spec.key(), unused -> true);
       }
     }
@@ -269,9 +289,8 @@ public final class HostNode implements HostQueries {
               new RosterIndex(spec.roster(), loaded.firstEnrolledHost()), spec.request().tree());
       RunContext context =
           new RunContext(
-              spec,
               policy,
-              new RunAuthority(key, loaded.seedCommitment(), policy, environment.cryptography()),
+              new RunAuthority(spec, loaded.seedCommitment(), policy, environment.cryptography()),
               scheduler,
               background,
               environment.cryptography(),
@@ -287,6 +306,7 @@ public final class HostNode implements HostQueries {
               secretCheck::hasEnrolledSecret,
               polled -> synchronizer.recordPoll(key, polled));
       runs.put(key, run);
+      requests.put(key, spec.request());
       queued.forEach(action -> action.accept(run));
     }
   }

@@ -3,6 +3,8 @@ package org.treeplan.protocol.host;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 
 /**
@@ -27,4 +29,12 @@ public interface HostQueries {
 
   /** Tells the unfinished runs of the ISO {@code date} that {@code agent} has stored new plans. */
   void notifyPlans(int agent, String date);
+
+  /**
+   * Returns {@code day} with the lookahead of its newest unfinished run, or else the default
+   * lookahead.
+   */
+  default Horizon getHorizon(DeliveryDay day) {
+    return Horizon.ofHours(day, Horizon.DEFAULT_LOOKAHEAD_HOURS);
+  }
 }

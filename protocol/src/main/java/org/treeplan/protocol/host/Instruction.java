@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.HorizonPlans;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
@@ -70,14 +71,19 @@ public record Instruction(Source source, Selection plan, boolean isJoined) {
         round
             .filter(
                 known ->
-                    plans.getPlanCount() > 1 && known.totalWatts().length == plans.getSlotCount())
+                    plans.getPlanCount() > 1
+                        && HorizonPlans.canCount(plans, known.request())
+                        && known.totalWatts().length == known.request().getSlotCount())
             .map(
                 known ->
-                    RecommendationChooser.choosePlan(
-                        known.request().search().objective(),
-                        plans,
-                        known.totalWatts(),
-                        identity.deriveRecommendationSeed(known.run())));
+                    new HorizonPlans(plans, known.request())
+                        .choosePlan(
+                            candidates ->
+                                RecommendationChooser.choosePlan(
+                                    known.request().search().objective(),
+                                    candidates,
+                                    known.totalWatts(),
+                                    identity.deriveRecommendationSeed(known.run()))));
     int index = recommended.orElse(plans.getDefaultIndex());
     return new Instruction(
         recommended.isPresent() ? Source.RECOMMENDATION : Source.DEFAULT,

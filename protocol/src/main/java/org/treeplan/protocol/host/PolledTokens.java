@@ -39,16 +39,17 @@ final class PolledTokens {
    */
   void recordPoll(Poll poll) {
     if (poll.hasRounds() && poll.kind() != IterationKind.ROLL_CALL) {
-      onMove.accept(() -> createRound(poll.signal().map(Signal::forecast).orElse(new float[0])));
+      onMove.accept(() -> createRound(poll));
     }
   }
 
-  private KnownRound createRound(float[] forecast) {
+  private KnownRound createRound(Poll poll) {
+    float[] forecast = poll.signal().map(Signal::forecast).orElse(new float[0]);
     return new KnownRound(
         spec.key(),
         spec.id(),
         spec.openedAtMillis(),
-        spec.request(),
+        spec.request().withLookaheadIncluded(poll.grant().grant().includesLookahead()),
         Optional.empty(),
         IntStream.range(0, forecast.length).mapToLong(slot -> (long) forecast[slot]).toArray(),
         agents,

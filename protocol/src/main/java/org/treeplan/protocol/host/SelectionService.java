@@ -108,9 +108,10 @@ final class SelectionService {
    * Stores the selected plans of the last {@code round} at the ledger, each encrypted to its agent.
    */
   CompletableFuture<Reply.Done> storeBackups(Reply.Tokens round) {
+    // A whole plan covers up to two days.
     int chunkSize =
         BACKUP_BYTES_PER_COMMAND
-            / (Integer.BYTES * Aggregate.getWidth(round.request().getSlotCount()));
+            / (Integer.BYTES * Aggregate.getWidth(2 * round.request().getDaySlotCount()));
     int rowCount = round.agents().length;
     CompletableFuture<Reply.Done> stored = CompletableFuture.completedFuture(new Reply.Done());
     for (int first = 0; first < rowCount; first += chunkSize) {

@@ -324,6 +324,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     run.requireEpoch(command.epoch());
     if (command instanceof Command.CommitRound commit) {
       run.commitRound(commit, nowMillis);
+    } else if (command instanceof Command.SetHorizon horizon) {
+      run.setHorizon(horizon.includesLookahead());
     } else if (command instanceof Command.OpenJoins) {
       run.recordJoinOpening();
     } else if (command instanceof Command.CommitJoins commit) {

@@ -14,4 +14,5 @@ public record RunHead(
     long roundId,
     TokenTable tokens,
     long homeSeedShare,
+    boolean includesLookahead,
     boolean mayHaveOpenedJoins) {}

@@ -189,6 +189,11 @@ final class RunRecord {
     return hasOpenedJoins || getPhase() != RunPhase.JOINING || nowMillis >= spec.getStartAtMillis();
   }
 
+  void setHorizon(boolean includesLookahead) {
+    require(getPhase() == RunPhase.JOINING, "round 0 has fixed its horizon");
+    spec = spec.withLookaheadIncluded(includesLookahead);
+  }
+
   void recordJoinOpening() {
     hasOpenedJoins = true;
   }
@@ -384,6 +389,7 @@ final class RunRecord {
         history.findLatest().map(RunHistory.Entry::id).orElse(0L),
         tokens,
         homeSeedShare,
+        spec.request().includesLookahead(),
         needsJoinCover());
   }
 

@@ -45,6 +45,10 @@ public final class Member {
   private final ReplyMasker masker;
   private final Message.Announcement announcement;
   private long lastIteration;
+
+  /** Has the horizon of the latest poll. */
+  private RunRequest request;
+
   private @Nullable LoadedPlans working;
   private @Nullable LoadedPlans latest;
   private boolean isLatestCurrent;
@@ -54,6 +58,7 @@ public final class Member {
     this.context = context;
     this.identity = identity;
     this.source = source;
+    request = context.getRequest();
     key = new SelectionKey(identity, context.getSpec().key());
     masker = new ReplyMasker(context);
     announcement =
@@ -70,7 +75,9 @@ public final class Member {
 
   /** Returns whether {@link #answerPoll} needs neither key agreement nor the plan source. */
   public boolean isSetUp(MemberPoll poll) {
-    return isLatestCurrent && (poll.holders().isEmpty() || masker.hasKeys(poll));
+    return isLatestCurrent
+        && hasHorizonOf(poll)
+        && (poll.holders().isEmpty() || masker.hasKeys(poll));
   }
 
   /**
@@ -86,6 +93,11 @@ public final class Member {
     // reused.
     boolean mayBeRepeated = lastIteration == 0 || lastIteration == iteration;
     lastIteration = iteration;
+    if (!hasHorizonOf(poll)) {
+      request = poll.request();
+      working = null;
+      invalidatePlans();
+    }
     MemberStatus status = loadPlans(token);
     Optional<MaskedReply> reply = Optional.empty();
     if (status != MemberStatus.REFUSING) {
@@ -96,30 +108,38 @@ public final class Member {
         poll.poll().kind() != IterationKind.DRY_RUN
             && reply.isPresent()
             && reply.get().token().hasOtherPlansThan(token);
-    return Optional.of(createAnswer(iteration, isJoin ? MemberStatus.JOIN_SENT : status, reply));
+    return Optional.of(createAnswer(poll.poll(), isJoin ? MemberStatus.JOIN_SENT : status, reply));
   }
 
   /** Returns the answer of an agent whose secret is not the enrolled one. */
   public Message.MemberAnswer reportWrongSecret(MemberPoll poll) {
-    return createAnswer(poll.poll().iteration(), MemberStatus.FAULTY, Optional.empty());
+    return createAnswer(poll.poll(), MemberStatus.FAULTY, Optional.empty());
+  }
+
+  private boolean hasHorizonOf(MemberPoll poll) {
+    return request.getSlotCount() == poll.request().getSlotCount();
   }
 
   private Message.MemberAnswer createAnswer(
-      long iteration, MemberStatus status, Optional<MaskedReply> reply) {
+      Poll poll, MemberStatus status, Optional<MaskedReply> reply) {
+    boolean hasLongPlans =
+        !poll.hasRounds()
+            && status != MemberStatus.REFUSING
+            && latest != null
+            && latest.source().getStored().getSlotCount() > request.getDaySlotCount();
     return new Message.MemberAnswer(
-        context.getSpec().key(), iteration, announcement, status, reply);
+        context.getSpec().key(), poll.iteration(), announcement, status, reply, hasLongPlans);
   }
 
   /** Sets {@link #latest}, and {@link #working} to the plan set that {@code token} names. */
   private MemberStatus loadPlans(Token token) {
-    RunRequest request = context.getRequest();
     if (!isLatestCurrent) {
       isLatestCurrent = true;
       Optional<PlanSet> stored =
           source
               .findLatestVersion(
                   identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
-              .filter(plans -> plans.getSlotCount() == request.getSlotCount());
+              .filter(plans -> HorizonPlans.canCount(plans, request));
       withholdsLatest =
           stored
               .filter(plans -> identity.withholdsPlans(plans, context.getRosterPolicy().roster()))
@@ -133,7 +153,7 @@ public final class Member {
       latest =
           stored
               .filter(plans -> !withholdsLatest)
-              .map(plans -> LoadedPlans.load(plans, key, request.search()))
+              .map(plans -> LoadedPlans.load(plans, key, request))
               .orElse(null);
     }
     if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
@@ -150,7 +170,7 @@ public final class Member {
     if (working == null || working.digest() != token.digest()) {
       working =
           key.findPlans(source.getVersions(identity.getNumber(), request.date()), token)
-              .map(plans -> LoadedPlans.load(plans, key, request.search()))
+              .map(plans -> LoadedPlans.load(plans, key, request))
               .orElse(null);
     }
     if (working == null) {
@@ -173,7 +193,7 @@ public final class Member {
         && source.pinVersion(
             identity.getNumber(),
             context.getRequest().date(),
-            Objects.requireNonNull(latest).plans())) {
+            Objects.requireNonNull(latest).source().getStored())) {
       return Optional.of(createJoin(poll, token, current, randomness));
     }
     if (current == null) {
@@ -195,7 +215,7 @@ public final class Member {
             ? CoverChooser.chooseMove(
                 set.plans(), signal, current.index(), getCoverShare(poll), randomness.seed())
             : set.chooser().choosePlan(signal, current.index(), randomness.seed(), statistics);
-    Plan next = new Plan(set, index);
+    Plan next = new Plan(set, set.source().toEligibleIndex(index));
     return createChange(token, current, next, randomness, statistics, !next.hasWattsOf(current));
   }
 
@@ -209,7 +229,7 @@ public final class Member {
             ? ClassicChooser.choosePlan(
                 search.objective(), set.plans(), poll.signal().orElseThrow().total())
             : CoverChooser.chooseJoin(set.plans(), coverShare, randomness.seed());
-    Plan next = new Plan(set, index);
+    Plan next = new Plan(set, set.source().toEligibleIndex(index));
     // In a repeated first join, the default plans cancel against the earlier sum.
     Plan cancelled =
         coverShare > 0 && coverShare < 1 ? new Plan(set, set.plans().getDefaultIndex()) : current;
@@ -279,6 +299,6 @@ public final class Member {
   }
 
   private long[] createWords() {
-    return new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
+    return new long[ReplyLayout.getWidth(request.getSlotCount())];
   }
 }

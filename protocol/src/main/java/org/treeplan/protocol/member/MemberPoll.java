@@ -13,10 +13,16 @@ import org.treeplan.protocol.run.RunRequest;
 /**
  * The public part of a poll, as a host prepares it once for all its members of a cohort.
  *
+ * @param request has the horizon of the poll's epoch
  * @param teamId see {@link CohortPoll#computeTeamId}
  */
 public record MemberPoll(
-    Poll poll, int cohort, List<Party> holders, long teamId, Optional<MemberSignal> signal) {
+    RunRequest request,
+    Poll poll,
+    int cohort,
+    List<Party> holders,
+    long teamId,
+    Optional<MemberSignal> signal) {
   /** Derives the cohort's signal from the root's. */
   public static MemberPoll create(RunRequest request, Poll poll, CohortPoll cohort) {
     long[] feedback =
@@ -25,6 +31,7 @@ public record MemberPoll(
             : new long[Aggregate.getWidth(request.getSlotCount())];
     long seed = request.tree().seed() ^ poll.iteration();
     return new MemberPoll(
+        request,
         poll,
         cohort.cohort(),
         cohort.holders(),

@@ -8,10 +8,18 @@ import org.treeplan.core.plan.PlanSet;
  *
  * @param agent the agent number
  * @param planIndex -1 unless {@code kind} is {@code PLAN}
- * @param watts empty if {@code kind} is {@code UNRESOLVED}
+ * @param watts the whole plan, from the start of the delivery day; empty if {@code kind} is {@code
+ *     UNRESOLVED}
  * @param plans the plan set that {@code planIndex} refers to, unless the plan came from a backup
+ * @param countedWatts what the round counts in each slot of its horizon
  */
-public record Selection(int agent, Kind kind, int planIndex, int[] watts, Optional<PlanSet> plans) {
+public record Selection(
+    int agent, Kind kind, int planIndex, int[] watts, Optional<PlanSet> plans, int[] countedWatts) {
+  /** Creates a selection whose {@code watts} span the horizon. */
+  public Selection(int agent, Kind kind, int planIndex, int[] watts, Optional<PlanSet> plans) {
+    this(agent, kind, planIndex, watts, plans, watts);
+  }
+
   /** {@code UNRESOLVED}: the agent is counted at a plan of a set that it no longer has. */
   public enum Kind {
     PLAN,

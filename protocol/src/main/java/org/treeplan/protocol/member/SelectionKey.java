@@ -78,32 +78,47 @@ final class SelectionKey {
   /**
    * Returns the nonce and ciphertext of the final selection. The nonce is a keyed hash of the
    * plaintext, so even a ledger whose disks were rolled back cannot cause its reuse.
+   *
+   * <pre>
+   * | slots by which the run has extended the plan (2) | plan index (2) | watts (4 each) |
+   * </pre>
    */
   byte[] encryptBackup(Selection selection) {
-    ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * (1 + selection.watts().length));
-    plaintext.asIntBuffer().put(selection.planIndex()).put(selection.watts());
+    int extensionCount = Math.max(0, selection.countedWatts().length - selection.watts().length);
+    int[] watts = extensionCount > 0 ? selection.countedWatts() : selection.watts();
+    ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * (1 + watts.length));
+    plaintext
+        .putShort((short) extensionCount)
+        .putShort((short) selection.planIndex())
+        .asIntBuffer()
+        .put(watts);
     long[] content =
         LongStream.concat(
-                LongStream.of(run, selection.planIndex()),
-                Arrays.stream(selection.watts()).asLongStream())
+                LongStream.of(run, plaintext.getInt(0)), Arrays.stream(watts).asLongStream())
             .toArray();
     byte[] nonce = Arrays.copyOf(identity.deriveKey("backup-nonce", content), GCM_NONCE_BYTES);
     byte[] ciphertext = applyBackupCipher(Cipher.ENCRYPT_MODE, nonce, plaintext.array());
     return ByteBuffer.allocate(nonce.length + ciphertext.length).put(nonce).put(ciphertext).array();
   }
 
-  Selection decryptBackup(byte[] backup) {
+  Selection decryptBackup(byte[] backup, int slotCount) {
     ByteBuffer plaintext =
         ByteBuffer.wrap(
             applyBackupCipher(
                 Cipher.DECRYPT_MODE,
                 Arrays.copyOf(backup, GCM_NONCE_BYTES),
                 Arrays.copyOfRange(backup, GCM_NONCE_BYTES, backup.length)));
-    int planIndex = plaintext.getInt();
+    int extensionCount = plaintext.getShort();
+    int planIndex = plaintext.getShort();
     int[] watts = new int[plaintext.remaining() / Integer.BYTES];
     plaintext.asIntBuffer().get(watts);
     return new Selection(
-        identity.getNumber(), Selection.Kind.PLAN, planIndex, watts, Optional.empty());
+        identity.getNumber(),
+        Selection.Kind.PLAN,
+        planIndex,
+        Arrays.copyOf(watts, watts.length - extensionCount),
+        Optional.empty(),
+        Arrays.copyOf(watts, slotCount));
   }
 
   private byte[] applyBackupCipher(int mode, byte[] nonce, byte[] input) {

@@ -48,7 +48,12 @@ public final class SelectionReader {
     }
     int planIndex = key.decryptPlanIndex(token);
     return new Selection(
-        agent, Selection.Kind.PLAN, planIndex, plans.get().getWatts(planIndex), plans);
+        agent,
+        Selection.Kind.PLAN,
+        planIndex,
+        plans.get().getWatts(planIndex),
+        plans,
+        new HorizonPlans(plans.get(), request).getCountedWatts(planIndex));
   }
 
   /** Encrypts the agent's selection in the last round; never call it for another round. */
@@ -59,7 +64,7 @@ public final class SelectionReader {
   /** An agent has only one backup per run, so the result is cached. */
   public Selection decryptBackup(byte[] ciphertext) {
     if (backup == null) {
-      backup = key.decryptBackup(ciphertext);
+      backup = key.decryptBackup(ciphertext, request.getSlotCount());
     }
     return backup;
   }

@@ -53,6 +53,9 @@ public sealed interface Command extends Request {
     int epoch();
   }
 
+  /** Before round 0, sets the horizon of the epochs that follow. */
+  record SetHorizon(long run, int epoch, boolean includesLookahead) implements Fenced {}
+
   /** Precedes the first opening of joins, so that any later attempt is known to need cover. */
   record OpenJoins(long run, int epoch) implements Fenced {}
 

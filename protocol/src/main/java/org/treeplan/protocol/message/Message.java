@@ -103,13 +103,18 @@ public sealed interface Message {
   /** Gateway to host. */
   record HostPoll(Poll poll, List<CohortPoll> cohorts) implements Message {}
 
-  /** Member to its gateway: the answer to the poll of {@code iteration}. */
+  /**
+   * Member to its gateway: the answer to the poll of {@code iteration}.
+   *
+   * @param hasLongPlans before round 0, whether its plans reach into the run's lookahead
+   */
   record MemberAnswer(
       long run,
       long iteration,
       Announcement member,
       MemberStatus status,
-      Optional<MaskedReply> reply)
+      Optional<MaskedReply> reply,
+      boolean hasLongPlans)
       implements Message {}
 
   /** A member's key in one run, and the largest magnitude that its plans can have. */
@@ -125,6 +130,7 @@ public sealed interface Message {
    * @param requestingAgents members that have sent a {@link PollRequest}, or an answer between
    *     polls
    * @param isFirst whether the relay knows of no earlier poll, as after a restart
+   * @param longPlanAgents those of {@code answers} with {@link MemberAnswer#hasLongPlans}
    */
   record RelayReply(
       long run,
@@ -134,7 +140,8 @@ public sealed interface Message {
       List<AnswerGroup> answers,
       List<Announcement> announcements,
       int[] requestingAgents,
-      boolean isFirst)
+      boolean isFirst,
+      int[] longPlanAgents)
       implements Message {}
 
   /**

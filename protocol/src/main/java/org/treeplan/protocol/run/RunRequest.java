@@ -1,10 +1,16 @@
 package org.treeplan.protocol.run;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 
 /**
@@ -15,6 +21,8 @@ import org.treeplan.core.optimize.SearchSettings;
  * @param profileShape the standard profile's shape, one value per slot
  * @param waitsForStart whether the run starts at {@code startAtMillis} even if every agent has
  *     plans earlier
+ * @param lookahead absent for plans without a calendar. While it is included, {@code profileShape}
+ *     and the objective cover its slots too
  */
 public record RunRequest(
     long nonce,
@@ -28,7 +36,8 @@ public record RunRequest(
     boolean finalizeWhenConverged,
     TreeSettings tree,
     SearchSettings search,
-    boolean waitsForStart) {
+    boolean waitsForStart,
+    Optional<Lookahead> lookahead) {
   public RunRequest {
     tree.requireSupport(search);
   }
@@ -58,7 +67,8 @@ public record RunRequest(
         finalizeWhenConverged,
         tree,
         search,
-        false);
+        false,
+        Optional.empty());
   }
 
   public RunRequest withFixedStart() {
@@ -95,8 +105,66 @@ public record RunRequest(
     return copyWith(newStartAtMillis, profileShape, newSearch, waitsForStart);
   }
 
+  /** Returns the slots of the delivery day, which are the first of {@link #getSlotCount}. */
+  public int getDaySlotCount() {
+    return getSlotCount() - search.objective().lookaheadSlotCount();
+  }
+
+  public boolean includesLookahead() {
+    return search.objective().lookaheadSlotCount() > 0;
+  }
+
+  /** Returns the slots that the run counts. Requires a calendar. */
+  public Horizon getHorizon() {
+    return new Horizon(
+        new DeliveryDay(LocalDate.parse(date), ZoneId.of(timeZone), slotSeconds),
+        search.objective().lookaheadSlotCount());
+  }
+
+  /**
+   * Returns a request for the delivery day that may come to include {@code slotCount} more slots.
+   * Each curve of {@code objective} covers the day, or those slots too.
+   */
+  public RunRequest withLookahead(int slotCount, Objective objective) {
+    Horizon horizon = new Horizon(getHorizon().day(), slotCount);
+    Objective dayObjective = Lookahead.cropToDay(horizon, objective);
+    dayObjective.validate(getDaySlotCount());
+    return copyWith(
+        startAtMillis,
+        Arrays.copyOf(profileShape, getDaySlotCount()),
+        search.withObjective(dayObjective),
+        waitsForStart,
+        Optional.of(Lookahead.create(horizon, objective)));
+  }
+
+  /** Adds the slots of the lookahead, if there is one, or removes them. */
+  public RunRequest withLookaheadIncluded(boolean isIncluded) {
+    if (lookahead.isEmpty() || isIncluded == includesLookahead()) {
+      return this;
+    }
+    Objective objective =
+        isIncluded
+            ? lookahead.get().appendTo(search.objective())
+            : Lookahead.cropToDay(getHorizon(), search.objective());
+    Horizon horizon = new Horizon(getHorizon().day(), objective.lookaheadSlotCount());
+    return copyWith(
+        startAtMillis,
+        Horizon.fitValues(profileShape, horizon.mapToDaySlots()),
+        search.withObjective(objective),
+        waitsForStart);
+  }
+
   private RunRequest copyWith(
       long startMillis, int[] shape, SearchSettings settings, boolean hasFixedStart) {
+    return copyWith(startMillis, shape, settings, hasFixedStart, lookahead);
+  }
+
+  private RunRequest copyWith(
+      long startMillis,
+      int[] shape,
+      SearchSettings settings,
+      boolean hasFixedStart,
+      Optional<Lookahead> offered) {
     return new RunRequest(
         nonce,
         date,
@@ -109,6 +177,12 @@ public record RunRequest(
         finalizeWhenConverged,
         tree,
         settings,
-        hasFixedStart);
+        hasFixedStart,
+        offered);
+  }
+
+  /** Returns the highest slot of the delivery day in {@code total}. */
+  public long computeDayPeakWatts(long[] total) {
+    return Arrays.stream(total, 0, getDaySlotCount()).max().orElseThrow();
   }
 }

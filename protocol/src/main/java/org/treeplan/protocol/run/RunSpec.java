@@ -52,4 +52,8 @@ public record RunSpec(
   public RunSpec withRequest(RunRequest other) {
     return new RunSpec(key, number, id, repeat, openedAtMillis, other, roster);
   }
+
+  public RunSpec withLookaheadIncluded(boolean isIncluded) {
+    return withRequest(request.withLookaheadIncluded(isIncluded));
+  }
 }

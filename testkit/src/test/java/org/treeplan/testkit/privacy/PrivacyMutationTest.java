@@ -269,7 +269,8 @@ class PrivacyMutationTest {
                 answer.iteration(),
                 answer.member(),
                 answer.status(),
-                answer.reply().map(reply -> rewrite.apply(answer, reply)))
+                answer.reply().map(reply -> rewrite.apply(answer, reply)),
+                answer.hasLongPlans())
             : message;
   }
 

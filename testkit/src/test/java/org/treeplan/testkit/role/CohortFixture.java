@@ -90,13 +90,12 @@ final class CohortFixture {
     RosterPolicy policy =
         new RosterPolicy(new RosterIndex(spec.roster(), 0), spec.request().tree());
     byte[] seedShare = cryptography.deriveSeedShare(spec.key());
-    grant = SignedGrant.sign(new Grant(spec.key(), 1, ROOT, seedShare, 0), cryptography);
+    grant = SignedGrant.sign(new Grant(spec.key(), 1, ROOT, seedShare, 0, false), cryptography);
     RunAuthority authority =
-        new RunAuthority(spec.key(), Grant.computeCommitment(seedShare), policy, cryptography);
+        new RunAuthority(spec, Grant.computeCommitment(seedShare), policy, cryptography);
     assertThat(authority.acceptGrant(grant)).isTrue();
     run =
         new RunContext(
-            spec,
             policy,
             authority,
             new ImmediateScheduler(),

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -19,6 +20,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
@@ -131,6 +133,7 @@ public final class RoundChecker implements Observer {
       planIndexes[agent] = (short) selection.planIndex();
       selection
           .plans()
+          .map(plans -> fitToHorizon(plans, run.getRequest()))
           .orElseGet(() -> new PlanSet(new int[][] {selection.watts()}, new long[1], 0))
           .addTo(sum, Math.max(0, selection.planIndex()), 1);
     }
@@ -147,5 +150,25 @@ public final class RoundChecker implements Observer {
         .add(
             new RunTruth.CommittedRound(
                 round, simulation.getEvents().getNanos(), planIndexes, watts));
+  }
+
+  /** Restates the members' rule, for days without a DST transition. */
+  private static PlanSet fitToHorizon(PlanSet plans, RunRequest request) {
+    if (plans.getSlotCount() == request.getSlotCount()) {
+      return plans;
+    }
+    boolean hasPrices = request.search().objective().name().equals("price");
+    int[][] watts = new int[plans.getPlanCount()][request.getSlotCount()];
+    for (int index = 0; index < watts.length; index++) {
+      int[] own = plans.getWatts(index);
+      int[] morning = hasPrices ? plans.getWatts(plans.getDefaultIndex()) : own;
+      Arrays.setAll(
+          watts[index],
+          slot -> slot < own.length ? own[slot] : morning[slot - request.getDaySlotCount()]);
+    }
+    return new PlanSet(
+        watts,
+        IntStream.range(0, watts.length).mapToLong(plans::getLocalCost).toArray(),
+        plans.getDefaultIndex());
   }
 }

@@ -1,0 +1,63 @@
+package org.treeplan.node.plans;
+
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.EnergyTolerance;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.Timeline;
+
+/** Refuses a candidate that moves energy to before or after the horizon, where no run counts it. */
+final class OutsideEnergyCheck {
+  private final Horizon horizon;
+  private final Candidate defaultPlan;
+  private final double toleranceWattHours;
+
+  OutsideEnergyCheck(Horizon horizon, Candidate defaultPlan) {
+    this.horizon = horizon;
+    this.defaultPlan = defaultPlan;
+    toleranceWattHours =
+        EnergyTolerance.computeWattHours(
+            defaultPlan.watts(), horizon.day().getSlotCount(), horizon.day().slotSeconds());
+  }
+
+  /** Compares the periods that both {@code candidate} and the default plan cover. */
+  void checkCandidate(PlanSeries candidate) {
+    Timeline own = candidate.timeline();
+    Timeline other = defaultPlan.series().timeline();
+    checkPeriod(
+        candidate,
+        Collections.max(List.of(own.getStart(), other.getStart())),
+        horizon.day().getStart(),
+        "before the delivery day");
+    checkPeriod(
+        candidate,
+        horizon.getEnd(),
+        Collections.min(List.of(own.getEnd(), other.getEnd())),
+        "after the delivery day and its lookahead");
+  }
+
+  private void checkPeriod(PlanSeries candidate, Instant from, Instant to, String description) {
+    double difference =
+        candidate.computeWattHours(from, to)
+            - InputErrors.parseAt(
+                "the default plan", () -> defaultPlan.series().computeWattHours(from, to));
+    if (Math.abs(difference) > toleranceWattHours) {
+      ZoneId zone = horizon.day().timeZone();
+      throw InputErrors.createError(
+          String.format(
+              Locale.ROOT,
+              "uses %.2f kWh %s than the default plan from %s to %s, which is %s; expected a difference of at most %.2f kWh, because the run does not count that period",
+              Math.abs(difference) / 1000,
+              difference > 0 ? "more" : "less",
+              OffsetDateTime.ofInstant(from, zone),
+              OffsetDateTime.ofInstant(to, zone),
+              description,
+              toleranceWattHours / 1000));
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package org.treeplan.node.plans;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.series.Resampling;
+import org.treeplan.node.series.Timeline;
+
+/** The power of one plan over its whole period, which includes the delivery day. */
+record PlanSeries(DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader) {
+  /**
+   * Refuses rows that do not cover {@code day}. Outside it, a gap or a row without a value ends the
+   * plan.
+   */
+  static PlanSeries create(
+      DeliveryDay day, Timeline rows, IntPredicate hasValue, Timeline.ValueReader wattsReader) {
+    rows.resampleValues(day, Resampling.MEAN, wattsReader);
+    return new PlanSeries(day, rows.selectContiguousSteps(day, hasValue), wattsReader);
+  }
+
+  /**
+   * Resamples the plan from the start of the day to at most the end of the next, and only then
+   * rounds it.
+   */
+  int[] alignWatts() {
+    long lookaheadSeconds =
+        Math.min(
+            Duration.between(new Horizon(day, 0).getEnd(), timeline.getEnd()).toSeconds(),
+            DeliveryDay.computeDaySeconds(day.date().plusDays(1), day.timeZone()));
+    return Arrays.stream(
+            timeline.resampleValues(
+                Horizon.ofSeconds(day, lookaheadSeconds), Resampling.MEAN, wattsReader))
+        .mapToInt(watts -> PlanValues.roundWatts(watts, PlanSet.MAX_WATTS))
+        .toArray();
+  }
+
+  double computeWattHours(Instant from, Instant to) {
+    return timeline.integrateValues(from, to, wattsReader);
+  }
+}

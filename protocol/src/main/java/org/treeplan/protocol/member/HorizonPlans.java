@@ -1,0 +1,87 @@
+package org.treeplan.protocol.member;
+
+import java.util.Arrays;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.EnergyTolerance;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+
+/** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
+public final class HorizonPlans {
+  private final PlanSet stored;
+  private final RunRequest request;
+  private final int[] daySlots;
+
+  public HorizonPlans(PlanSet stored, RunRequest request) {
+    this.stored = stored;
+    this.request = request;
+    daySlots =
+        request.lookahead().isEmpty() || stored.getSlotCount() == request.getSlotCount()
+            ? new int[0]
+            : request.getHorizon().mapToDaySlots();
+  }
+
+  /**
+   * Returns whether the run can count {@code plans}. Without a calendar, another slot count means
+   * other slots.
+   */
+  public static boolean canCount(PlanSet plans, RunRequest request) {
+    return request.lookahead().isPresent()
+        ? plans.getSlotCount() >= request.getDaySlotCount()
+        : plans.getSlotCount() == request.getSlotCount();
+  }
+
+  /**
+   * Returns a plan for each slot of the run. A shorter plan continues with its own morning. Under
+   * prices it takes the default plan's, or load that it moves to the morning would be paid twice.
+   */
+  int[] getCountedWatts(int index) {
+    if (daySlots.length == 0) {
+      return stored.getWatts(index);
+    }
+    int source =
+        request.search().objective().name().equals("price") ? stored.getDefaultIndex() : index;
+    return Horizon.fitValues(stored.getWatts(index), stored.getWatts(source), daySlots);
+  }
+
+  /**
+   * Returns {@code index}, or the default plan's if that plan moves energy past the run's horizon.
+   */
+  int toEligibleIndex(int index) {
+    int[] defaultWatts = stored.getWatts(stored.getDefaultIndex());
+    long wattSum = 0;
+    for (int slot = request.getSlotCount(); slot < defaultWatts.length; slot++) {
+      wattSum += stored.getWatts(index)[slot] - defaultWatts[slot];
+    }
+    return wattSum == 0
+            || EnergyTolerance.toWattHours((double) Math.abs(wattSum), request.slotSeconds())
+                <= EnergyTolerance.computeWattHours(
+                    defaultWatts, request.getDaySlotCount(), request.slotSeconds())
+        ? index
+        : stored.getDefaultIndex();
+  }
+
+  /** Returns the plans to choose from. The default plan takes the index of each ineligible one. */
+  PlanSet createCandidates() {
+    if (daySlots.length == 0) {
+      return stored;
+    }
+    int[] indexes = IntStream.range(0, stored.getPlanCount()).map(this::toEligibleIndex).toArray();
+    return new PlanSet(
+        Arrays.stream(indexes).mapToObj(this::getCountedWatts).toArray(int[][]::new),
+        Arrays.stream(indexes).mapToLong(stored::getLocalCost).toArray(),
+        stored.getDefaultIndex(),
+        stored.getBeta());
+  }
+
+  /** Returns the index of the stored plan that {@code chooser} takes among the candidates. */
+  public int choosePlan(ToIntFunction<PlanSet> chooser) {
+    return toEligibleIndex(chooser.applyAsInt(createCandidates()));
+  }
+
+  PlanSet getStored() {
+    return stored;
+  }
+}

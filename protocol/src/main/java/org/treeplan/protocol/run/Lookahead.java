@@ -1,0 +1,72 @@
+package org.treeplan.protocol.run;
+
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+
+/**
+ * The slots after the delivery day that a run optimizes too, if enough agents have plans for them.
+ *
+ * @param curve the objective's curve in these slots; empty if the day has none, like each of the
+ *     {@code limits}
+ */
+public record Lookahead(int slotCount, long[] curve, Limits limits) {
+  /**
+   * Takes the lookahead's part of {@code objective}, whose curves each cover either the day or
+   * {@code horizon}. A curve that covers only the day repeats by local time.
+   */
+  static Lookahead create(Horizon horizon, Objective objective) {
+    int[] daySlots = horizon.mapToDaySlots();
+    Objective part =
+        mapCurves(
+            objective,
+            values ->
+                IntStream.range(horizon.day().getSlotCount(), daySlots.length)
+                    .mapToLong(slot -> values[slot < values.length ? slot : daySlots[slot]])
+                    .toArray());
+    if (horizon.lookaheadSlotCount() > 0) {
+      part.validate(horizon.lookaheadSlotCount());
+    }
+    return new Lookahead(horizon.lookaheadSlotCount(), part.curve(), part.limits());
+  }
+
+  /** Crops the curves of {@code objective} that cover {@code horizon} to the delivery day. */
+  static Objective cropToDay(Horizon horizon, Objective objective) {
+    return mapCurves(
+        objective,
+        values ->
+            values.length == horizon.getSlotCount()
+                ? Arrays.copyOf(values, horizon.day().getSlotCount())
+                : values);
+  }
+
+  Objective appendTo(Objective day) {
+    return new Objective(
+        day.name(),
+        concatenate(day.curve(), curve),
+        day.weights(),
+        new Limits(
+            concatenate(day.limits().lowerWatts(), limits.lowerWatts()),
+            concatenate(day.limits().upperWatts(), limits.upperWatts())),
+        slotCount);
+  }
+
+  private static Objective mapCurves(Objective objective, UnaryOperator<long[]> mapper) {
+    UnaryOperator<long[]> mapPresent = values -> values.length == 0 ? values : mapper.apply(values);
+    return new Objective(
+        objective.name(),
+        mapPresent.apply(objective.curve()),
+        objective.weights(),
+        new Limits(
+            mapPresent.apply(objective.limits().lowerWatts()),
+            mapPresent.apply(objective.limits().upperWatts())));
+  }
+
+  private static long[] concatenate(long[] first, long[] second) {
+    return LongStream.concat(Arrays.stream(first), Arrays.stream(second)).toArray();
+  }
+}

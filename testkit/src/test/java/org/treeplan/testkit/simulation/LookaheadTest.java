@@ -1,0 +1,149 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.TreeSettings;
+
+/** Each home has a base load of 500 W, and charges with 3 kW for two hours. */
+class LookaheadTest {
+  private static final int AGENT_COUNT = TestRun.AGENT_COUNT;
+  private static final int MIDNIGHT = 96;
+
+  private TestRun run = TestRun.createForHomes(1);
+
+  @Test
+  void countsTheLoadAfterMidnight() {
+    submitLongPlans(0, AGENT_COUNT);
+    openRun(Objective.of("peak"));
+
+    long[] watts = finishRun();
+
+    assertThat(watts).hasSize(144);
+    assertThat(Arrays.stream(watts).max().orElseThrow()).isBetween(300_000L, 330_000L);
+  }
+
+  @Test
+  void aRunWithoutLongPlansHasOnlyTheDeliveryDayAndOneEpoch() {
+    submitPlans(0, AGENT_COUNT, 24, 18, 20);
+    openRun(Objective.of("peak"));
+
+    assertThat(finishRun()).hasSize(96);
+    assertThat(getStatus().epoch()).isOne();
+  }
+
+  @Test
+  void tooFewLongPlansGetNoLookaheadAndStayBeforeMidnight() {
+    submitLongPlans(0, 7);
+    submitPlans(7, AGENT_COUNT, 24, 18, 20, 22);
+    openRun(Objective.of("peak"));
+
+    assertThat(Arrays.stream(finishRun()).sum()).isEqualTo(AGENT_COUNT * (96 * 500 + 8 * 3000));
+  }
+
+  @Test
+  void removesTheLookaheadWhenTheLongPlansAreReplacedBeforeTheStart() {
+    submitLongPlans(0, AGENT_COUNT);
+    openRun(Objective.of("peak"));
+    run.waitUntil(() -> getStatus().request().includesLookahead());
+    submitPlans(1, AGENT_COUNT, 24, 18, 20, 22);
+
+    assertThat(finishRun()).hasSize(96);
+  }
+
+  @Test
+  void addsTheLookaheadForLongPlansThatArriveJustBeforeTheStart() {
+    submitPlans(0, AGENT_COUNT, 24, 18, 20, 22);
+    openRun(Objective.of("peak"));
+    run.waitUntil(() -> run.simulation.getWallClockMillis() >= run.request.startAtMillis() - 30);
+    submitLongPlans(0, 100);
+
+    assertThat(finishRun()[MIDNIGHT]).isGreaterThan(270_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void survivesCrashesAfterTheHorizonHasChanged(int seed) {
+    run = new TestRun(seed, 4, false);
+    submitLongPlans(0, AGENT_COUNT / 2);
+    submitPlans(AGENT_COUNT / 2, AGENT_COUNT - 5, 24, 18, 2, 20, 22);
+    openRun(Objective.of("peak"));
+    run.waitUntil(() -> getStatus().request().includesLookahead());
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor(SECOND));
+    run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
+    run.simulation.getHosts().forEach(host -> host.crashFor(SECOND));
+
+    assertThat(Arrays.stream(finishRun())).hasSize(144).allMatch(watts -> watts < 300_000);
+  }
+
+  @Test
+  void aShortPlanPaysForItsMorningOnceAndALimitContinuesAfterMidnight() {
+    long[] prices =
+        IntStream.range(0, 96).mapToLong(slot -> slot < 8 ? 1 : slot < 16 ? 2 : 3).toArray();
+    long[] limit = LongStream.generate(() -> 360_000).limit(96).toArray();
+    submitLongPlans(0, 180);
+    submitPlans(180, AGENT_COUNT, 24, 14, 2);
+    openRun(Objective.of("price", prices).withLimits(new Limits(new long[0], limit)));
+
+    long[] watts = finishRun();
+
+    assertThat(watts[8]).isGreaterThan(275_000);
+    assertThat(watts[MIDNIGHT]).isGreaterThan(330_000);
+    assertThat(Arrays.stream(watts)).allMatch(slotWatts -> slotWatts <= 360_000);
+  }
+
+  private void submitLongPlans(int startAgent, int endAgent) {
+    submitPlans(startAgent, endAgent, 48, 18, 20, 22, 24);
+  }
+
+  private void submitPlans(int startAgent, int endAgent, int hourCount, int... startHours) {
+    int[][] watts = new int[startHours.length][4 * hourCount];
+    for (int index = 0; index < watts.length; index++) {
+      Arrays.fill(watts[index], 500);
+      Arrays.fill(watts[index], 4 * startHours[index], 4 * startHours[index] + 8, 3500);
+    }
+    PlanSet plans = new PlanSet(watts, LongStream.range(0, watts.length).toArray(), 0);
+    IntStream.range(startAgent, endAgent)
+        .forEach(agent -> run.simulation.submitPlans(agent, run.request.date(), plans));
+  }
+
+  private void openRun(Objective objective) {
+    RunRequest request =
+        run.cluster
+            .createRequest(
+                TreeSettings.create(4, 32, 8, 1),
+                new SearchSettings(objective, 100, false),
+                20 * SECOND,
+                120 * SECOND,
+                true)
+            .withFixedStart();
+
+    run.cluster.openRun(request.withLookahead(48, objective), 0);
+    run.simulation.startMachines();
+    run.waitUntil(() -> !run.cluster.getRounds().getRuns().isEmpty());
+  }
+
+  private RunStatus getStatus() {
+    return run.simulation.getLog().getCommittedState().getRun(run.getTruth().getId());
+  }
+
+  private long[] finishRun() {
+    run.waitUntil(run.getTruth()::isFinal);
+    run.runForSeconds(5);
+    run.cluster.checkFinalState();
+    return Aggregate.getWatts(run.getTruth().getLatestRound().total());
+  }
+}
