@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "run",
-    description = "Open a run for one delivery day and print its id.",
+    description = "Open a run for one delivery day, or amend its result, and print the id.",
     footer =
         "%nTIME is a time today in the ledger's time zone (15:00), a duration from now (PT10M),%nor an instant with an offset (2027-01-11T15:00+01:00).")
 public final class RunCommand implements Callable<Integer> {
@@ -55,6 +55,21 @@ public final class RunCommand implements Callable<Integer> {
       description = "cutoff (default), or converged to finish without waiting for absent homes.")
   private OpenRunBody.@Nullable Finalization finalization;
 
+  @Option(
+      names = "--fresh",
+      description =
+          "Plan the whole day from the default plans instead of amending the date's result. For experiments: it may change elapsed slots.")
+  private @Nullable Boolean fresh;
+
+  @Option(
+      names = "--lead-minutes",
+      paramLabel = "N",
+      description =
+          "Change no slot that begins less than N minutes after the cutoff (default: "
+              + OpenRunBody.DEFAULT_LEAD_MINUTES
+              + ").")
+  private @Nullable Integer leadMinutes;
+
   @Option(names = "--wait", description = "Wait until the run is final, then print its status.")
   private boolean waitsUntilFinal;
 
@@ -71,6 +86,8 @@ public final class RunCommand implements Callable<Integer> {
     body.cutoff = parseTime("--cutoff", cutoff, now);
     body.startAt = startAt == null ? null : parseTime("--start-at", startAt, now);
     body.finalize = finalization;
+    body.fresh = fresh;
+    body.leadMinutes = leadMinutes;
     DeliveryDay day = calendar.createDay(body.date);
     settings.applyTo(body, null, curve -> curve.alignToDay(day));
 

@@ -61,6 +61,18 @@ final class StatusPrinter {
         "%s of %s joined, %s offline, %s waiting"
             .formatted(
                 run.joinedCount(), run.agentCount(), tree.offlineCount(), run.waitingCount()));
+    if (run.amends() != null) {
+      printRow("Amends", run.amends());
+    }
+    if (run.frozenSlotCount() > 0) {
+      printRow(
+          "Frozen until",
+          run.dayStart()
+              .plusSeconds((long) run.frozenSlotCount() * run.slotSeconds())
+              .atZoneSameInstant(run.timeZone())
+              .toLocalTime()
+              .toString());
+    }
     if (tree.rootAgentId() != null) {
       printRow(
           "Tree",

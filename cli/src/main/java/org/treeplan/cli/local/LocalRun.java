@@ -20,12 +20,13 @@ public final class LocalRun {
   private final RunClient ledger;
   private final String id;
 
-  /** Opens a run with the date and the settings in {@code body}. */
+  /** Opens a run with the date and the settings in {@code body}; by default a fresh one. */
   public LocalRun(
       ClusterClient cluster, OpenRunBody body, Duration joinTimeout, Duration timeToCutoff)
       throws IOException, InterruptedException {
     this.cluster = cluster;
     OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    body.fresh = Objects.requireNonNullElse(body.fresh, true);
     body.startAt = now.plus(joinTimeout);
     body.cutoff = now.plus(timeToCutoff);
     ledger = new RunClient(cluster.getLedgerClient());

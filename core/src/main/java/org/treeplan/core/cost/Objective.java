@@ -2,6 +2,7 @@ package org.treeplan.core.cost;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -14,9 +15,15 @@ import org.treeplan.core.validation.Arguments;
  * @param curve the cost function's parameter per slot: a target in watts, prices in millionths, or
  *     empty
  * @param lookaheadSlotCount how many of the last slots follow the delivery day
+ * @param frozenSlotCount how many of the first slots cannot change, and are left out of the cost
  */
 public record Objective(
-    String name, long[] curve, Weights weights, Limits limits, int lookaheadSlotCount) {
+    String name,
+    long[] curve,
+    Weights weights,
+    Limits limits,
+    int lookaheadSlotCount,
+    int frozenSlotCount) {
   /** Integer units per unit of price. */
   public static final long PRICE_SCALE = 1_000_000;
 
@@ -31,16 +38,44 @@ public record Objective(
     this(name, curve, weights, limits, 0);
   }
 
+  public Objective(
+      String name, long[] curve, Weights weights, Limits limits, int lookaheadSlotCount) {
+    this(name, curve, weights, limits, lookaheadSlotCount, 0);
+  }
+
   public static Objective of(String name, long... curve) {
     return new Objective(name, curve, Weights.NONE, Limits.NONE);
   }
 
   public Objective withWeights(Weights newWeights) {
-    return new Objective(name, curve, newWeights, limits, lookaheadSlotCount);
+    return new Objective(name, curve, newWeights, limits, lookaheadSlotCount, frozenSlotCount);
   }
 
   public Objective withLimits(Limits newLimits) {
-    return new Objective(name, curve, weights, newLimits, lookaheadSlotCount);
+    return new Objective(name, curve, weights, newLimits, lookaheadSlotCount, frozenSlotCount);
+  }
+
+  public Objective withFrozenSlotCount(int count) {
+    return new Objective(name, curve, weights, limits, lookaheadSlotCount, count);
+  }
+
+  /** Returns the same objective for vectors without the frozen slots. */
+  public Objective dropFrozenSlots() {
+    return frozenSlotCount == 0
+        ? this
+        : new Objective(
+            name,
+            dropFrozenSlots(curve),
+            weights,
+            new Limits(dropFrozenSlots(limits.lowerWatts()), dropFrozenSlots(limits.upperWatts())),
+            lookaheadSlotCount);
+  }
+
+  /** Returns a curve or an {@link Aggregate} without the frozen slots; it may be {@code words}. */
+  public long[] dropFrozenSlots(long[] words) {
+    return frozenSlotCount == 0 || words.length == 0
+        ? words
+        : Arrays.copyOfRange(words, frozenSlotCount, words.length);
   }
 
   public CostFunction getCostFunction() {
@@ -62,6 +97,9 @@ public record Objective(
 
   /** Returns the exact cost of a total in the {@link Aggregate} layout. */
   public Cost computeCost(long[] aggregate) {
+    if (frozenSlotCount > 0) {
+      return dropFrozenSlots().computeCost(dropFrozenSlots(aggregate));
+    }
     CostFunction function = getCostFunction();
     BigInteger globalCost = function.computeExact(Aggregate.getWatts(aggregate));
     double scale = function.getScale(Aggregate.getSlotCount(aggregate), weights.unitWatts());
@@ -76,6 +114,9 @@ public record Objective(
 
   /** Returns the unweighted global cost for reports, with power in {@link Weights#unitWatts}. */
   public double computeGlobalCost(long[] watts) {
+    if (frozenSlotCount > 0) {
+      return dropFrozenSlots().computeGlobalCost(dropFrozenSlots(watts));
+    }
     CostFunction function = getCostFunction();
     return function.computeExact(watts).doubleValue()
         / function.getScale(watts.length, weights.unitWatts());
@@ -84,6 +125,7 @@ public record Objective(
   /** Throws {@link IllegalArgumentException} unless this applies to {@code slotCount} slots. */
   public void validate(int slotCount) {
     Arguments.requireRange("slot count", slotCount, 1, PlanSet.MAX_SLOT_COUNT);
+    Arguments.requireRange("frozen slot count", frozenSlotCount, 0, slotCount - 1);
     validateCurve(name.equals("price") ? "the price vector" : "the target", curve, slotCount);
     validateCurve("the lower limit", limits.lowerWatts(), slotCount);
     validateCurve("the upper limit", limits.upperWatts(), slotCount);

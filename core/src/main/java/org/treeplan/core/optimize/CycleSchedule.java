@@ -143,7 +143,7 @@ final class CycleSchedule {
     }
     boolean isProven =
         switch (context.effort()) {
-          case QUICK -> progress.isGapProven(Progress.FINAL_GAP);
+          case QUICK, INCREMENTAL -> progress.isGapProven(Progress.FINAL_GAP);
           case THOROUGH ->
               progress.isExcessProven(THOROUGH_EXCESS)
                   && totalIterationCount > CYCLE_GROWTH * FIRST_CYCLE_LENGTH;

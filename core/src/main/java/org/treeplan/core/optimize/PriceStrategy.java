@@ -42,7 +42,8 @@ final class PriceStrategy implements SearchStrategy {
       Progress progress,
       long[] total,
       Optional<Controller.Checkpoint> checkpoint) {
-    return CyclePolicy.supportsObjective(context.settings().objective())
+    return context.effort() != Effort.INCREMENTAL
+            && CyclePolicy.supportsObjective(context.settings().objective())
         ? new CyclePolicy(context, progress, total, checkpoint)
         : new AnnealingPolicy(context, progress, total, checkpoint);
   }

@@ -1,6 +1,8 @@
 package org.treeplan.core.plan;
 
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.core.validation.Arguments;
 
 /**
@@ -73,6 +75,33 @@ public final class PlanSet {
   /** Returns the backing array of one plan, which the caller must not modify. */
   public int[] getWatts(int planIndex) {
     return watts[planIndex];
+  }
+
+  /**
+   * Returns the ascending indexes of the plans that equal {@code other} in the first {@code
+   * slotCount} slots.
+   */
+  public int[] findAgreeingPlans(int[] other, int slotCount) {
+    return IntStream.range(0, watts.length)
+        .filter(index -> Arrays.equals(watts[index], 0, slotCount, other, 0, slotCount))
+        .toArray();
+  }
+
+  /**
+   * Returns the plans at the ascending {@code indexes}, from {@code firstSlot} on. The first is the
+   * default if this set's default is not among them.
+   */
+  public PlanSet selectPlans(int[] indexes, int firstSlot) {
+    if (firstSlot == 0 && indexes.length == watts.length) {
+      return this;
+    }
+    return new PlanSet(
+        Arrays.stream(indexes)
+            .mapToObj(index -> Arrays.copyOfRange(watts[index], firstSlot, getSlotCount()))
+            .toArray(int[][]::new),
+        Arrays.stream(indexes).mapToLong(this::getLocalCost).toArray(),
+        Math.max(0, Arrays.binarySearch(indexes, defaultIndex)),
+        beta);
   }
 
   public long getLocalCost(int planIndex) {

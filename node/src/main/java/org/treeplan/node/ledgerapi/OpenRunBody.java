@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of {@code POST /v1/runs}. {@code date} and {@code cutoff} are required. */
 public final class OpenRunBody extends RunOptions {
+  public static final int DEFAULT_LEAD_MINUTES = 5;
+
   /** When a run becomes final. */
   public enum Finalization {
     @JsonProperty("cutoff")
@@ -22,4 +24,10 @@ public final class OpenRunBody extends RunOptions {
   public @Nullable OffsetDateTime cutoff;
   public @Nullable OffsetDateTime startAt;
   public @Nullable Finalization finalize;
+
+  /** Whether to ignore the date's result and its elapsed slots. */
+  public @Nullable Boolean fresh;
+
+  /** Slots that begin less than this long after the cutoff are frozen. */
+  public @Nullable Integer leadMinutes;
 }

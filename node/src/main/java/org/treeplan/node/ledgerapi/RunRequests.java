@@ -14,9 +14,11 @@ import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -56,7 +58,8 @@ final class RunRequests {
     Objective previous = request.withLookaheadIncluded(true).search().objective();
     DailyInputs inputs = DailyInputs.of(previous);
     inputs.applyOverrides(change);
-    Objective objective = inputs.createObjective(previous.weights());
+    Objective objective =
+        inputs.createObjective(previous.weights()).withFrozenSlotCount(previous.frozenSlotCount());
 
     Instant joinDeadline = computeJoinDeadline(now, Instant.ofEpochMilli(request.cutoffMillis()));
     RunRequest delayed =
@@ -147,9 +150,44 @@ final class RunRequests {
             body.finalize == OpenRunBody.Finalization.CONVERGED,
             body.createTreeSettings(ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE)),
             search);
-    return followsCalendar
-        ? request.withLookahead(horizon.lookaheadSlotCount(), search.objective())
-        : request;
+    return applyAmendment(
+        body,
+        LocalDate.ofInstant(now, cluster.timeZone()),
+        followsCalendar
+            ? request.withLookahead(horizon.lookaheadSlotCount(), search.objective())
+            : request);
+  }
+
+  private static RunRequest applyAmendment(OpenRunBody body, LocalDate today, RunRequest request) {
+    int leadMinutes =
+        Objects.requireNonNullElse(body.leadMinutes, OpenRunBody.DEFAULT_LEAD_MINUTES);
+    Arguments.requireRange("lead_minutes", leadMinutes, 0, SECONDS_PER_DAY / 60);
+    // No home follows a day that has ended, or the result of a classic run.
+    boolean isFresh =
+        Boolean.TRUE.equals(body.fresh)
+            || request.search().isClassic()
+            || LocalDate.parse(request.date()).isBefore(today);
+    return isFresh
+        ? request
+        : request
+            .withAmendment(Amendment.REQUESTED)
+            .withFrozenSlotCount(countFrozenSlots(request, leadMinutes));
+  }
+
+  /** Homes follow their earlier instruction until the run is final, which may be at its cutoff. */
+  private static int countFrozenSlots(RunRequest request, int leadMinutes) {
+    long frozenMillis =
+        request.cutoffMillis()
+            + Duration.ofMinutes(leadMinutes).toMillis()
+            - request.dayStartMillis();
+    long count = Math.max(0, -Math.floorDiv(-frozenMillis, 1000L * request.slotSeconds()));
+    if (count >= request.getSlotCount()) {
+      throw new IllegalArgumentException(
+          "every slot of %s begins before cutoff %s plus lead_minutes %s; set an earlier cutoff, or fresh to plan elapsed slots too"
+              .formatted(
+                  request.date(), Instant.ofEpochMilli(request.cutoffMillis()), leadMinutes));
+    }
+    return (int) count;
   }
 
   private static Instant selectStartAt(OpenRunBody body, Instant now, Instant cutoff) {

@@ -15,6 +15,9 @@ import org.treeplan.protocol.run.TreeSettings;
  * A run and the summary of its latest committed round, as JSON.
  *
  * @param state {@code joining}, {@code optimizing}, {@code final} or {@code abandoned}
+ * @param amends the id of the run whose result this one starts from
+ * @param frozenSlotCount the first slots, which the run does not change and leaves out of its cost,
+ *     bound and gap
  * @param waitingCount late joiners that are recorded but not yet counted at their own plans
  * @param baselinePeakWatts the peak of round 0
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
@@ -31,6 +34,8 @@ public record RunView(
     OffsetDateTime dayStart,
     int slotSeconds,
     int slotCount,
+    int frozenSlotCount,
+    @Nullable String amends,
     OffsetDateTime startAt,
     OffsetDateTime cutoff,
     @JsonProperty("finalize") OpenRunBody.Finalization finalization,

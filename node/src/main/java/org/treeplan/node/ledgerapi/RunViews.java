@@ -82,6 +82,8 @@ final class RunViews {
         toDateTime(request.dayStartMillis(), zone),
         request.slotSeconds(),
         request.getDaySlotCount(),
+        request.search().objective().frozenSlotCount(),
+        request.findBase().map(base -> state.getRunId(base.run())).orElse(null),
         toDateTime(request.startAtMillis(), zone),
         toDateTime(request.cutoffMillis(), zone),
         request.finalizeWhenConverged()
@@ -173,8 +175,13 @@ final class RunViews {
                 request
                     .search()
                     .objective()
+                    .dropFrozenSlots()
                     .getCostFunction()
-                    .computeExact(Aggregate.getWatts(present.total()))
+                    .computeExact(
+                        request
+                            .search()
+                            .objective()
+                            .dropFrozenSlots(Aggregate.getWatts(present.total())))
                     .longValue())
         .orElse(null);
   }

@@ -614,6 +614,18 @@ components:
             from now, or a quarter of the time to the cutoff if that is less; with `finalize: cutoff`
             it is no earlier than 30 minutes before the cutoff.
         finalize: {enum: [cutoff, converged], default: cutoff}
+        fresh:
+          type: boolean
+          default: false
+          description: >-
+            Plans the whole day from the default plans, including elapsed slots. Otherwise the run amends the
+            date's result, if it has one. Classic runs and runs for past dates are always fresh.
+        lead_minutes:
+          type: integer
+          minimum: 0
+          maximum: 1440
+          default: 5
+          description: Slots that begin before the cutoff plus this time are frozen.
     Schedule:
       type: object
       description: Ascending local times on the day before each delivery day. Curves span 24 wall-clock hours.
@@ -666,6 +678,8 @@ components:
         day_start: {type: string, format: date-time}
         slot_seconds: {type: integer}
         slot_count: {type: integer}
+        frozen_slot_count: {type: integer, description: "The first slots, which are unchanged and left out of the cost, bound and gap."}
+        amends: {type: [string, "null"], description: The id of the run whose result this one starts from.}
         start_at: {type: string, format: date-time}
         cutoff: {type: string, format: date-time}
         finalize: {enum: [cutoff, converged]}

@@ -232,6 +232,26 @@ class LedgerApiTest {
                 .toList());
   }
 
+  @Test
+  void amendsAResultAndFreezesTheSlotsBeforeItsCutoff() {
+    openRun(REQUIRED);
+    replica.advanceClock("2027-01-12T17:00:00+01:00");
+    String fields = "'date': '2027-01-12', 'cutoff': '2027-01-12T17:12:00+01:00'";
+
+    assertThat(
+            replica.sendRequest("POST", "/v1/runs", "{" + fields + ", 'lead_minutes': 400}").body())
+        .contains("every slot of 2027-01-12 begins before");
+    JsonNode amendment = openRun(fields);
+    assertThat(replica.sendRequest("POST", "/v1/runs", "{" + fields + "}").statusCode())
+        .isEqualTo(409);
+    JsonNode fresh = openRun(fields + ", 'fresh': true");
+
+    assertThat(amendment.get("amends").asText()).isEqualTo("2027-01-12-1");
+    assertThat(amendment.get("frozen_slot_count").asInt()).isEqualTo(70);
+    assertThat(fresh.hasNonNull("amends")).isFalse();
+    assertThat(fresh.get("frozen_slot_count").asInt()).isZero();
+  }
+
   private JsonNode openRun(String fields) {
     return replica.getJson(
         "/v1/runs/"

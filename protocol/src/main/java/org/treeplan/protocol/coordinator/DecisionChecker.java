@@ -60,7 +60,10 @@ final class DecisionChecker {
             .signal()
             .map(
                 signal ->
-                    hasSlotCount(signal, request.getSlotCount()) && signal.cohortsPerForecast() > 0)
+                    hasSlotCount(
+                            signal,
+                            request.getSlotCount() - request.search().objective().frozenSlotCount())
+                        && signal.cohortsPerForecast() > 0)
             .orElse(!hasRounds);
   }
 

@@ -248,7 +248,8 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
-            order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds) : 0);
+            order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds) : 0,
+            order.minGainWatts());
     IterationContext context =
         new IterationContext(
             run,

@@ -58,7 +58,7 @@ final class AdmissionService {
 
   private Admission classifyPlans(Reply.Join join, int agent, String date, PlanSet submitted) {
     AgentIdentity identity = Objects.requireNonNull(identities.get(agent));
-    Function<PlanSet, Long> computeDigest = set -> identity.computeDigest(join.run(), set);
+    Function<PlanSet, Long> computeDigest = set -> identity.computeDigest(join.firstRun(), set);
     Optional<Long> digest = Optional.of(computeDigest.apply(submitted));
     boolean isCounted = join.digest().equals(digest);
     Set<Long> storedDigests =

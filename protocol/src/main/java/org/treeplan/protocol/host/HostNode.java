@@ -296,7 +296,8 @@ public final class HostNode implements HostQueries {
               environment.cryptography(),
               environment.random(),
               environment.faults(),
-              environment.drops());
+              environment.drops(),
+              loaded::getInitialToken);
       HostedRun run =
           new HostedRun(
               context,

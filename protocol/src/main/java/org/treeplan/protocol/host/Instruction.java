@@ -51,7 +51,7 @@ public record Instruction(Source source, Selection plan, boolean isJoined) {
       Optional<PlanSet> latest) {
     Optional<Long> revision =
         latest
-            .map(plans -> identity.computeDigest(round.run(), plans))
+            .map(plans -> identity.computeDigest(round.request().getFirstRun(round.run()), plans))
             .filter(digest -> digest != token.digest());
     SelectionReader reader = new SelectionReader(identity, source, round.run(), round.request());
     Selection selection = reader.resolve(token, 0);

@@ -66,7 +66,7 @@ final class Format3Replay {
             && batchCount >= base.admittedBatchCount()
             && batchCount <= batches.size(),
         "the round does not match its base, slots and join batches");
-    RoundValidator.requireNoWorse(run.getSpec(), command.total(), base.round());
+    RoundValidator.requireNoWorse(run.getSpec(), command.total(), base.round().total());
     TokenTable tokens = run.getTokens().copy();
     batches
         .subList(base.admittedBatchCount(), batchCount)

@@ -150,12 +150,7 @@ final class HostRequests {
                 state.getFirstEnrolledHost());
           }
           if (query instanceof Query.GetSpec spec) {
-            RunRecord run = runs.getByKey(spec.run());
-            run.requireUnfinished();
-            return new Reply.Spec(
-                run.getSpec(),
-                state.getFirstEnrolledHost(),
-                Grant.computeCommitment(environment.key().deriveSeedShare(spec.run())));
+            return describeRun(runs.getByKey(spec.run()), host);
           }
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
@@ -170,6 +165,25 @@ final class HostRequests {
         });
   }
 
+  private Reply describeRun(RunRecord run, int host) {
+    run.requireUnfinished();
+    RunSpec spec = run.getSpec();
+    int[] indexes =
+        run.getInheritance().isEmpty()
+            ? new int[0]
+            : state
+                .readRegistry(registry -> registry.streamAgentNumbers(host))
+                .map(state.createRosterIndex(spec.roster())::findIndex)
+                .filter(index -> index >= 0)
+                .toArray();
+    return new Reply.Spec(
+        spec,
+        state.getFirstEnrolledHost(),
+        Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
+        indexes,
+        run.getInheritance().map(Inheritance::tokens).orElse(run.getTokens()).select(indexes));
+  }
+
   private Reply describeJoin(RunRecord run, int agent) {
     RunSpec spec = run.getSpec();
     int index = state.createRosterIndex(spec.roster()).findIndex(agent);
@@ -180,7 +194,8 @@ final class HostRequests {
         index >= 0 && !run.isClosed(),
         index < 0
             ? Optional.empty()
-            : Optional.of(run.getTokens().get(index)).filter(Token::isJoined).map(Token::digest));
+            : Optional.of(run.getTokens().get(index)).filter(Token::isJoined).map(Token::digest),
+        spec.request().getFirstRun(spec.key()));
   }
 
   private Reply readTokens(int host, Query.GetTokens query, RunCatalog runs) {

@@ -138,6 +138,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.getById(id).getRounds();
   }
 
+  public synchronized String getRunId(long run) {
+    return runs.getByKey(run).getSpec().id();
+  }
+
   /** Returns the final run that stands for each of the ISO {@code dates} that has one. */
   public synchronized List<RunStatus> listResults(List<String> dates) {
     return dates.stream()
@@ -273,7 +277,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.Reconfigure change) {
       applyReconfigure(change, nowMillis);
     } else if (command instanceof Command.FinalizeIfDue due) {
-      runs.getByKey(due.run()).finalizeIfDue(nowMillis);
+      finalizeIfDue(runs.getByKey(due.run()), nowMillis);
     } else if (command instanceof Command.Format3 legacy) {
       Format3Replay.apply(runs.getByKey(legacy.run()), legacy, nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
@@ -318,9 +322,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
   }
 
+  private void finalizeIfDue(RunRecord run, long nowMillis) {
+    runs.applyFinalization(run, () -> run.finalizeIfDue(nowMillis));
+  }
+
   private void applyFenced(Command.Fenced command, long nowMillis) {
     RunRecord run = runs.getByKey(command.run());
-    run.finalizeIfDue(nowMillis);
+    finalizeIfDue(run, nowMillis);
     run.requireEpoch(command.epoch());
     if (command instanceof Command.CommitRound commit) {
       run.commitRound(commit, nowMillis);
@@ -331,10 +339,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.CommitJoins commit) {
       run.commitJoins(commit.joins(), nowMillis);
     } else if (command instanceof Command.CloseRun) {
-      run.closeRun();
+      run.closeRun(nowMillis);
     } else if (command instanceof Command.FinalizeRun) {
       run.require(run.getSpec().request().finalizeWhenConverged(), "it ends only at its cutoff");
-      run.finalizeRun(nowMillis);
+      runs.applyFinalization(run, () -> run.finalizeRun(nowMillis));
     }
   }
 }

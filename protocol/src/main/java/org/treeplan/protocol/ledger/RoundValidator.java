@@ -4,7 +4,6 @@ import java.util.Arrays;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -44,11 +43,15 @@ final class RoundValidator {
         "the total exceeds the joined agents' power limits of " + limitWatts + " W");
   }
 
-  static void requireNoWorse(RunSpec spec, long[] total, Round base) {
-    Objective objective = spec.request().search().objective();
+  static void requireNoWorse(RunSpec spec, long[] total, long[] baseTotal) {
     require(
-        objective.computeCost(total).compareTo(objective.computeCost(base.total())) <= 0,
-        "the round's cost is worse than that of round " + base.number());
+        !isWorse(spec, total, baseTotal),
+        "the round's cost is worse than that of the previous round");
+  }
+
+  static boolean isWorse(RunSpec spec, long[] total, long[] baseTotal) {
+    Objective objective = spec.request().search().objective();
+    return objective.computeCost(total).compareTo(objective.computeCost(baseTotal)) > 0;
   }
 
   private static void require(boolean condition, String cause) {

@@ -90,7 +90,7 @@ final class RunCatalog {
   NavigableMap<String, RunRecord> getResultsByDate() {
     NavigableMap<String, RunRecord> results = new TreeMap<>();
     getAll().stream()
-        .filter(run -> !run.getPhase().isActive())
+        .filter(this::decidesResult)
         .forEach(run -> results.put(run.getSpec().request().date(), run));
     results.values().removeIf(run -> run.getPhase() != RunPhase.FINAL);
     return results;
@@ -115,7 +115,7 @@ final class RunCatalog {
     if (existing.isPresent()) {
       return existing.get();
     }
-    Roster roster = registry.createRoster();
+    Roster roster = createRoster(request, registry);
     validateRequest(request, nowMillis);
     validateRoster.accept(roster);
     return addRun(request, roster, registry, nowMillis);
@@ -130,7 +130,6 @@ final class RunCatalog {
       Registry registry,
       BiConsumer<RunRequest, Roster> validateRoster,
       long nowMillis) {
-    Roster roster = registry.createRoster();
     for (RunRequest request : requests) {
       if (findByNonce(request.nonce())
           .filter(run -> run.getPhase() != RunPhase.JOINING)
@@ -138,9 +137,16 @@ final class RunCatalog {
         throw new RefusedException(CONFLICT, "the run for " + request.date() + " has started");
       }
       validateRequest(request, nowMillis);
-      validateRoster.accept(request, roster);
+      validateRoster.accept(request, createRoster(request, registry));
     }
-    requests.forEach(request -> addRun(request, roster, registry, nowMillis));
+    requests.forEach(
+        request -> addRun(request, createRoster(request, registry), registry, nowMillis));
+  }
+
+  private Roster createRoster(RunRequest request, Registry registry) {
+    return findBase(request)
+        .map(base -> Inheritance.createRoster(base, registry))
+        .orElseGet(registry::createRoster);
   }
 
   private Optional<RunRecord> findByNonce(long nonce) {
@@ -149,6 +155,7 @@ final class RunCatalog {
   }
 
   private RunRecord addRun(RunRequest request, Roster roster, Registry registry, long nowMillis) {
+    Optional<RunRecord> base = findBase(request);
     Optional<RunRecord> replaced = findByNonce(request.nonce());
     replaced.ifPresent(RunRecord::abandonRun);
     long earlierCount =
@@ -169,7 +176,9 @@ final class RunCatalog {
                         .orElse(request.date() + "-" + (earlierCount + 1)),
                     replaced.map(RunRecord::needsJoinCover).orElse(earlierCount > 0 || isRestored),
                     nowMillis,
-                    request.withAgentCount(roster.getAgentCount()),
+                    base.map(result -> Inheritance.createRequest(result, request))
+                        .orElse(request)
+                        .withAgentCount(roster.getAgentCount()),
                     roster),
                 findNewest(earlier -> earlier.getTokens().getSize() > 0)
                     .map(
@@ -178,9 +187,22 @@ final class RunCatalog {
                     .orElse(AttendanceTable.EMPTY)),
             new BackupTable(bufferFactory),
             registry::getAgent);
+    base.ifPresent(run::inheritResult);
     add(run);
     isRestored = false;
     return run;
+  }
+
+  /** Applies {@code transition}, which may finalize {@code run}. */
+  void applyFinalization(RunRecord run, Runnable transition) {
+    boolean wasActive = run.getPhase().isActive();
+    transition.run();
+    if (wasActive && run.getPhase() == RunPhase.FINAL) {
+      run.getSpec()
+          .request()
+          .findBase()
+          .ifPresent(base -> Inheritance.copyBackups(getByKey(base.run()), run));
+    }
   }
 
   /** Discards old details of final runs. Every final round is kept. */
@@ -231,11 +253,59 @@ final class RunCatalog {
     } catch (IllegalArgumentException e) {
       throw new RefusedException(INVALID, String.valueOf(e.getMessage()));
     }
+    Optional<RunRecord> base = findBase(request);
+    base.ifPresent(
+        result ->
+            requireAmendable(
+                result,
+                request.withLookaheadIncluded(result.getSpec().request().includesLookahead())));
+    if (base.isPresent() || request.search().objective().frozenSlotCount() > 0) {
+      findNewest(request.date(), RunPhase::isActive)
+          .filter(other -> other.getSpec().request().nonce() != request.nonce())
+          .ifPresent(
+              other -> {
+                throw new RefusedException(
+                    CONFLICT,
+                    "run "
+                        + other.getSpec().id()
+                        + " is unfinished; amend its result once it is final");
+              });
+    }
+  }
+
+  private static void requireAmendable(RunRecord base, RunRequest request) {
+    RunSpec spec = base.getSpec();
+    if (base.getTokens().getSize() == 0
+        || spec.request().getSlotCount() != request.getSlotCount()) {
+      throw new RefusedException(
+          CONFLICT,
+          "run %s cannot be amended: %s; set fresh to replace its result"
+              .formatted(
+                  spec.id(),
+                  base.getTokens().getSize() == 0
+                      ? "its selections are past retention"
+                      : "it has "
+                          + spec.request().getSlotCount()
+                          + " slots including its lookahead_hours, not "
+                          + request.getSlotCount()));
+    }
+  }
+
+  /** Returns the result that {@code request} amends. */
+  private Optional<RunRecord> findBase(RunRequest request) {
+    return findByDate(request.date())
+        .filter(run -> request.amendment().isPresent() && run.getPhase() == RunPhase.FINAL);
+  }
+
+  /** A run whose id has passed to another one never had a round, so it hides no result. */
+  private boolean decidesResult(RunRecord run) {
+    return run.getPhase() == RunPhase.FINAL
+        || (run.getPhase() == RunPhase.ABANDONED && getById(run.getSpec().id()).equals(run));
   }
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */
   Optional<RunRecord> findByDate(String date) {
-    return findNewest(date, phase -> !phase.isActive())
+    return findNewest(run -> run.getSpec().request().date().equals(date) && decidesResult(run))
         .filter(run -> run.getPhase() == RunPhase.FINAL)
         .or(() -> findNewest(date, RunPhase.OPTIMIZING::equals));
   }

@@ -40,6 +40,8 @@ import org.treeplan.protocol.topology.RosterIndex;
  * JOINING --commitJoins--> OPTIMIZING --commitRound--> OPTIMIZING --finalizeRun--> FINAL
  * JOINING or OPTIMIZING --abandonRun--> ABANDONED
  * </pre>
+ *
+ * <p>An amendment leaves JOINING by its first commitRound, which extends the inherited result.
  */
 final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
@@ -59,7 +61,8 @@ final class RunRecord {
       boolean hasOpenedJoins,
       long limitWatts,
       AttendanceTable attendance,
-      boolean isClosed) {}
+      boolean isClosed,
+      Optional<Inheritance> inheritance) {}
 
   private final RunHistory history;
   private final BackupTable backups;
@@ -70,6 +73,7 @@ final class RunRecord {
   private TokenTable tokens;
 
   private AttendanceTable attendance;
+  private Optional<Inheritance> inheritance;
   private Claim claim;
   private byte[] checkpoint;
   private long startedAtMillis;
@@ -95,6 +99,7 @@ final class RunRecord {
     history = snapshot.history().copy();
     tokens = snapshot.tokens();
     attendance = snapshot.attendance();
+    inheritance = snapshot.inheritance();
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
     startedAtMillis = snapshot.startedAtMillis();
@@ -122,7 +127,20 @@ final class RunRecord {
         false,
         0,
         attendance,
-        false);
+        false,
+        Optional.empty());
+  }
+
+  /** Makes this newly opened run start from the result of {@code base}. */
+  void inheritResult(RunRecord base) {
+    inheritance = Optional.of(Inheritance.create(base, getProfiles()));
+    tokens = inheritance.get().tokens();
+    claim = new Claim(base.claim.epoch(), -1, 0);
+    limitWatts = base.limitWatts;
+  }
+
+  Optional<Inheritance> getInheritance() {
+    return inheritance;
   }
 
   Snapshot createSnapshot() {
@@ -139,7 +157,8 @@ final class RunRecord {
         hasOpenedJoins,
         limitWatts,
         attendance,
-        isClosed);
+        isClosed,
+        inheritance);
   }
 
   RunHistory getHistory() {
@@ -219,12 +238,12 @@ final class RunRecord {
         next);
   }
 
-  /** Commits round 0, unless it exists: the standard profiles, and any joins of ledger format 3. */
+  /** Commits round 0, unless it exists: the initial total, and any joins of ledger format 3. */
   void startWithoutRoot(long nowMillis) {
     if (getPhase() != RunPhase.JOINING) {
       return;
     }
-    long[] total = sumUnjoinedProfiles(tokens);
+    long[] total = computeInitialTotal();
     TokenTable next = tokens.copy();
     for (JoinBatch batch : history.joinBatches()) {
       Aggregate.add(total, batch.delta());
@@ -232,18 +251,20 @@ final class RunRecord {
     }
     startedAtMillis = nowMillis;
     Round round = createRound(next, 0, total, Optional.empty(), nowMillis);
-    appendRound(new RunHistory.Entry(round, 0, history.joinBatches().size(), List.of()), next);
+    appendRound(
+        new RunHistory.Entry(round, 0, history.joinBatches().size(), listUpdates(tokens)), next);
   }
 
   void commitRound(Command.CommitRound command, long nowMillis) {
-    RunHistory.Entry base = getLatestEntry();
-    if (base.id() == command.id()) {
+    boolean extendsInheritance = inheritance.isPresent() && getPhase() == RunPhase.JOINING;
+    long baseId = extendsInheritance ? 0 : getLatestEntry().id();
+    if (baseId == command.id()) {
       return;
     }
     require(!isClosed, "it is closed");
     require(
-        base.id() == command.baseId(),
-        "base " + command.baseId() + " is not the latest round, " + base.id());
+        baseId == command.baseId(),
+        "base " + command.baseId() + " is not the latest round, " + baseId);
     Command.RoundContent content = command.content();
     TokenTable next = RoundValidator.applyUpdates(spec, tokens, content);
     long nextLimitWatts =
@@ -251,15 +272,34 @@ final class RunRecord {
             + (limitWatts > 0 ? limitWatts : (long) PlanSet.MAX_WATTS * tokens.countJoined());
     RoundValidator.requireConsistent(
         subtractProfiles(content.total(), next), content.blinding(), next, nextLimitWatts);
-    RoundValidator.requireNoWorse(spec, content.total(), base.round());
+    long[] baseTotal = getLatestTotal();
+    if (extendsInheritance
+        && inheritance.get().hasNewPlansIn(next)
+        && RoundValidator.isWorse(spec, content.total(), baseTotal)) {
+      // The operator has asked for these plans, so this round is round 0.
+      startedAtMillis = nowMillis;
+    } else {
+      RoundValidator.requireNoWorse(spec, content.total(), baseTotal);
+      startWithoutRoot(nowMillis);
+    }
     limitWatts = nextLimitWatts;
     checkpoint = command.checkpoint();
     Round round =
         createRound(
             next, command.iterationCount(), content.total(), command.certificate(), nowMillis);
     appendRound(
-        new RunHistory.Entry(round, command.id(), base.admittedBatchCount(), removeTags(content)),
+        new RunHistory.Entry(
+            round,
+            command.id(),
+            history.findLatest().map(RunHistory.Entry::admittedBatchCount).orElse(0),
+            round.number() == 0 ? listUpdates(next) : removeTags(content)),
         next);
+  }
+
+  private void startAmendment(long nowMillis) {
+    if (inheritance.isPresent()) {
+      startWithoutRoot(nowMillis);
+    }
   }
 
   void appendRound(RunHistory.Entry entry, TokenTable roundTokens) {
@@ -272,7 +312,8 @@ final class RunRecord {
     return history.findLatest().orElseThrow();
   }
 
-  void closeRun() {
+  void closeRun(long nowMillis) {
+    startAmendment(nowMillis);
     require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
     isClosed = true;
   }
@@ -290,6 +331,8 @@ final class RunRecord {
   }
 
   void finalizeRun(long nowMillis) {
+    startAmendment(nowMillis);
+    inheritance = Optional.empty();
     RunHistory.Entry latest = getLatestEntry();
     history
         .entries()
@@ -314,6 +357,7 @@ final class RunRecord {
     isAbandoned = true;
     isClosed = false;
     backups.clear();
+    inheritance = Optional.empty();
     history.entries().clear();
     history.joinBatches().clear();
     checkpoint = new byte[0];
@@ -345,7 +389,9 @@ final class RunRecord {
     int joinedCount =
         latest
             .map(round -> round.agentCount() - round.standardProfileCount())
-            .orElse(isAbandoned ? 0 : health.maskedJoinerCount());
+            .orElseGet(
+                () ->
+                    Math.min(tokens.getSize(), tokens.countJoined() + health.maskedJoinerCount()));
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
     int waitingCount =
         latest.isEmpty() ? 0 : Math.min(agentCount - joinedCount, health.maskedJoinerCount());
@@ -371,21 +417,23 @@ final class RunRecord {
   RunHead getHead() {
     requireUnfinished();
     Optional<Round> latest = findLatestRound();
-    long[] total = latest.map(Round::total).orElseGet(() -> sumUnjoinedProfiles(tokens));
+    long[] total = getLatestTotal();
+    boolean isRound = latest.isPresent() || inheritance.isPresent();
     long blinding =
-        latest.isEmpty()
+        !isRound
             ? 0
             : tokens.sumBlindedChecksums()
                 - LinearChecksum.compute(subtractProfiles(total, tokens));
     return new RunHead(
         new RoleTask.Baseline(
-            latest.isPresent(),
+            isRound,
             new RoundProposal(
                 total,
                 blinding,
                 latest.map(Round::iteration).orElse(0),
                 latest.flatMap(Round::certificate),
-                checkpoint)),
+                checkpoint),
+            latest.isEmpty() && inheritance.isPresent()),
         history.findLatest().map(RunHistory.Entry::id).orElse(0L),
         tokens,
         homeSeedShare,
@@ -399,7 +447,16 @@ final class RunRecord {
   }
 
   StandardProfiles getProfiles() {
-    return new StandardProfiles(new RosterIndex(spec.roster(), Integer.MAX_VALUE), agentsByNumber);
+    return new StandardProfiles(createRosterIndex(), agentsByNumber);
+  }
+
+  /** Returns an index that does not tell enrolled homes from stand-ins. */
+  RosterIndex createRosterIndex() {
+    return new RosterIndex(spec.roster(), Integer.MAX_VALUE);
+  }
+
+  long[] sumJoinedPlans() {
+    return subtractProfiles(getLatestTotal(), tokens);
   }
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
@@ -469,6 +526,23 @@ final class RunRecord {
 
   private Optional<Round> findLatestRound() {
     return history.findLatest().map(RunHistory.Entry::round);
+  }
+
+  private long[] getLatestTotal() {
+    return findLatestRound().map(Round::total).orElseGet(this::computeInitialTotal);
+  }
+
+  private long[] computeInitialTotal() {
+    return inheritance
+        .map(result -> result.total().clone())
+        .orElseGet(() -> sumUnjoinedProfiles(tokens));
+  }
+
+  /** Returns the updates that lead from the standard profiles to {@code table}. */
+  private static List<TokenUpdate> listUpdates(TokenTable table) {
+    return table.computeUpdates(TokenTable.create(table.getSize())).stream()
+        .map(TokenUpdate::withoutTags)
+        .toList();
   }
 
   private long[] sumUnjoinedProfiles(TokenTable table) {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
@@ -77,9 +78,12 @@ public final class AgentIdentity {
             .anyMatch(index -> computeRmsWatts(plans.getWatts(index)) > MAX_HIDDEN_RMS_WATTS);
   }
 
-  /** Returns the digest by which this agent's tokens in {@code run} refer to {@code plans}. */
+  /**
+   * Returns the digest by which this agent's tokens in {@code run} and its amendments refer to
+   * {@code plans}.
+   */
   public long computeDigest(long run, PlanSet plans) {
-    return new SelectionKey(this, run).computeDigest(plans);
+    return new SelectionKey(this, run, List.of()).computeDigest(plans);
   }
 
   /** Returns a secret seed that keeps this agent's recommendation in {@code run} stable. */

@@ -41,8 +41,7 @@ public final class HorizonPlans {
     if (daySlots.length == 0) {
       return stored.getWatts(index);
     }
-    int source =
-        request.search().objective().name().equals("price") ? stored.getDefaultIndex() : index;
+    int source = request.countsUnderPrices() ? stored.getDefaultIndex() : index;
     return Horizon.fitValues(stored.getWatts(index), stored.getWatts(source), daySlots);
   }
 

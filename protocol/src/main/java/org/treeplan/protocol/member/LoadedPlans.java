@@ -1,7 +1,6 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
-import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
@@ -15,8 +14,10 @@ import org.treeplan.protocol.token.LinearChecksum;
  *     computed wrongly does not match its token
  */
 record LoadedPlans(
-    HorizonPlans source, PlanSet plans, long digest, long[] checksums, PlanChooser chooser) {
-  static LoadedPlans load(PlanSet stored, SelectionKey key, RunRequest request) {
+    HorizonPlans source, PlanSet plans, long digest, long[] checksums, Candidates candidates) {
+  /** Loads {@code stored} for a home that follows its default plan. */
+  static LoadedPlans load(
+      PlanSet stored, SelectionKey key, RunRequest request, int[] inheritedWatts) {
     HorizonPlans source = new HorizonPlans(stored, request);
     PlanSet plans = source.createCandidates();
     long[] checksums = new long[plans.getPlanCount()];
@@ -31,6 +32,13 @@ record LoadedPlans(
         plans,
         key.computeDigest(stored),
         checksums,
-        new PlanChooser(plans, request.search()));
+        new Candidates(plans, plans.getDefaultIndex(), request.search(), inheritedWatts));
+  }
+
+  /** Returns these plans for a home that follows the plan at {@code index}. */
+  LoadedPlans withFollowedPlan(int index) {
+    return candidates.containsPlan(index)
+        ? this
+        : new LoadedPlans(source, plans, digest, checksums, candidates.withFollowedPlan(index));
   }
 }

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.ClassicChooser;
-import org.treeplan.core.optimize.CoverChooser;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.SearchSettings;
@@ -44,6 +43,10 @@ public final class Member {
   private final SelectionKey key;
   private final ReplyMasker masker;
   private final Message.Announcement announcement;
+
+  /** This agent's load in the result that the run amends; empty without one, or if it is lost. */
+  private int[] inheritedWatts = {};
+
   private long lastIteration;
 
   /** Has the horizon of the latest poll. */
@@ -59,7 +62,7 @@ public final class Member {
     this.identity = identity;
     this.source = source;
     request = context.getRequest();
-    key = new SelectionKey(identity, context.getSpec().key());
+    key = new SelectionKey(identity, context.getSpec().key(), context.getRequest().getAncestors());
     masker = new ReplyMasker(context);
     announcement =
         new Message.Announcement(
@@ -98,7 +101,7 @@ public final class Member {
       working = null;
       invalidatePlans();
     }
-    MemberStatus status = loadPlans(token);
+    MemberStatus status = restrictCandidates(token, loadPlans(token));
     Optional<MaskedReply> reply = Optional.empty();
     if (status != MemberStatus.REFUSING) {
       masker.agreeKeys(poll);
@@ -135,6 +138,16 @@ public final class Member {
   private MemberStatus loadPlans(Token token) {
     if (!isLatestCurrent) {
       isLatestCurrent = true;
+      Token initial = context.getInitialToken();
+      if (initial.isJoined()) {
+        inheritedWatts =
+            key.findPlans(source.getVersions(identity.getNumber(), request.date()), initial)
+                .map(
+                    plans ->
+                        new HorizonPlans(plans, request)
+                            .getCountedWatts(key.decryptPlanIndex(initial)))
+                .orElse(inheritedWatts);
+      }
       Optional<PlanSet> stored =
           source
               .findLatestVersion(
@@ -153,7 +166,7 @@ public final class Member {
       latest =
           stored
               .filter(plans -> !withholdsLatest)
-              .map(plans -> LoadedPlans.load(plans, key, request))
+              .map(plans -> LoadedPlans.load(plans, key, request, inheritedWatts))
               .orElse(null);
     }
     if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
@@ -170,13 +183,36 @@ public final class Member {
     if (working == null || working.digest() != token.digest()) {
       working =
           key.findPlans(source.getVersions(identity.getNumber(), request.date()), token)
-              .map(plans -> LoadedPlans.load(plans, key, request))
+              .map(plans -> LoadedPlans.load(plans, key, request, inheritedWatts))
               .orElse(null);
     }
     if (working == null) {
       return MemberStatus.UNRESOLVED;
     }
     return latest == null ? MemberStatus.ACTIVE : MemberStatus.READY;
+  }
+
+  /** Applies the frozen slots. A revision is not offered if all its plans contradict them. */
+  private MemberStatus restrictCandidates(Token token, MemberStatus status) {
+    SearchSettings search = context.getRequest().search();
+    if (working == null || search.objective().frozenSlotCount() == 0) {
+      return status;
+    }
+    int index = key.decryptPlanIndex(token);
+    working = working.withFollowedPlan(index);
+    if (latest == null) {
+      return status;
+    }
+    int[] agreeing =
+        latest
+            .plans()
+            .findAgreeingPlans(
+                working.plans().getWatts(index), search.objective().frozenSlotCount());
+    if (agreeing.length == 0) {
+      return MemberStatus.ACTIVE;
+    }
+    latest = latest.withFollowedPlan(agreeing[0]);
+    return status;
   }
 
   private Optional<MaskedReply> createReply(MemberPoll poll, Token token, MemberStatus status) {
@@ -212,9 +248,11 @@ public final class Member {
     long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
     int index =
         poll.kind() == IterationKind.JOIN
-            ? CoverChooser.chooseMove(
-                set.plans(), signal, current.index(), getCoverShare(poll), randomness.seed())
-            : set.chooser().choosePlan(signal, current.index(), randomness.seed(), statistics);
+            ? set.candidates()
+                .chooseCover(signal, current.index(), getCoverShare(poll), randomness.seed())
+            : set.candidates()
+                .chooseMove(
+                    signal, poll.minGainWatts(), current.index(), randomness.seed(), statistics);
     Plan next = new Plan(set, set.source().toEligibleIndex(index));
     return createChange(token, current, next, randomness, statistics, !next.hasWattsOf(current));
   }
@@ -228,7 +266,7 @@ public final class Member {
         search.isClassic()
             ? ClassicChooser.choosePlan(
                 search.objective(), set.plans(), poll.signal().orElseThrow().total())
-            : CoverChooser.chooseJoin(set.plans(), coverShare, randomness.seed());
+            : set.candidates().chooseJoin(coverShare, randomness.seed());
     Plan next = new Plan(set, set.source().toEligibleIndex(index));
     // In a repeated first join, the default plans cancel against the earlier sum.
     Plan cancelled =
@@ -247,9 +285,13 @@ public final class Member {
     if (latest != null && poll.signal().isPresent()) {
       // The choice is discarded. It makes this answer take as long as a move.
       latest
-          .chooser()
-          .choosePlan(
-              poll.signal().get(), 0, randomness.seed(), new long[PlanChooser.STATISTIC_COUNT]);
+          .candidates()
+          .chooseMove(
+              poll.signal().get(),
+              0,
+              latest.plans().getDefaultIndex(),
+              randomness.seed(),
+              new long[PlanChooser.STATISTIC_COUNT]);
     }
     Token token = new Token(lastIteration, (byte) 0, base.digest(), 0);
     return maskReply(base, token, createWords(), 0, NO_STATISTICS, false);

@@ -39,7 +39,11 @@ public record MemberPoll(
         poll.signal()
             .map(
                 signal ->
-                    new Approver(request.search())
-                        .createMemberSignal(signal, feedback, cohort.cohort(), seed)));
+                    new Approver(request.getUnfrozenSearch())
+                        .createMemberSignal(
+                            signal,
+                            request.search().objective().dropFrozenSlots(feedback),
+                            cohort.cohort(),
+                            seed)));
   }
 }

@@ -15,9 +15,14 @@ import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.util.Pack;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.message.Scope;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.token.Token;
 
-/** One agent's keys for its own tokens, plan set digest and backup in one run. Not thread-safe. */
+/**
+ * One agent's keys for its own tokens, plan set digest and backup in one run. An amendment has its
+ * own token key, and the digest and backup keys of its first ancestor. Not thread-safe.
+ */
 final class SelectionKey {
   /** The secret bits of one iteration: the pad of its token and the seed of its decision. */
   record Randomness(int pad, long seed) {}
@@ -28,16 +33,28 @@ final class SelectionKey {
 
   private final AgentIdentity identity;
   private final long run;
+  private final long firstRun;
+  private final List<Amendment.Ancestor> ancestors;
   private final byte[] tokenKey;
 
-  SelectionKey(AgentIdentity identity, long run) {
+  SelectionKey(AgentIdentity identity, long run, List<Amendment.Ancestor> ancestors) {
     this.identity = identity;
     this.run = run;
-    tokenKey = Arrays.copyOf(identity.deriveKey("token", run), SIPHASH_KEY_BYTES);
+    this.ancestors = ancestors;
+    firstRun = ancestors.isEmpty() ? run : ancestors.get(0).run();
+    tokenKey = deriveTokenKey(run);
+  }
+
+  private byte[] deriveTokenKey(long encryptingRun) {
+    return Arrays.copyOf(identity.deriveKey("token", encryptingRun), SIPHASH_KEY_BYTES);
+  }
+
+  Randomness deriveRandomness(long iteration) {
+    return deriveRandomness(tokenKey, iteration);
   }
 
   /** Splits 64 bits of SipHash-2-4, a pseudorandom function that needs no key schedule. */
-  Randomness deriveRandomness(long iteration) {
+  private static Randomness deriveRandomness(byte[] tokenKey, long iteration) {
     SipHash function = new SipHash();
     function.init(new KeyParameter(tokenKey));
     function.update(Pack.longToLittleEndian(iteration), 0, Long.BYTES);
@@ -46,7 +63,17 @@ final class SelectionKey {
   }
 
   int decryptPlanIndex(Token token) {
-    return Byte.toUnsignedInt(token.ciphertext()) ^ deriveRandomness(token.iteration()).pad();
+    return Byte.toUnsignedInt(token.ciphertext())
+        ^ deriveRandomness(getTokenKey(token), token.iteration()).pad();
+  }
+
+  private byte[] getTokenKey(Token token) {
+    for (Amendment.Ancestor ancestor : ancestors) {
+      if (Scope.getEpoch(token.iteration()) <= ancestor.lastEpoch()) {
+        return deriveTokenKey(ancestor.run());
+      }
+    }
+    return tokenKey;
   }
 
   long computeDigest(PlanSet plans) {
@@ -63,7 +90,7 @@ final class SelectionKey {
     }
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(identity.deriveKey("digest", run), mac.getAlgorithm()));
+      mac.init(new SecretKeySpec(identity.deriveKey("digest", firstRun), mac.getAlgorithm()));
       return ByteBuffer.wrap(mac.doFinal(content.array())).getLong();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HMAC-SHA256 is unavailable", e);
@@ -126,7 +153,7 @@ final class SelectionKey {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(
           mode,
-          Keys.toAesKey(identity.deriveKey("backup", run)),
+          Keys.toAesKey(identity.deriveKey("backup", firstRun)),
           new GCMParameterSpec(GCM_TAG_BITS, nonce));
       return cipher.doFinal(input);
     } catch (GeneralSecurityException e) {

@@ -19,7 +19,7 @@ public final class SelectionReader {
 
   public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
     this.agent = identity.getNumber();
-    this.key = new SelectionKey(identity, run);
+    this.key = new SelectionKey(identity, run, request.getAncestors());
     this.source = source;
     this.request = request;
   }

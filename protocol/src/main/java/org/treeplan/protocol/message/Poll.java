@@ -9,6 +9,7 @@ import org.treeplan.protocol.authority.SignedGrant;
  *
  * @param hasRounds whether round 0 is committed. Members then answer any poll with their join
  * @param coverShare in a join, the share of the members that should make a change as cover
+ * @param minGainWatts see {@link Order}
  */
 public record Poll(
     SignedGrant grant,
@@ -17,7 +18,8 @@ public record Poll(
     int layout,
     boolean hasRounds,
     Optional<Signal> signal,
-    double coverShare) {
+    double coverShare,
+    double minGainWatts) {
   public long getRun() {
     return grant.grant().run();
   }

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /** The ledger's answer to a {@link Request}. */
@@ -28,8 +30,22 @@ public sealed interface Reply {
    *
    * @param firstEnrolledHost lower host numbers are stand-ins
    * @param seedCommitment see {@link Grant}
+   * @param inheritingAgents in an amendment, the roster indexes of the host's agents
+   * @param inheritedTokens their tokens in the result that is amended
    */
-  record Spec(RunSpec spec, int firstEnrolledHost, byte[] seedCommitment) implements Reply {}
+  record Spec(
+      RunSpec spec,
+      int firstEnrolledHost,
+      byte[] seedCommitment,
+      int[] inheritingAgents,
+      TokenTable inheritedTokens)
+      implements Reply {
+    /** Returns the token with which the agent at roster {@code index} starts the run. */
+    public Token getInitialToken(int index) {
+      int row = Arrays.binarySearch(inheritingAgents, index);
+      return row < 0 ? Token.STANDARD_PROFILE : inheritedTokens.get(row);
+    }
+  }
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 
@@ -68,9 +84,15 @@ public sealed interface Reply {
    * @param hasStarted whether plans may have been polled for round 0
    * @param isOpen whether the agent is on the roster and further rounds are possible
    * @param digest the plan set digest of the agent's committed token, if it has joined
+   * @param firstRun the key of the first ancestor, or {@code run} without one
    */
   record Join(
-      long run, long openedAtMillis, boolean hasStarted, boolean isOpen, Optional<Long> digest)
+      long run,
+      long openedAtMillis,
+      boolean hasStarted,
+      boolean isOpen,
+      Optional<Long> digest,
+      long firstRun)
       implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}

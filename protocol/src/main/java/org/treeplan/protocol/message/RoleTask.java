@@ -105,6 +105,11 @@ public sealed interface RoleTask {
     }
   }
 
-  /** The latest committed round, or before round 0 the total of the standard profiles. */
-  record Baseline(boolean isRound, RoundProposal round) {}
+  /**
+   * The latest committed round, or before round 0 the total of the standard profiles.
+   *
+   * @param isInherited whether the round is the result from which an amendment without rounds
+   *     starts
+   */
+  record Baseline(boolean isRound, RoundProposal round, boolean isInherited) {}
 }

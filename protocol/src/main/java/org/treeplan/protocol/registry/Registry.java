@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
@@ -116,17 +117,26 @@ public final class Registry {
 
   /** Returns all agents that are not removed. */
   public Roster createRoster() {
+    return createRoster(number -> false);
+  }
+
+  /** Returns the agents that are not removed, and those whose number {@code isRetained}. */
+  public Roster createRoster(IntPredicate isRetained) {
+    BitSet omitted =
+        removedAgents.stream()
+            .filter(isRetained.negate())
+            .collect(BitSet::new, BitSet::set, BitSet::or);
     List<Roster.Range> ranges = new ArrayList<>();
     BitSet unreachableHosts = new BitSet();
     for (HostEntry entry : hosts) {
       unreachableHosts.set(entry.host().number(), entry.host().address().isEmpty());
-      int start = removedAgents.nextClearBit(entry.firstAgent());
+      int start = omitted.nextClearBit(entry.firstAgent());
       while (start < entry.getEndAgent()) {
-        int nextRemoved = removedAgents.nextSetBit(start);
+        int nextRemoved = omitted.nextSetBit(start);
         int end =
             nextRemoved < 0 ? entry.getEndAgent() : Math.min(nextRemoved, entry.getEndAgent());
         Roster.appendAgents(ranges, start, end - start, entry.host().number());
-        start = removedAgents.nextClearBit(end);
+        start = omitted.nextClearBit(end);
       }
     }
     return new Roster(ranges, unreachableHosts);

@@ -23,6 +23,7 @@ import org.treeplan.protocol.tree.Collector;
  * before round 0:  LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
  * after round 0:   LOADING -> SEARCHING, ADMITTING, CERTIFYING, IDLE, in any order -> FINISHED
  *                  SEARCHING, CERTIFYING -> LOADING, if joins cannot be admitted
+ * in an amendment: LOADING -> AWAITING_MEMBERS, until the start -> the states after round 0
  * </pre>
  */
 public final class Root {
@@ -35,6 +36,8 @@ public final class Root {
     WARMING_UP,
     /** The joins of round 0. */
     JOINING,
+    /** A roll call before the start of an amendment. */
+    AWAITING_MEMBERS,
     SEARCHING,
     /** Late joins and revisions. */
     ADMITTING,
@@ -51,7 +54,7 @@ public final class Root {
         case WAITING, WARMING_UP -> isNextBeforeRounds;
         case JOINING -> isNextBeforeRounds || next == LOADING;
         case SEARCHING, CERTIFYING -> !isNextBeforeRounds;
-        case ADMITTING, IDLE -> !isNextBeforeRounds && next != LOADING;
+        case AWAITING_MEMBERS, ADMITTING, IDLE -> !isNextBeforeRounds && next != LOADING;
         case FINISHED -> false;
       };
     }
@@ -72,7 +75,7 @@ public final class Root {
     this.spec = spec;
     start = new StartPolicy(spec);
     resumption = new ResumptionPolicy(spec);
-    search = new Search(spec, baseline.round());
+    search = new Search(spec, baseline);
   }
 
   /** Takes the outcome of the previous decision, with the root's own approval of its sums. */
@@ -120,7 +123,7 @@ public final class Root {
     switch (state) {
       case LOADING -> {
         hasRounds = task.baseline().orElseThrow().isRound();
-        search = new Search(spec, task.baseline().orElseThrow().round());
+        search = new Search(spec, task.baseline().orElseThrow());
       }
       case JOINING -> {
         return approved.stream().findAny().map(Search::createJoinRound);
@@ -134,7 +137,7 @@ public final class Root {
               sums ->
                   certification.recordMove(
                       state == State.CERTIFYING, search.applyMoves(sums, task.census())));
-      case WAITING, WARMING_UP, IDLE, FINISHED -> {}
+      case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
     }
     if (task.census().returnedCount() > 0) {
       search.recordReturn();
@@ -143,6 +146,16 @@ public final class Root {
   }
 
   private State selectSearchState(RoleTask.Decide task) {
+    if (search.isInherited()) {
+      if (state == State.LOADING
+          || (state == State.AWAITING_MEMBERS && !start.canStartAmendment(task))) {
+        return State.AWAITING_MEMBERS;
+      }
+      // Only the first round may raise the cost, so the waiting plans precede every move.
+      if (!search.hasUncommittedJoins() && resumption.hasPendingJoins(task)) {
+        return State.ADMITTING;
+      }
+    }
     if (search.isConverged() && search.hasUncommittedJoins()) {
       resumption.recordRejection(task);
       return State.LOADING;
@@ -196,11 +209,15 @@ public final class Root {
               search.createJoinSignal(),
               Math.max(waitNanos, Math.min(fullWaitNanos, StartPolicy.getJoinWaitNanos(task))));
       case SEARCHING -> createOrder(IterationKind.MOVE, search.createSignal(), waitNanos);
+      case AWAITING_MEMBERS ->
+          createOrder(IterationKind.ROLL_CALL, search.createSignal(), fullWaitNanos);
       case ADMITTING ->
           createOrder(
               IterationKind.JOIN,
               search.createSignal(),
-              search.isConverged() ? Math.max(waitNanos, fullWaitNanos / 4) : waitNanos);
+              search.isInherited()
+                  ? fullWaitNanos
+                  : search.isConverged() ? Math.max(waitNanos, fullWaitNanos / 4) : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };
@@ -208,6 +225,13 @@ public final class Root {
 
   private Optional<Order> createOrder(IterationKind kind, Optional<Signal> signal, long waitNanos) {
     boolean redraws = kind == IterationKind.MOVE && pauseNanos == 0 && search.needsRedraw();
-    return Optional.of(new Order(kind, signal, waitNanos, pauseNanos, redraws));
+    return Optional.of(
+        new Order(
+            kind,
+            signal,
+            waitNanos,
+            pauseNanos,
+            redraws,
+            kind == IterationKind.MOVE ? search.getMinGainWatts() : 0));
   }
 }

@@ -17,6 +17,7 @@ import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunRequest;
@@ -34,9 +35,11 @@ final class Search {
   private static final Codec<Controller.Checkpoint> CHECKPOINT =
       Codec.of(Controller.Checkpoint.class);
 
+  private final RunSpec spec;
   private final RunRequest request;
-  private final Controller controller;
   private final long[] total;
+  private Controller controller;
+  private Optional<GainThreshold> threshold;
   private long blinding;
   private int iterationCount;
   private RoundProposal proposed;
@@ -45,9 +48,17 @@ final class Search {
   /** The best bound that has covered every active member since the last join or return. */
   private Optional<Certificate> bound;
 
+  /**
+   * Until an amendment's first proposal: the total with all joins, which the search improves on.
+   */
+  private Optional<long[]> initialTotal;
+
   private boolean hasUncommittedJoins;
 
-  Search(RunSpec spec, RoundProposal committed) {
+  Search(RunSpec spec, RoleTask.Baseline baseline) {
+    this.spec = spec;
+    RoundProposal committed = baseline.round();
+    initialTotal = Optional.of(committed.total()).filter(unused -> baseline.isInherited());
     request = spec.request();
     total = committed.total().clone();
     blinding = committed.blinding();
@@ -55,6 +66,21 @@ final class Search {
     bound = committed.certificate();
     proposed = committed;
     controller = restoreController(spec, committed);
+    threshold = createThreshold();
+  }
+
+  private Optional<GainThreshold> createThreshold() {
+    return request
+        .findBase()
+        .map(base -> new GainThreshold(spec, copyUnfrozenSlots(spec, total), isInherited()));
+  }
+
+  private static long[] copyUnfrozenSlots(RunSpec spec, long[] aggregate) {
+    return spec.request().search().objective().dropFrozenSlots(aggregate).clone();
+  }
+
+  double getMinGainWatts() {
+    return threshold.map(GainThreshold::getWatts).orElse(0.0);
   }
 
   static RoundProposal createJoinRound(SealedContent.Proposal joins) {
@@ -71,7 +97,12 @@ final class Search {
   }
 
   boolean isConverged() {
-    return controller.isConverged();
+    return controller.isConverged() || threshold.filter(GainThreshold::isStalled).isPresent();
+  }
+
+  /** Returns whether this is an amendment that has proposed no round yet. */
+  boolean isInherited() {
+    return initialTotal.isPresent();
   }
 
   boolean hasUncommittedJoins() {
@@ -85,7 +116,10 @@ final class Search {
   /** Returns the signal for the working total. It stays the same until the search advances. */
   Optional<Signal> createSignal() {
     if (signal == null) {
-      signal = controller.createSignal(total.clone(), proposed.total());
+      signal =
+          controller.createSignal(
+              copyUnfrozenSlots(spec, total),
+              copyUnfrozenSlots(spec, initialTotal.orElse(proposed.total())));
     }
     return Optional.of(signal);
   }
@@ -96,6 +130,7 @@ final class Search {
 
   void resume() {
     controller.resume();
+    threshold.ifPresent(GainThreshold::resetStallCount);
     signal = null;
   }
 
@@ -110,6 +145,11 @@ final class Search {
       hasUncommittedJoins = true;
       bound = Optional.empty();
       resume();
+      if (isInherited()) {
+        initialTotal = Optional.of(total.clone());
+        controller = createController(spec, total, Optional.empty());
+        threshold = createThreshold();
+      }
     }
   }
 
@@ -120,7 +160,7 @@ final class Search {
     iterationCount++;
     IterationOutcome outcome =
         new IterationOutcome(
-            total.clone(),
+            copyUnfrozenSlots(spec, total),
             sums.offeredDeltas(),
             report.proposals().size(),
             report.memberCount(),
@@ -136,20 +176,26 @@ final class Search {
               .max(Comparator.comparingLong(Certificate::lowerBoundWatts));
     }
     bound = bound.filter(proof -> proof.coveredAgentCount() >= census.activeCount());
-    controller.update(outcome);
+    if (threshold.isEmpty() || threshold.get().recordOutcome(outcome)) {
+      controller.update(outcome);
+    }
     signal = null;
     return isComplete;
   }
 
   /**
    * Returns the next round, if any: the working total if it is no worse than the last round, and
-   * otherwise that round's total with a changed bound.
+   * otherwise that round's total with a changed bound. An amendment's first joins may raise the
+   * cost, once the search has converged.
    */
   Optional<RoundProposal> proposeRound() {
     Objective objective = request.search().objective();
+    boolean mayRaiseCost = isInherited() && hasUncommittedJoins && isConverged();
     boolean advances =
         (hasUncommittedJoins || !Arrays.equals(total, proposed.total()))
-            && objective.computeCost(total).compareTo(objective.computeCost(proposed.total())) <= 0;
+            && (mayRaiseCost
+                || objective.computeCost(total).compareTo(objective.computeCost(proposed.total()))
+                    <= 0);
     long[] roundTotal = advances ? total.clone() : proposed.total();
     hasUncommittedJoins &= !advances;
     // Absent members are fixed at their working plans, which the last round may not have.
@@ -157,10 +203,12 @@ final class Search {
         bound.filter(
             proof ->
                 !hasUncommittedJoins
-                    && proof.lowerBoundWatts() <= Aggregate.getPeakWatts(roundTotal));
+                    && proof.lowerBoundWatts()
+                        <= Aggregate.getPeakWatts(copyUnfrozenSlots(spec, roundTotal)));
     if (!advances && certificate.equals(proposed.certificate())) {
       return Optional.empty();
     }
+    initialTotal = Optional.empty();
     proposed =
         new RoundProposal(
             roundTotal,
@@ -182,25 +230,32 @@ final class Search {
       try {
         Optional<Controller.Checkpoint> checkpoint =
             Optional.of(CHECKPOINT.decode(committed.checkpoint()));
-        createController(spec, committed, checkpoint)
+        createController(spec, committed.total(), checkpoint)
             .createSignal(committed.total(), committed.total());
-        return createController(spec, committed, checkpoint);
+        return createController(spec, committed.total(), checkpoint);
       } catch (RuntimeException e) {
         LOG.info("Run {} continues without its search checkpoint: {}", spec.id(), e.toString());
       }
     }
-    return createController(spec, committed, Optional.empty());
+    return createController(spec, committed.total(), Optional.empty());
   }
 
   private static Controller createController(
-      RunSpec spec, RoundProposal committed, Optional<Controller.Checkpoint> checkpoint) {
+      RunSpec spec, long[] total, Optional<Controller.Checkpoint> checkpoint) {
     TreeSettings tree = spec.request().tree();
     return new Controller(
-        spec.request().search(),
-        spec.request().finalizeWhenConverged() ? Effort.QUICK : Effort.THOROUGH,
+        spec.request().getUnfrozenSearch(),
+        selectEffort(spec.request()),
         Topology.computeCohortCount(spec.roster().getAgentCount(), tree),
         tree.minMovers(),
-        committed.total(),
+        copyUnfrozenSlots(spec, total),
         checkpoint);
+  }
+
+  private static Effort selectEffort(RunRequest request) {
+    if (request.findBase().isPresent()) {
+      return Effort.INCREMENTAL;
+    }
+    return request.finalizeWhenConverged() ? Effort.QUICK : Effort.THOROUGH;
   }
 }

@@ -46,6 +46,13 @@ final class StartPolicy {
         Timeouts.MAX_LATENCY_NANOS + TimeUnit.MILLISECONDS.toNanos(task.millisUntilStart()));
   }
 
+  /** Absent homes keep their selections, so a run that ends at convergence does not await them. */
+  boolean canStartAmendment(RoleTask.Decide task) {
+    int presentCount = task.census().presentCount();
+    return (spec.canStart(task.millisUntilStart(), presentCount) && presentCount > 0)
+        || (spec.request().finalizeWhenConverged() && isMajority(presentCount));
+  }
+
   private boolean isMajority(int count) {
     return 2 * count > agentCount;
   }

@@ -37,11 +37,12 @@ public record Lookahead(int slotCount, long[] curve, Limits limits) {
   /** Crops the curves of {@code objective} that cover {@code horizon} to the delivery day. */
   static Objective cropToDay(Horizon horizon, Objective objective) {
     return mapCurves(
-        objective,
-        values ->
-            values.length == horizon.getSlotCount()
-                ? Arrays.copyOf(values, horizon.day().getSlotCount())
-                : values);
+            objective,
+            values ->
+                values.length == horizon.getSlotCount()
+                    ? Arrays.copyOf(values, horizon.day().getSlotCount())
+                    : values)
+        .withFrozenSlotCount(objective.frozenSlotCount());
   }
 
   Objective appendTo(Objective day) {
@@ -52,7 +53,8 @@ public record Lookahead(int slotCount, long[] curve, Limits limits) {
         new Limits(
             concatenate(day.limits().lowerWatts(), limits.lowerWatts()),
             concatenate(day.limits().upperWatts(), limits.upperWatts())),
-        slotCount);
+        slotCount,
+        day.frozenSlotCount());
   }
 
   private static Objective mapCurves(Objective objective, UnaryOperator<long[]> mapper) {

@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -23,6 +24,7 @@ import org.treeplan.core.optimize.SearchSettings;
  *     plans earlier
  * @param lookahead absent for plans without a calendar. While it is included, {@code profileShape}
  *     and the objective cover its slots too
+ * @param amendment empty for a fresh run, which ignores any earlier result of its date
  */
 public record RunRequest(
     long nonce,
@@ -37,12 +39,13 @@ public record RunRequest(
     TreeSettings tree,
     SearchSettings search,
     boolean waitsForStart,
-    Optional<Lookahead> lookahead) {
+    Optional<Lookahead> lookahead,
+    Optional<Amendment> amendment) {
   public RunRequest {
     tree.requireSupport(search);
   }
 
-  /** Creates a request for a run that starts as soon as every agent has plans. */
+  /** Creates a request for a fresh run that starts as soon as every agent has plans. */
   public RunRequest(
       long nonce,
       String date,
@@ -68,6 +71,7 @@ public record RunRequest(
         tree,
         search,
         false,
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -105,6 +109,45 @@ public record RunRequest(
     return copyWith(newStartAtMillis, profileShape, newSearch, waitsForStart);
   }
 
+  public RunRequest withFrozenSlotCount(int count) {
+    return withSearch(
+        search.withObjective(search.objective().withFrozenSlotCount(count)), startAtMillis);
+  }
+
+  public RunRequest withAmendment(Amendment other) {
+    return copyWith(
+        startAtMillis, profileShape, search, waitsForStart, lookahead, Optional.of(other));
+  }
+
+  /** Returns the runs whose result this one continues, oldest first. */
+  public List<Amendment.Ancestor> getAncestors() {
+    return amendment.map(Amendment::ancestors).orElse(List.of());
+  }
+
+  /** Returns the key of the first ancestor, or without one {@code run}, this request's own key. */
+  public long getFirstRun(long run) {
+    return getAncestors().isEmpty() ? run : getAncestors().get(0).run();
+  }
+
+  /**
+   * Returns whether plans are counted as under prices. An amendment counts them as its base does.
+   */
+  public boolean countsUnderPrices() {
+    return getAncestors().isEmpty()
+        ? search.objective().name().equals("price")
+        : amendment.orElseThrow().countsUnderPrices();
+  }
+
+  /** Returns the settings of the search, whose vectors and signals omit the frozen slots. */
+  public SearchSettings getUnfrozenSearch() {
+    return search.withObjective(search.objective().dropFrozenSlots());
+  }
+
+  /** Returns the run whose result this one starts from. */
+  public Optional<Amendment.Ancestor> findBase() {
+    return getAncestors().stream().reduce((older, newer) -> newer);
+  }
+
   /** Returns the slots of the delivery day, which are the first of {@link #getSlotCount}. */
   public int getDaySlotCount() {
     return getSlotCount() - search.objective().lookaheadSlotCount();
@@ -134,7 +177,8 @@ public record RunRequest(
         Arrays.copyOf(profileShape, getDaySlotCount()),
         search.withObjective(dayObjective),
         waitsForStart,
-        Optional.of(Lookahead.create(horizon, objective)));
+        Optional.of(Lookahead.create(horizon, objective)),
+        amendment);
   }
 
   /** Adds the slots of the lookahead, if there is one, or removes them. */
@@ -156,7 +200,7 @@ public record RunRequest(
 
   private RunRequest copyWith(
       long startMillis, int[] shape, SearchSettings settings, boolean hasFixedStart) {
-    return copyWith(startMillis, shape, settings, hasFixedStart, lookahead);
+    return copyWith(startMillis, shape, settings, hasFixedStart, lookahead, amendment);
   }
 
   private RunRequest copyWith(
@@ -164,7 +208,8 @@ public record RunRequest(
       int[] shape,
       SearchSettings settings,
       boolean hasFixedStart,
-      Optional<Lookahead> offered) {
+      Optional<Lookahead> offered,
+      Optional<Amendment> newAmendment) {
     return new RunRequest(
         nonce,
         date,
@@ -178,7 +223,8 @@ public record RunRequest(
         tree,
         settings,
         hasFixedStart,
-        offered);
+        offered,
+        newAmendment);
   }
 
   /** Returns the highest slot of the delivery day in {@code total}. */

@@ -33,7 +33,10 @@ import org.treeplan.protocol.topology.Role;
  * collector.
  */
 public final class Collector {
-  /** The approved proposals, and all deltas that were offered for approval. */
+  /**
+   * The approved proposals, and all deltas that were offered for approval, without the frozen
+   * slots.
+   */
   public record Outcome(SealedContent.Report report, List<long[]> offeredDeltas) {}
 
   private final AgentContext context;
@@ -175,7 +178,10 @@ public final class Collector {
   private Outcome approveProposals() {
     proposals.sort(Comparator.comparingInt(proposal -> proposal.pools()[0]));
     List<long[]> deltas =
-        proposals.stream().map(proposal -> ReplyLayout.getAggregate(proposal.words())).toList();
+        proposals.stream()
+            .map(proposal -> ReplyLayout.getAggregate(proposal.words()))
+            .map(context.getRequest().search().objective()::dropFrozenSlots)
+            .toList();
     List<SealedContent.Proposal> approved =
         deltas.isEmpty()
             ? List.of()
@@ -190,7 +196,7 @@ public final class Collector {
     CohortTree tree = context.getAuthority().getTopology(task.scope().layout()).getTree();
     double rosterShare =
         (double) tree.getSubtreeSize(task.scope().cohort()) / tree.getCohortCount();
-    return new Approver(context.getRequest().search())
+    return new Approver(context.getRequest().getUnfrozenSearch())
         .approve(task.signal().orElseThrow(), deltas, rosterShare);
   }
 

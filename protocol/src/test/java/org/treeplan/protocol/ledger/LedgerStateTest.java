@@ -30,6 +30,7 @@ import org.treeplan.protocol.message.Request;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -260,6 +261,55 @@ class LedgerStateTest {
             new Query.RoundSelector(RUN_ID, false, Optional.empty()), Optional.empty());
     assertThat(((Reply.Tokens) requests.serveRequest(1, query).join()).agents())
         .isEqualTo(IntStream.range(30, 60).toArray());
+  }
+
+  @Test
+  void amendsOnAChangedRosterAndAfterASnapshot() throws IOException {
+    apply(new Command.FinalizeRun(run, 1));
+    apply(new Command.Administer(new RegistryCommand.RemoveAgent(3)));
+    apply(new Command.Administer(new RegistryCommand.RemoveAgent(45)));
+    apply(
+        new Command.Administer(
+            new RegistryCommand.AddHost(
+                "new",
+                Optional.empty(),
+                "newKey",
+                AgentTable.of(
+                    List.of(
+                        new AgentTable.Row(
+                            "newHome", AgentIdentity.derivePublicKey(new byte[] {100}), 0))))));
+    RunRequest request =
+        ((Command.OpenRun) createOpenCommand(2)).request().withAmendment(Amendment.REQUESTED);
+    // Each change of a date's inputs replaces its joining run.
+    for (int revision = 0; revision < 3; revision++) {
+      assertThat(apply(new Command.Reconfigure(revision, List.of(), List.of(request))))
+          .isEqualTo(DONE);
+    }
+    var snapshot = new ByteArrayOutputStream();
+    state.captureSnapshot().writeTo(snapshot);
+    state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+    long amendment = state.readRuns(runs -> runs.getById("2027-01-12-2").getSpec().key());
+    apply(new Command.ClaimEpoch(amendment, 1, 5, 12));
+    long[] worse = createTotal(101, 20);
+
+    assertRefused(
+        new Command.CommitRound(
+            amendment,
+            2,
+            2L << Integer.SIZE,
+            0,
+            new Command.RoundContent(worse, -LinearChecksum.compute(worse), List.of(), 0),
+            1,
+            Optional.empty(),
+            new byte[0]),
+        "cost is worse");
+    assertThat(getRunInForce()).isEqualTo(run);
+    assertThat(apply(new Command.FinalizeRun(amendment, 2))).isEqualTo(DONE);
+
+    Round result = state.getRun("2027-01-12-2").latestRound().orElseThrow();
+    assertThat(result.total()).isEqualTo(createTotal(100, 20));
+    assertThat(result.agentCount()).isEqualTo(AGENT_COUNT);
+    assertThat(result.standardProfileCount()).isEqualTo(AGENT_COUNT - 40);
   }
 
   @Test

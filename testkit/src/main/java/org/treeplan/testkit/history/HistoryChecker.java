@@ -3,8 +3,10 @@ package org.treeplan.testkit.history;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.treeplan.testkit.history.Operation.Kind;
@@ -33,6 +35,7 @@ public final class HistoryChecker {
     if (runs.values().stream().allMatch(run -> run.latestRound() == null)) {
       verdict.addViolation(Property.COVERAGE, "no replica listed a run with a committed round");
     }
+    Map<String, RoundChecker> roundsByRun = new HashMap<>();
     for (RunState run : runs.values()) {
       verdict.addCount(run.finalizedAt() == null ? "unfinished runs" : "final runs", 1);
       List<Operation> reads =
@@ -42,9 +45,21 @@ public final class HistoryChecker {
               .filter(read -> read.call().kind() == Kind.RUNS || read.call().run().equals(run.id()))
               .toList();
       new OrderChecker(run, verdict).checkReads(reads, exemptions.lateRunIds().contains(run.id()));
-      new RoundChecker(run, history.hosts(), exemptions, verdict).checkReads(reads);
-      new ProfileChecker(run, history.hosts(), verdict).checkReads(reads);
+      roundsByRun
+          .computeIfAbsent(
+              run.id(), id -> new RoundChecker(run, history.hosts(), exemptions, verdict))
+          .checkReads(reads);
+      // An amendment inherits its standard profiles.
+      if (run.amends() == null) {
+        new ProfileChecker(run, history.hosts(), verdict).checkReads(reads);
+      }
     }
+    roundsByRun.forEach(
+        (id, rounds) ->
+            Optional.ofNullable(runs.get(id))
+                .map(RunState::amends)
+                .map(roundsByRun::get)
+                .ifPresent(rounds::checkAmendment));
     return verdict;
   }
 

@@ -38,7 +38,9 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       Instant cutoff,
       @Nullable Instant startedAt,
       @Nullable Instant finalizedAt,
-      @Nullable Integer latestRound) {}
+      @Nullable Integer latestRound,
+      @Nullable String amends,
+      int frozenSlotCount) {}
 
   record RoundTotal(
       int round,

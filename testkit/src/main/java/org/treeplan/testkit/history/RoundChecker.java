@@ -55,6 +55,36 @@ final class RoundChecker {
     }
   }
 
+  /** Compares an amendment's rounds with the last round of its {@code base}, host by host. */
+  void checkAmendment(RoundChecker base) {
+    if (base.totals.isEmpty()) {
+      return;
+    }
+    base.getSums(base.totals.lastKey())
+        .forEach(
+            (host, before) ->
+                sumsByRound.forEach(
+                    (round, sums) -> {
+                      SelectionSum after = sums.getOrDefault(host, before);
+                      int count = run.frozenSlotCount();
+                      if (after.standardProfileCount() > before.standardProfileCount()) {
+                        addViolation(
+                            Property.VALID_SELECTION,
+                            round,
+                            "an agent of " + host + " lost its inherited selection");
+                      } else if (after.standardProfileCount() == before.standardProfileCount()
+                          && !after
+                              .watts()
+                              .subList(0, count)
+                              .equals(before.watts().subList(0, count))) {
+                        addViolation(
+                            Property.VALID_SELECTION,
+                            round,
+                            "an agent of " + host + " changed a frozen slot");
+                      }
+                    }));
+  }
+
   private void addTotals(Operation read) {
     List<RoundTotal> rounds = read.body().rounds();
     for (int index = 0; index < rounds.size(); index++) {
@@ -189,7 +219,8 @@ final class RoundChecker {
 
   /** Returns the global cost and its tiebreaker, the sum of the local costs. */
   private BigInteger[] computeCost(RoundTotal total) {
-    List<BigInteger> watts = total.totalWatts().stream().map(BigInteger::valueOf).toList();
+    List<BigInteger> watts =
+        total.totalWatts().stream().skip(run.frozenSlotCount()).map(BigInteger::valueOf).toList();
     BigInteger globalCost =
         switch (run.cost()) {
           case "peak" -> Collections.max(watts);

@@ -92,14 +92,36 @@ class UpgradeIT {
     for (String replica : REPLICAS) {
       deployment.startProcess("ledger", replica);
     }
-    String latestPath = openRunPath + "/rounds/latest";
+    assertExactFinalTotal(openDate, openRunPath);
+  }
+
+  @Test
+  void storedResultIsAmended() throws Exception {
+    startDeployment();
+    String date =
+        MAPPER.readTree(root.resolve("metadata.json").toFile()).get("final_date").asText();
+    String runPath = "/v1/runs/" + date + "-2";
+
+    deployment.runCommand(
+        0,
+        "run --credentials ~/operator --cost variance --min-movers 2 --cutoff PT3M --finalize converged --wait --date "
+            + date);
+
+    assertThat(ledger.getJson(runPath).get("amends").asText()).isEqualTo(date + "-1");
+    assertThat(ledger.getJson(runPath + "/rounds/0").get("total_watts"))
+        .isEqualTo(ledger.getJson("/v1/runs/" + date + "-1/rounds/latest").get("total_watts"));
+    assertExactFinalTotal(date, runPath);
+  }
+
+  private void assertExactFinalTotal(String date, String runPath) throws Exception {
+    String latestPath = runPath + "/rounds/latest";
     deployment.waitUntil(() -> ledger.getJson(latestPath).get("final").asBoolean());
     long[] total = MAPPER.treeToValue(ledger.getJson(latestPath).get("total_watts"), long[].class);
     long[] selectionSum = new long[total.length];
     for (String host : HOSTS) {
       for (AgentConfig agent : deployment.readHost(host).agents()) {
         JsonNode selection =
-            clients.get(host).getJson("/v1/agents/" + agent.id() + "/selection/" + openDate);
+            clients.get(host).getJson("/v1/agents/" + agent.id() + "/selection/" + date);
         if (!host.equals("home-2")) {
           assertThat(selection.get("counted_as").asText()).as(agent.id()).isEqualTo("plan");
         }

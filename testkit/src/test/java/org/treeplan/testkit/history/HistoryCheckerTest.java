@@ -307,7 +307,9 @@ class HistoryCheckerTest {
             Instant.ofEpochSecond(CUTOFF_SECONDS),
             Instant.EPOCH,
             finalizedAt,
-            latestRound);
+            latestRound,
+            null,
+            0);
     addOperation(Kind.RUNS, null, 200, new Body(List.of(run), List.of(), List.of()));
   }
 

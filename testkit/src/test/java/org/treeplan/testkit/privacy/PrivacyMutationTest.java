@@ -129,6 +129,7 @@ class PrivacyMutationTest {
                               poll.layout(),
                               poll.hasRounds(),
                               poll.signal(),
+                              0,
                               0),
                           message.cohorts());
                     })));

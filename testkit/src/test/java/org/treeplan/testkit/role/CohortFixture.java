@@ -103,7 +103,8 @@ final class CohortFixture {
             cryptography,
             new SplittableRandom(1),
             agent -> 0,
-            drops);
+            drops,
+            index -> Token.STANDARD_PROFILE);
     topology = authority.getTopology(0);
     team = topology.streamCandidates(Role.HOLDER, 0).limit(3).mapToObj(this::getParty).toList();
     holders =
@@ -213,7 +214,7 @@ final class CohortFixture {
 
   private Optional<MaskedReply> pollMember(
       Member member, IterationKind kind, long iteration, List<Party> polledTeam) {
-    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 0);
+    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 0, 0);
     CohortPoll cohort =
         new CohortPoll(0, polledTeam, new long[0], new int[0], TokenTable.create(0));
     return member

@@ -80,6 +80,14 @@ public final class RoundChecker implements Observer {
   public void onCommit(Command command, Reply reply, byte[] entry) {
     if (reply instanceof Reply.Opened opened && state.getRun(opened.id()).number() > runs.size()) {
       RunTruth run = new RunTruth(simulation.getPopulation(), state.getRun(opened.id()));
+      runs.stream()
+          .filter(
+              earlier ->
+                  run.getRequest().amendment().isPresent()
+                      && earlier.isFinal()
+                      && earlier.getRequest().date().equals(run.getRequest().date()))
+          .reduce((older, newer) -> newer)
+          .ifPresent(run::inheritResult);
       runs.add(run);
       unfinishedRuns.add(run);
     }
@@ -89,6 +97,12 @@ public final class RoundChecker implements Observer {
           .latestRound()
           .ifPresent(
               round -> {
+                if (round.number() == 1
+                    && run.getRounds().isEmpty()
+                    && run.findBase().isPresent()) {
+                  // The inherited result becomes round 0 together with the first improvement.
+                  checkRound(run, state.getRounds(run.getId()).get(0));
+                }
                 if (round.number() != run.getRounds().size() - 1) {
                   addRound(run, round, command);
                 }
@@ -108,6 +122,10 @@ public final class RoundChecker implements Observer {
         () -> name + " follows " + run.getRounds().size() + " rounds");
     if (command instanceof Command.CommitJoins commit && !round.isFinal()) {
       run.applyUpdates(commit.joins());
+    } else if (command instanceof Command.CommitRound commit
+        && round.number() == 0
+        && !round.isFinal()) {
+      run.applyUpdates(commit.content());
     } else if (round.number() > 0) {
       run.applyUpdates(((Command.CommitRound) command).content());
       Objective objective = run.getRequest().search().objective();
@@ -119,6 +137,11 @@ public final class RoundChecker implements Observer {
           Invariant.MONOTONE,
           () -> name + " costs more than the previous round");
     }
+    checkRound(run, round);
+  }
+
+  private void checkRound(RunTruth run, Round round) {
+    String name = "round " + round.number() + " of run " + run.getId();
     run.setRequest(state.getRun(run.getId()).request());
     long[] sum = new long[round.total().length];
     int[][] watts = new int[simulation.getShape().agentCount()][];
@@ -150,6 +173,7 @@ public final class RoundChecker implements Observer {
         .add(
             new RunTruth.CommittedRound(
                 round, simulation.getEvents().getNanos(), planIndexes, watts));
+    AmendmentChecker.checkLatestRound(simulation, run);
   }
 
   /** Restates the members' rule, for days without a DST transition. */
@@ -157,7 +181,7 @@ public final class RoundChecker implements Observer {
     if (plans.getSlotCount() == request.getSlotCount()) {
       return plans;
     }
-    boolean hasPrices = request.search().objective().name().equals("price");
+    boolean hasPrices = request.countsUnderPrices();
     int[][] watts = new int[plans.getPlanCount()][request.getSlotCount()];
     for (int index = 0; index < watts.length; index++) {
       int[] own = plans.getWatts(index);

@@ -34,6 +34,7 @@ public final class RunTruth {
   private final SelectionReader[] readers;
   private @Nullable RunSpec spec;
 
+  private @Nullable RunTruth base;
   private boolean finalized;
 
   RunTruth(Population population, RunStatus status) {
@@ -89,7 +90,22 @@ public final class RunTruth {
   }
 
   Selection getLatestSelection(int agent) {
+    if (base != null && tokens.get(agent).equals(base.tokens.get(agent))) {
+      return base.getLatestSelection(agent);
+    }
     return resolveToken(agent, tokens.get(agent));
+  }
+
+  /** Returns the run whose result this one amends. */
+  public Optional<RunTruth> findBase() {
+    return Optional.ofNullable(base);
+  }
+
+  void inheritResult(RunTruth amended) {
+    base = amended;
+    for (int agent = 0; agent < tokens.getSize(); agent++) {
+      tokens.set(agent, amended.tokens.get(agent));
+    }
   }
 
   void setSpec(RunSpec spec) {

@@ -1,0 +1,138 @@
+package org.treeplan.protocol.member;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.CoverChooser;
+import org.treeplan.core.optimize.MemberSignal;
+import org.treeplan.core.optimize.PlanChooser;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * Chooses among the plans of a set that agree with what a home does in the frozen slots. Arguments
+ * and results are indexes into the whole set. Not thread-safe.
+ *
+ * <p>A home that has left its inherited load never returns to it. The homes that differ between an
+ * amendment and its base therefore include all movers of an opened sum.
+ */
+final class Candidates {
+  /** The plans at the ascending {@code indexes}, without the frozen slots. */
+  private record Subset(int[] indexes, PlanSet plans, PlanChooser chooser) {
+    int getRank(int index) {
+      return Arrays.binarySearch(indexes, index);
+    }
+
+    int choosePlan(MemberSignal signal, int workingIndex, long seed, long[] statistics) {
+      return indexes[chooser.choosePlan(signal, getRank(workingIndex), seed, statistics)];
+    }
+  }
+
+  private final PlanSet plans;
+  private final SearchSettings search;
+  private final int[] inheritedWatts;
+  private final Subset agreeing;
+  private @Nullable Subset changed;
+
+  /**
+   * Selects the plans whose frozen slots equal those of the plan at {@code followedIndex}.
+   *
+   * @param inheritedWatts the home's load in the amended result, or empty
+   */
+  Candidates(PlanSet plans, int followedIndex, SearchSettings search, int[] inheritedWatts) {
+    this.plans = plans;
+    this.search = search;
+    this.inheritedWatts = inheritedWatts;
+    agreeing =
+        createSubset(
+            plans.findAgreeingPlans(
+                plans.getWatts(followedIndex), search.objective().frozenSlotCount()));
+  }
+
+  Candidates withFollowedPlan(int index) {
+    return new Candidates(plans, index, search, inheritedWatts);
+  }
+
+  boolean containsPlan(int index) {
+    return agreeing.getRank(index) >= 0;
+  }
+
+  /** The {@code statistics} cover the inherited plan too, so that a bound holds for all plans. */
+  int chooseMove(
+      MemberSignal signal, double minGainWatts, int workingIndex, long seed, long[] statistics) {
+    int index = agreeing.choosePlan(signal, workingIndex, seed, statistics);
+    if (index == workingIndex) {
+      return index;
+    }
+    if (isInherited(workingIndex)) {
+      return minGainWatts > 0 && computeGainWatts(signal, workingIndex, index) < minGainWatts
+          ? workingIndex
+          : index;
+    }
+    return isInherited(index)
+        ? getChangedPlans().choosePlan(signal, workingIndex, seed, statistics.clone())
+        : index;
+  }
+
+  int chooseCover(MemberSignal signal, int workingIndex, double share, long seed) {
+    Subset subset = isInherited(workingIndex) ? agreeing : getChangedPlans();
+    return subset
+        .indexes()[
+        CoverChooser.chooseMove(subset.plans(), signal, subset.getRank(workingIndex), share, seed)];
+  }
+
+  /**
+   * Returns the plan nearest to the inherited load. Without one, returns a random plan with
+   * probability {@code share}, and otherwise the default or the first plan.
+   */
+  int chooseJoin(double share, long seed) {
+    return inheritedWatts.length == 0
+        ? agreeing.indexes()[CoverChooser.chooseJoin(agreeing.plans(), share, seed)]
+        : Arrays.stream(agreeing.indexes())
+            .boxed()
+            .min(Comparator.comparingLong(this::computeDistanceWatts))
+            .orElseThrow();
+  }
+
+  private boolean isInherited(int index) {
+    return Arrays.equals(plans.getWatts(index), inheritedWatts);
+  }
+
+  private Subset getChangedPlans() {
+    if (changed == null) {
+      changed =
+          inheritedWatts.length == 0
+              ? agreeing
+              : createSubset(
+                  Arrays.stream(agreeing.indexes()).filter(index -> !isInherited(index)).toArray());
+    }
+    return changed;
+  }
+
+  private Subset createSubset(int[] indexes) {
+    PlanSet selected = plans.selectPlans(indexes, search.objective().frozenSlotCount());
+    return new Subset(indexes, selected, new PlanChooser(selected, search));
+  }
+
+  private long computeDistanceWatts(int index) {
+    int[] watts = plans.getWatts(index);
+    return IntStream.range(0, watts.length)
+        .mapToLong(slot -> Math.abs(watts[slot] - inheritedWatts[slot]))
+        .sum();
+  }
+
+  /** Returns what a move saves, in watts for one slot at the highest price. */
+  private double computeGainWatts(MemberSignal signal, int workingIndex, int nextIndex) {
+    int[] prices = signal.prices();
+    int[] working = agreeing.plans().getWatts(agreeing.getRank(workingIndex));
+    int[] next = agreeing.plans().getWatts(agreeing.getRank(nextIndex));
+    double gain = 0;
+    int maxPrice = 1;
+    for (int slot = 0; slot < prices.length; slot++) {
+      gain += (double) prices[slot] * (working[slot] - next[slot]);
+      maxPrice = Math.max(maxPrice, Math.abs(prices[slot]));
+    }
+    return gain / maxPrice;
+  }
+}

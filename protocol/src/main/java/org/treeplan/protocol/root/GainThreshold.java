@@ -1,0 +1,98 @@
+package org.treeplan.protocol.root;
+
+import java.util.Arrays;
+import org.treeplan.core.cost.Cost;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.IterationOutcome;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.run.RunSpec;
+
+/**
+ * Makes an amendment move few homes. A home leaves its inherited plan only for a gain above this
+ * threshold, which falls until enough homes move, so the most effective ones move first. See
+ * journal/0206-few-moves.md.
+ */
+final class GainThreshold {
+  /** The movers of one iteration that are aimed for, as a share of the replies. */
+  private static final double MOVER_SHARE = 0.005;
+
+  /** The least of that target, in multiples of {@code min_movers}. */
+  private static final double MOVER_MARGIN = 1.5;
+
+  /** The smallest factor by which one iteration multiplies the threshold. */
+  private static final double MIN_RATIO = 0.6;
+
+  /** Above this share of the initial threshold, a lack of movers is no fault of the prices. */
+  private static final double RESTRICTIVE_SHARE = 0.01;
+
+  /** Once the limits are met, the operator waits for every further iteration. */
+  private static final int MAX_STALL_COUNT = 12;
+
+  private final Objective objective;
+  private final Limits limits;
+  private final int minMovers;
+  private final double initialWatts;
+
+  /** Whether the purpose is to meet limits. The threshold then stops falling once they are met. */
+  private final boolean seeksLimits;
+
+  private boolean hasMetLimits;
+  private double watts;
+  private Cost bestCost;
+  private int stallCount;
+
+  /**
+   * {@code total} has no frozen slots. It {@code isInherited} unless an earlier root has improved
+   * it.
+   */
+  GainThreshold(RunSpec spec, long[] total, boolean isInherited) {
+    objective = spec.request().getUnfrozenSearch().objective();
+    limits = objective.limits();
+    bestCost = objective.computeCost(total);
+    minMovers = spec.request().tree().minMovers();
+    initialWatts =
+        Arrays.stream(Aggregate.getWatts(total)).asDoubleStream().map(Math::abs).sum()
+            / spec.roster().getAgentCount();
+    seeksLimits = isInherited ? limits.computeViolationWatts(total) > 0 : !limits.isEmpty();
+    watts = initialWatts;
+  }
+
+  /** Returns whether the limits are met and the cost has stopped falling. */
+  boolean isStalled() {
+    return stallCount >= MAX_STALL_COUNT;
+  }
+
+  void resetStallCount() {
+    stallCount = 0;
+  }
+
+  double getWatts() {
+    return watts;
+  }
+
+  /** Adapts the threshold, and returns whether the search should learn from {@code outcome}. */
+  boolean recordOutcome(IterationOutcome outcome) {
+    hasMetLimits |= seeksLimits && limits.computeViolationWatts(outcome.total()) == 0;
+    if (hasMetLimits) {
+      Cost cost = objective.computeCost(outcome.total());
+      stallCount++;
+      if (cost.compareTo(bestCost) < 0) {
+        bestCost = cost;
+        stallCount = 0;
+      }
+      return true;
+    }
+    double targetCount = Math.max(MOVER_MARGIN * minMovers, MOVER_SHARE * outcome.replyCount());
+    if (outcome.moverCount() < targetCount) {
+      watts *= Math.max(MIN_RATIO, StrictMath.pow(outcome.moverCount() / targetCount, 0.3));
+    } else if (!seeksLimits) {
+      // If the root approves most proposals, the result is far from the optimum.
+      int proposalCount = outcome.proposals().size();
+      watts *=
+          StrictMath.exp(
+              -Math.max(0, outcome.approvedCount() - proposalCount / 2.0) / (proposalCount + 1));
+    }
+    return !outcome.proposals().isEmpty() || watts <= RESTRICTIVE_SHARE * initialWatts;
+  }
+}

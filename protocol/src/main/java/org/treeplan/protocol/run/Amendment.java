@@ -1,0 +1,18 @@
+package org.treeplan.protocol.run;
+
+import java.util.List;
+
+/**
+ * The runs whose result a run continues. An amendment goes on with its base's epoch numbers, so the
+ * epoch in a token's iteration names the run that encrypted it.
+ *
+ * @param ancestors oldest first. The ledger sets them when it opens the run
+ * @param countsUnderPrices {@link RunRequest#countsUnderPrices} of the base
+ */
+public record Amendment(List<Ancestor> ancestors, boolean countsUnderPrices) {
+  /** Asks to continue the date's result, if there is one. */
+  public static final Amendment REQUESTED = new Amendment(List.of(), false);
+
+  /** The final run with key {@code run}, whose tokens have at most epoch {@code lastEpoch}. */
+  public record Ancestor(long run, int lastEpoch) {}
+}

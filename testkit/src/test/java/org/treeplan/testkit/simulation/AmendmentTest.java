@@ -1,0 +1,225 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.Selections;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.check.AmendmentChecker;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/** The cluster's checkers verify every total, every frozen slot and the size of each difference. */
+class AmendmentTest {
+  private static final int AGENT_COUNT = 1200;
+  private static final int SLOT_COUNT = 48;
+  private static final int FROZEN_SLOT_COUNT = 4;
+  private static final Objective PEAK = Objective.of("peak");
+
+  private final CheckedCluster cluster =
+      new CheckedCluster(
+          1, new ClusterShape(AGENT_COUNT, 8, 0, 3, SLOT_COUNT, LinkModel.DATA_CENTER));
+  private final Simulation simulation = cluster.getSimulation();
+
+  @Test
+  void meetsACapAndLeavesOfflineAgentsAtTheirSelections() {
+    PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+    RunTruth first = executeFirstRun(AGENT_COUNT);
+    IntStream.range(0, 100)
+        .forEach(
+            agent ->
+                simulation.getAgentFaults().crashAgent(agent, AgentFaultTable.PERMANENT_NANOS));
+    Objective capped = createCap(first, 38);
+
+    RunTruth second = executeRun(createAmendment(capped));
+
+    assertThat(capped.limits().findViolations(second.getLatestRound().total())).isEmpty();
+    assertThat(second.getRounds().get(0).round().total()).isEqualTo(first.getLatestRound().total());
+    assertThat(second.getLatestRound().standardProfileCount()).isZero();
+    assertThat(AmendmentChecker.streamChangedAgents(second))
+        .allMatch(agent -> agent >= 100)
+        .hasSizeLessThan(AGENT_COUNT / 2);
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+    cluster.checkFinalState();
+  }
+
+  @Test
+  void amendsAnAmendmentWhileMachinesRestart() {
+    RunTruth first = executeFirstRun(AGENT_COUNT);
+    simulation.getHosts().get(0).killFor(40 * SECOND);
+    RunTruth second = executeRun(createAmendment(createCap(first, 38)));
+    simulation.getEvents().runFor(45 * SECOND);
+    Objective capped = createCap(second, 42);
+    cluster.openRun(createAmendment(capped), 0);
+    simulation
+        .getEvents()
+        .runUntil(
+            () ->
+                cluster.getRounds().getRuns().size() == 3
+                    && !cluster.getLatestRun().getRounds().isEmpty(),
+            simulation.getEvents().getNanos() + 60 * SECOND);
+
+    simulation.getHosts().forEach(host -> host.killFor(SECOND));
+    simulation.getReplicas().forEach(replica -> replica.killFor(SECOND));
+    cluster.awaitFinalRuns();
+
+    RunTruth third = cluster.getLatestRun();
+    assertThat(capped.limits().findViolations(third.getLatestRound().total())).isEmpty();
+    assertThat(AmendmentChecker.streamChangedAgents(third))
+        .anyMatch(agent -> simulation.getShape().getHost(agent) == 0);
+    cluster.checkFinalState();
+  }
+
+  @Test
+  void includesAgentsWhoseLoadRaisesTheCost() {
+    RunTruth first = executeFirstRun(AGENT_COUNT - 3);
+    int[] watts = new int[SLOT_COUNT];
+    Arrays.fill(watts, 50_000);
+    for (int agent = AGENT_COUNT - 3; agent < AGENT_COUNT; agent++) {
+      simulation.submitPlans(
+          agent, first.getRequest().date(), new PlanSet(new int[][] {watts}, new long[1], 0));
+    }
+
+    RunTruth second = executeRun(createRequest(PEAK).withAmendment(Amendment.REQUESTED));
+
+    assertThat(second.getLatestRound().standardProfileCount()).isZero();
+    assertThat(
+            Aggregate.getPeakWatts(second.getLatestRound().total())
+                - Aggregate.getPeakWatts(first.getLatestRound().total()))
+        .isGreaterThan(100_000L);
+    cluster.checkFinalState();
+  }
+
+  @Test
+  void admitsOnlyRevisionsThatAgreeWithTheFrozenSlots() {
+    RunTruth first = executeFirstRun(AGENT_COUNT);
+    int[][] revised = new int[2][];
+    for (int agent = 0; agent < 2; agent++) {
+      revised[agent] = first.getWatts(first.getLatestRound().number(), agent).clone();
+      revised[agent][FROZEN_SLOT_COUNT - agent] += 100;
+      simulation.submitPlans(
+          agent,
+          first.getRequest().date(),
+          new PlanSet(new int[][] {revised[agent]}, new long[1], 0));
+    }
+
+    RunTruth second = executeRun(createAmendment(PEAK));
+
+    assertThat(second.getWatts(second.getLatestRound().number(), 0)).isEqualTo(revised[0]);
+    assertThat(AmendmentChecker.streamChangedAgents(second)).doesNotContain(1);
+  }
+
+  @Test
+  void keepsTheResultAndItsBackupsIfNoAgentAnswers() {
+    RunTruth first = executeFirstRun(AGENT_COUNT);
+    simulation.getEvents().runFor(20 * SECOND);
+    simulation.getHosts().forEach(host -> host.killFor(130 * SECOND));
+    simulation.getHosts().get(0).getDisk().dropVersions(1);
+
+    RunTruth second = executeRun(createAmendment(createCap(first, 38)));
+    simulation.getEvents().runFor(30 * SECOND);
+
+    assertThat(second.getLatestRound().total()).isEqualTo(first.getLatestRound().total());
+    assertThat(cluster.getQueries().fetchSelections(second, simulation.getHosts()))
+        .flatExtracting(Selections::selections)
+        .allMatch(selection -> selection.kind() == Selection.Kind.PLAN);
+    cluster.checkFinalState();
+  }
+
+  @Test
+  void refusesAnAmendmentWhileAnotherIsUnfinished() {
+    executeFirstRun(AGENT_COUNT);
+    simulation.getHosts().forEach(host -> host.killFor(60 * SECOND));
+    cluster.openRun(createAmendment(PEAK), 0);
+    simulation.getEvents().runFor(SECOND);
+
+    assertThatThrownBy(
+            () ->
+                simulation
+                    .getLog()
+                    .getCommittedState()
+                    .validateRun(createAmendment(PEAK), simulation.getWallClockMillis()))
+        .hasMessageContaining("-2 is unfinished");
+  }
+
+  @Test
+  void keepsTheHorizonOfItsBaseUnderAnotherCost() {
+    RunRequest request = createRequest(PEAK).withLookahead(8, PEAK);
+    cluster.submitPlans(request, IntStream.range(100, AGENT_COUNT), 0);
+    IntStream.range(0, 100)
+        .forEach(
+            agent ->
+                simulation.submitPlans(
+                    agent,
+                    request.date(),
+                    new PlanSet(new int[1][SLOT_COUNT + 8], new long[1], 0)));
+    simulation.startMachines();
+    executeRun(request);
+    Objective prices = Objective.of("price", LongStream.range(0, SLOT_COUNT).toArray());
+
+    RunTruth second =
+        executeRun(
+            createRequest(prices)
+                .withLookahead(8, prices)
+                .withAmendment(Amendment.REQUESTED)
+                .withFrozenSlotCount(FROZEN_SLOT_COUNT));
+
+    assertThat(second.getRequest().getSlotCount()).isEqualTo(SLOT_COUNT + 8);
+    assertThat(second.getRequest().search().objective().frozenSlotCount())
+        .isEqualTo(FROZEN_SLOT_COUNT);
+    assertThat(AmendmentChecker.streamChangedAgents(second)).isNotEmpty();
+    cluster.checkFinalState();
+  }
+
+  private RunTruth executeFirstRun(int joinedCount) {
+    RunRequest request = createRequest(PEAK);
+    cluster.submitPlans(request, IntStream.range(0, joinedCount), 0);
+    simulation.startMachines();
+    return executeRun(request);
+  }
+
+  private RunTruth executeRun(RunRequest request) {
+    cluster.openRun(request, 0);
+    cluster.awaitFinalRuns();
+    return cluster.getLatestRun();
+  }
+
+  private RunRequest createRequest(Objective objective) {
+    return cluster.createRequest(
+        TreeSettings.create(4, 256, 32, 1),
+        new SearchSettings(objective, 60, true),
+        10 * SECOND,
+        120 * SECOND,
+        true);
+  }
+
+  private RunRequest createAmendment(Objective objective) {
+    return createRequest(objective)
+        .withAmendment(Amendment.REQUESTED)
+        .withFrozenSlotCount(FROZEN_SLOT_COUNT);
+  }
+
+  /** Returns a limit 2% below the total of {@code run}, for two hours from {@code firstSlot}. */
+  private static Objective createCap(RunTruth run, int firstSlot) {
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
+    long meanWatts =
+        Arrays.stream(run.getLatestRound().total(), firstSlot, firstSlot + 4).sum() / 4;
+    Arrays.fill(upperWatts, firstSlot, firstSlot + 4, meanWatts * 98 / 100);
+    return PEAK.withLimits(new Limits(new long[0], upperWatts));
+  }
+}
