@@ -11,9 +11,9 @@ import java.util.function.ToIntFunction;
 public record OpeningPolicy(int minMovers) {
   /**
    * Step matching recovers several times fewer homes from sums of this many times {@code minMovers}
-   * movers (journal/0071-pool-size.md).
+   * movers (journal/0143-larger-pools.md).
    */
-  private static final int PREFERRED_MOVER_FACTOR = 3;
+  private static final int PREFERRED_MOVER_FACTOR = 9;
 
   private static final double COHORTS_PER_FACTOR = 6;
 

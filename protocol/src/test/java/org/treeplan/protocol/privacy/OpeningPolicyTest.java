@@ -12,15 +12,15 @@ class OpeningPolicyTest {
   private final OpeningPolicy policy = new OpeningPolicy(32);
 
   @ParameterizedTest
-  @CsvSource({"2, 32", "6, 32", "12, 64", "18, 96", "2000, 96"})
-  void poolSizeGrowsFromMinMoversToThreeTimesThat(int cohortCount, int expectedMoverCount) {
-    assertThat(policy.formPools(Collections.nCopies(500, 1), Integer::intValue, cohortCount).get(0))
+  @CsvSource({"2, 32", "6, 32", "12, 64", "18, 96", "2000, 288"})
+  void poolSizeGrowsFromMinMoversToNineTimesThat(int cohortCount, int expectedMoverCount) {
+    assertThat(policy.formPools(Collections.nCopies(900, 1), Integer::intValue, cohortCount).get(0))
         .hasSize(expectedMoverCount);
   }
 
   @Test
   void formsPoolsWithoutLeavingARemainder() {
-    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 78))
+    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 18))
         .containsExactly(List.of(50, 46), List.of(95, 1, 95));
     assertThat(policy.formPools(List.of(16, 15), Integer::intValue, 78))
         .containsExactly(List.of(16, 15));
