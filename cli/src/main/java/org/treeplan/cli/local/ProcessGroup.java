@@ -35,7 +35,15 @@ public final class ProcessGroup implements Closeable {
 
   /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */
   public synchronized void killProcess(Path logFile) {
-    Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().onExit().join();
+    waitForExit(
+        Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().toHandle());
+  }
+
+  /** After an earlier exit, {@code onExit} alone would wait for the pid's next owner. */
+  public static void waitForExit(ProcessHandle process) {
+    if (process.isAlive()) {
+      process.onExit().join();
+    }
   }
 
   /** Throws an exception with the end of the log if a process has exited. */
@@ -58,7 +66,7 @@ public final class ProcessGroup implements Closeable {
   public synchronized void close() {
     isClosed = true;
     processesByLogFile.values().forEach(Process::destroyForcibly);
-    processesByLogFile.values().forEach(process -> process.onExit().join());
+    processesByLogFile.values().forEach(process -> waitForExit(process.toHandle()));
     processesByLogFile.clear();
   }
 }

@@ -44,6 +44,6 @@ final class TemporaryDirectory implements Closeable {
     while (Files.exists(path)) {
       DurableFiles.deleteRecursively(Files.move(path, renamedPath));
     }
-    cleanupProcess.destroyForcibly().onExit().join();
+    ProcessGroup.waitForExit(cleanupProcess.destroyForcibly().toHandle());
   }
 }

@@ -30,7 +30,7 @@ public final class ProcessFaults implements Closeable {
   /** Sends SIGKILL to all {@code processes} before it waits for any. */
   public void killProcesses(List<ProcessEntry> processes) {
     processes.forEach(process -> getHandle(process).destroyForcibly());
-    processes.forEach(process -> getHandle(process).onExit().join());
+    processes.forEach(process -> ProcessGroup.waitForExit(getHandle(process)));
   }
 
   public void pauseProcess(ProcessEntry process) throws IOException {
