@@ -79,6 +79,7 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
     cluster.processes().waitUntilHealthy(cluster.listProcesses());
     cluster.network().resetLinks(0);
     run.waitForStatus("is final", RunView::isFinal);
+    run.waitForInstructions();
     RunView status = run.fetchStatus();
     System.out.printf(
         "run %s: round %d, epoch %d, %d joined, gap %.2f%%, %.0f s%n",

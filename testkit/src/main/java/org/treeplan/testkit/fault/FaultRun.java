@@ -1,5 +1,6 @@
 package org.treeplan.testkit.fault;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
@@ -27,6 +29,7 @@ final class FaultRun {
   static final int LINK_DELAY_MILLIS = 25;
 
   private static final int FANOUT = 4;
+  private static final int INSTRUCTIONS_PER_HOST = 10;
 
   private final FaultCluster cluster;
   private final LocalDate date;
@@ -111,6 +114,27 @@ final class FaultRun {
   void waitForProgress() throws IOException, InterruptedException {
     waitForStatus("is readable", status -> true);
     waitForRound(getRoundNumber(fetchStatus()) + 2);
+  }
+
+  /** Waits until some agents of each host are instructed to follow their final selections. */
+  void waitForInstructions() throws InterruptedException {
+    for (ProcessEntry host : cluster.listProcesses(Role.HOST)) {
+      var client = cluster.local().getClient(host);
+      List<String> agentIds = Objects.requireNonNull(host.agentIds());
+      for (String agentId : agentIds.stream().limit(INSTRUCTIONS_PER_HOST).toList()) {
+        String path = "/v1/agents/" + agentId;
+        Polling.waitUntil(
+            "the instruction of agent " + agentId + " is its final selection",
+            () -> {
+              JsonNode selection = client.getJson(path + "/selection/" + date);
+              JsonNode instruction = client.getJson(path + "/instruction/" + date);
+              return selection.hasNonNull("plan_index")
+                  ? Stream.of("run", "round", "final", "values")
+                      .allMatch(field -> selection.required(field).equals(instruction.get(field)))
+                  : instruction.hasNonNull("plan_index");
+            });
+      }
+    }
   }
 
   ProcessEntry findRootHost() throws IOException, InterruptedException {
