@@ -2,6 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -49,6 +50,7 @@ final class Attendance {
 
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
   private final Accusations accusations = new Accusations();
+  private final Map<Integer, Integer> disputedHoldersByMember = new HashMap<>();
 
   private JoinCover.Participants coverParticipants = new JoinCover.Participants(0, 0);
 
@@ -128,6 +130,15 @@ final class Attendance {
   void recordAccusation(int accuser, int accused) {
     if (!isFaulty(accused) && accusations.recordAccusation(accuser, accused)) {
       excludeFaulty(accused, "its work in a role failed the checks of two other agents");
+    }
+  }
+
+  /** Records that a member and some of its holders disagree about a mask. Either may be faulty. */
+  void recordMaskDispute(int member, int holder) {
+    recordAccusation(member, holder);
+    Integer earlier = disputedHoldersByMember.put(member, holder);
+    if (earlier != null && earlier != holder && !isFaulty(earlier) && !isFaulty(holder)) {
+      excludeFaulty(member, "its masks differ from those of two holders");
     }
   }
 

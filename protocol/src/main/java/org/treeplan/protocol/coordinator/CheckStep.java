@@ -118,7 +118,7 @@ final class CheckStep {
     }
     for (int side = 0; side < sideCount; side++) {
       if ((mismatchBits & (1 << side)) != 0) {
-        attendance.recordAccusation(member, cohort.holders().get(side).agent());
+        attendance.recordMaskDispute(member, cohort.holders().get(side).agent());
         suspectHolder(cohort.holders().get(side));
       }
     }

@@ -36,6 +36,12 @@ class ScenarioTest {
     assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
   }
 
+  /** A member's key breaks after its first key agreements, so only its later holders disagree. */
+  @Test
+  void memberThatDisagreesWithOneHolderAtATimeKeepsNobodyOut() {
+    assertThat(executeRandomScenario(1923).getLatestRun().isFinal()).isTrue();
+  }
+
   @Test
   void seedDeterminesEveryMessage() {
     long[] hashes =
