@@ -55,6 +55,30 @@ class DailyInputsTest {
   }
 
   @Test
+  void aScheduledLookaheadTakesTheMorningOfLaterPrices() {
+    readSuccess(putSchedule("'lookahead_hours': 6, " + formatCurve("prices", 1)));
+    replica.advanceClock(OPEN_AT);
+    readSuccess(patchInputs("prices", 2));
+    assertThat(getHorizonObjective().curve()).hasSize(120).containsOnly(2_000_000);
+    assertProblem(putSchedule("'lookahead_hours': 25"), 400, "lookahead_hours");
+  }
+
+  @Test
+  void aCurveOfTheWholeHorizonSurvivesLaterInputsAndARestart() throws IOException {
+    long[] limit = LongStream.range(0, 144).toArray();
+    readSuccess(
+        replica.sendRequest(
+            "POST",
+            "/v1/runs",
+            "{'date': '2027-01-12', 'cutoff': '%s', 'upper_limit_watts': %s}"
+                .formatted(CUTOFF, Arrays.toString(limit))));
+    readSuccess(patchInputs("prices", 2));
+    replica.restartFromSnapshot();
+    assertThat(getHorizonObjective().limits().upperWatts()).isEqualTo(limit);
+    assertThat(replica.getObjective(RUN_ID).limits().upperWatts()).hasSize(96);
+  }
+
+  @Test
   void refusesAScheduleThatFitsOnlyTheNextDay() {
     replica.advanceClock("2027-03-27T09:00:00+01:00");
     String limit = "'upper_limit_watts': " + Collections.nCopies(92, 5);
@@ -178,5 +202,9 @@ class DailyInputsTest {
 
   private static String formatCurve(String field, int value) {
     return "'" + field + "': " + Collections.nCopies(96, value);
+  }
+
+  private Objective getHorizonObjective() {
+    return replica.getRequest(RUN_ID).withLookaheadIncluded(true).search().objective();
   }
 }

@@ -32,6 +32,7 @@ import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 
@@ -98,7 +99,11 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   }
 
   Objective getObjective(String runId) {
-    return ledger.getLocalState().getRun(runId).request().search().objective();
+    return getRequest(runId).search().objective();
+  }
+
+  RunRequest getRequest(String runId) {
+    return ledger.getLocalState().getRun(runId).request();
   }
 
   List<String> listRunIds(String query) {
