@@ -19,13 +19,13 @@ record ApproximateCost(CostFunction function, Weights weights, Limits limits) {
   double computeCost(long[] aggregate) {
     return COST_PER_VIOLATION_WATT * limits.computeViolationWatts(aggregate)
         + function.computeValue(Vectors.convertWatts(aggregate))
-        + getScale(aggregate)
+        + getScale(Aggregate.getSlotCount(aggregate))
             * weights.computeLocalTerms(
                 Aggregate.getLocalCost(aggregate), Aggregate.getSquaredLocalCost(aggregate));
   }
 
   /** Returns the cost of one unit of {@link Weights#computeLocalTerms}. */
-  double getScale(long[] aggregate) {
-    return function.getScale(Aggregate.getSlotCount(aggregate), weights.unitWatts());
+  double getScale(int slotCount) {
+    return function.getScale(slotCount, weights.unitWatts());
   }
 }

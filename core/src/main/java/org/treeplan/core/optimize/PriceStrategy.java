@@ -60,10 +60,10 @@ final class PriceStrategy implements SearchStrategy {
 
   @Override
   public Signal createPublicSignal(Signal signal) {
-    long[] total = signal.total().clone();
-    Arrays.fill(total, 0, Aggregate.getSlotCount(total), 0);
+    long[] total = signal.total();
     return new Signal(
-        total,
+        // An aggregate of 0 slots: members need only the sums of the local costs.
+        Arrays.copyOfRange(total, Aggregate.getSlotCount(total), total.length),
         new float[0],
         0,
         signal.forecast(),
@@ -104,9 +104,11 @@ final class PriceStrategy implements SearchStrategy {
         (float) (damping * signal.amplitudeGain()),
         (float) (scale * signal.localCostPrice()),
         signal.boundWeights(),
-        (float) (scale * cost.getScale(total)),
+        (float) (scale * cost.getScale(prices.length)),
         Arrays.copyOfRange(
-            total, cost.weights().alpha() > 0 ? prices.length : total.length, total.length),
+            total,
+            cost.weights().alpha() > 0 ? Aggregate.getSlotCount(total) : total.length,
+            total.length),
         (float) (scale * signal.choiceNoise() * magnitudes.getAverage()));
   }
 
