@@ -64,6 +64,10 @@ public final class Controller {
         .map(sent -> Certifier.computeCertificate(sent, outcome));
   }
 
+  public void setDeadline(Deadline deadline) {
+    progress.setDeadline(deadline);
+  }
+
   public void update(IterationOutcome outcome) {
     Signal sent = Objects.requireNonNull(signal, "update was called before createSignal");
     Optional<Certificate> certificate = computeCertificate(outcome);

@@ -125,9 +125,15 @@ final class CycleSchedule {
     return false;
   }
 
-  /** A cycle commits only near its end, so it is shortened to end within {@code maxIterations}. */
+  /**
+   * A cycle commits only near its end, so it is shortened to end within {@code maxIterations}, and
+   * to leave half of the remaining time for late joins.
+   */
   private boolean tryStartCycle() {
-    int remainingCount = context.settings().maxIterations() - progress.getIteration() - 1;
+    int remainingCount =
+        Math.min(
+            context.settings().maxIterations() - progress.getIteration() - 1,
+            progress.getDeadline().iterationCount() / 2);
     if (remainingCount < MIN_CYCLE_LENGTH) {
       return false;
     }
@@ -151,6 +157,10 @@ final class CycleSchedule {
     boolean isStalled = cycleLength > FIRST_CYCLE_LENGTH && progress.getStallCount() > cycleLength;
     // Bounds the iterations of a day: later resumptions get one short cycle each.
     boolean isOverBudget = totalIterationCount / 2 >= context.settings().maxIterations();
-    return isProven || isStalled || isOverBudget || progress.isCommitInfeasible();
+    return progress.getDeadline().hasWaitingJoins()
+        || isProven
+        || isStalled
+        || isOverBudget
+        || progress.isCommitInfeasible();
   }
 }

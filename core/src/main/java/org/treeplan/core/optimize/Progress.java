@@ -43,6 +43,7 @@ final class Progress {
   private int maxCoveredCount;
   private double boundWatts = Double.NaN;
   private boolean converged;
+  private Deadline deadline = Deadline.NONE;
 
   Progress(Objective objective, long[] total, Optional<State> saved) {
     this.objective = ApproximateCost.of(objective);
@@ -92,6 +93,14 @@ final class Progress {
 
   void setConverged(boolean converged) {
     this.converged = converged;
+  }
+
+  Deadline getDeadline() {
+    return deadline;
+  }
+
+  void setDeadline(Deadline deadline) {
+    this.deadline = deadline;
   }
 
   void setCommittedTotal(long[] total) {

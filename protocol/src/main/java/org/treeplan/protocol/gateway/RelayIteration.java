@@ -184,6 +184,13 @@ final class RelayIteration {
     boolean isJoin =
         poll.kind() != IterationKind.DRY_RUN
             && masked.token().hasOtherPlansThan(row.sum.getPoll().tokens().get(row.index));
+    if (!isJoin
+        && poll.kind() == IterationKind.JOIN
+        && answer.status() == MemberStatus.READY
+        && answer.iteration() < poll.iteration()) {
+      // A late move would take the row of the member's revision.
+      return false;
+    }
     row.isSummed =
         isJoin ? poll.kind() == IterationKind.JOIN : poll.kind() != IterationKind.ROLL_CALL;
     if (row.isSummed) {

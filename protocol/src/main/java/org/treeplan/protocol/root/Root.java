@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.treeplan.core.optimize.Deadline;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
@@ -66,6 +67,7 @@ public final class Root {
   private final StartPolicy start;
   private final ResumptionPolicy resumption;
   private final CertificationPolicy certification = new CertificationPolicy();
+  private final IterationClock clock = new IterationClock();
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
@@ -86,6 +88,9 @@ public final class Root {
     }
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).orElse(List.of());
+    clock.recordDecision(task.millisUntilFinal(), state == State.SEARCHING);
+    search.setDeadline(
+        new Deadline(clock.estimateRemainingCount(), resumption.hasPendingJoins(task)));
     Optional<RoundProposal> round = applyOutcome(task, outcome, approved);
     State next;
     if (hasRounds) {
@@ -215,9 +220,7 @@ public final class Root {
           createOrder(
               IterationKind.JOIN,
               search.createSignal(),
-              search.isInherited()
-                  ? fullWaitNanos
-                  : search.isConverged() ? Math.max(waitNanos, fullWaitNanos / 4) : waitNanos);
+search.isInherited() || search.isConverged() ? fullWaitNanos : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };

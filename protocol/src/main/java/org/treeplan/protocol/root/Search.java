@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.optimize.Deadline;
 import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.Signal;
@@ -126,6 +127,10 @@ final class Search {
 
   Optional<Signal> createJoinSignal() {
     return Controller.createJoinSignal(request.search(), request.getSlotCount());
+  }
+
+  void setDeadline(Deadline deadline) {
+    controller.setDeadline(deadline);
   }
 
   void resume() {

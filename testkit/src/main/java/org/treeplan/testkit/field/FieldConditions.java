@@ -12,7 +12,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.testkit.simulation.device.DeviceFault;
+import org.treeplan.testkit.simulation.device.DeviceFault.Defect;
+import org.treeplan.testkit.simulation.device.DeviceFault.Output;
 
 /**
  * One seeded afternoon of real homes, as docs/testing.md defines it. It is only a schedule, so the
@@ -21,13 +25,16 @@ import org.treeplan.core.plan.PlanSet;
  * @param gatewayKillSeconds when a gateway is killed
  */
 public record FieldConditions(
-    List<Home> homes, Optional<Outage> outage, double gatewayKillSeconds) {
+    List<Home> homes,
+    Optional<Outage> outage,
+    double gatewayKillSeconds,
+    List<DeviceFault> deviceFaults) {
   public static final double LEAD_SECONDS = 60;
   public static final double WINDOW_SECONDS = 300;
 
   private static final double QUIET_SECONDS = 120;
   private static final double LARGEST_SITE_SHARE = 0.002;
-  private static final int FAULTY_DEVICE_COUNT = 9;
+  private static final int FAULTY_MEMBER_COUNT = 9;
 
   /** The interval in which the homes with {@link Home#isInOutage} are down. */
   public record Outage(double startSeconds, double endSeconds) {}
@@ -47,8 +54,7 @@ public record FieldConditions(
       OptionalDouble draftSeconds,
       double submitSeconds,
       OptionalDouble offlineSeconds,
-      boolean isInOutage,
-      boolean isFaulty) {
+      boolean isInOutage) {
     public long declareWattHours(PlanSet plans) {
       return Math.round(
           declarationFactor * 24 * Arrays.stream(getDefaultWatts(plans)).average().orElseThrow());
@@ -68,13 +74,7 @@ public record FieldConditions(
         new Outage(
             outageStart,
             random.nextDouble(Math.max(0, outageStart) + 3, WINDOW_SECONDS - QUIET_SECONDS));
-    Set<Integer> faulty =
-        random
-            .ints(0, plans.size())
-            .distinct()
-            .limit(FAULTY_DEVICE_COUNT)
-            .boxed()
-            .collect(Collectors.toSet());
+
     List<Home> homes = new ArrayList<>();
     for (int agent = 0; agent < plans.size(); agent++) {
       double first =
@@ -100,11 +100,32 @@ public record FieldConditions(
                   ? OptionalDouble.empty()
                   : OptionalDouble.of(
                       offlineDraw < 0.01 ? -LEAD_SECONDS : random.nextDouble(7, 15)),
-              random.nextDouble() < outageShare,
-              faulty.contains(agent)));
+              random.nextDouble() < outageShare));
     }
     return new FieldConditions(
-        homes, outageShare > 0 ? Optional.of(outage) : Optional.empty(), random.nextDouble(7, 20));
+        homes,
+        outageShare > 0 ? Optional.of(outage) : Optional.empty(),
+        random.nextDouble(7, 20),
+        drawDeviceFaults(random));
+  }
+
+  private static List<DeviceFault> drawDeviceFaults(SplittableRandom random) {
+    List<DeviceFault> memberFaults =
+        List.of(
+            new DeviceFault(Defect.WRONG_SECRET, Output.MEMBER_ANY_FIELD),
+            new DeviceFault(Defect.WRONG_RUN_KEY, Output.MEMBER_ANY_FIELD),
+            new DeviceFault(Defect.FLIPPED_BIT, Output.JOIN),
+            new DeviceFault(Defect.FLIPPED_BIT, Output.MOVE),
+            new DeviceFault(Defect.WRONG_LENGTH, Output.JOIN),
+            new DeviceFault(Defect.WRONG_LENGTH, Output.MOVE));
+    DeviceFault roleFault =
+        new DeviceFault(
+            random.nextBoolean() ? Defect.FLIPPED_BIT : Defect.WRONG_LENGTH,
+            random.nextBoolean() ? Output.COLLECTOR_REPORT : Output.ROOT_ROUND);
+    return Stream.concat(
+            random.ints(FAULTY_MEMBER_COUNT, 0, memberFaults.size()).mapToObj(memberFaults::get),
+            Stream.of(roleFault))
+        .toList();
   }
 
   /** Returns the plans that a home submits before it revises them to {@code plans}. */

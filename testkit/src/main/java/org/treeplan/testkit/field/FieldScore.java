@@ -12,6 +12,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.simulation.DeviceFaultTable;
 import org.treeplan.testkit.simulation.EventQueue;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -27,11 +28,13 @@ final class FieldScore {
   private final FieldConditions conditions;
   private final RunTruth run;
   private final RunStatus status;
+  private final DeviceFaultTable deviceFaults;
 
   FieldScore(List<PlanSet> plans, FieldConditions conditions, CheckedCluster cluster) {
     this.plans = plans;
     this.conditions = conditions;
     run = cluster.getLatestRun();
+    deviceFaults = cluster.getSimulation().getDeviceFaults();
     status =
         cluster
             .getSimulation()
@@ -108,8 +111,8 @@ final class FieldScore {
   }
 
   private boolean isFixed(int agent) {
-    FieldConditions.Home home = conditions.homes().get(agent);
-    return home.offlineSeconds().isPresent() || home.isFaulty();
+    return conditions.homes().get(agent).offlineSeconds().isPresent()
+        || deviceFaults.isFaulty(agent);
   }
 
   private boolean isCounted(RunTruth.CommittedRound round, int agent) {

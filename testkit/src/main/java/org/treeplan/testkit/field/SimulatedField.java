@@ -18,6 +18,7 @@ import org.treeplan.testkit.simulation.SimulatedHost;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 import org.treeplan.testkit.simulation.scenario.NamedScenarios;
 
 /** One simulated run under {@link FieldConditions}, with every home enrolled on its own host. */
@@ -73,6 +74,7 @@ public final class SimulatedField {
     cluster.openRun(request, 0);
     IntStream.range(0, plans.size()).forEach(this::scheduleHome);
     NamedScenarios.addRoleFaults(cluster, request);
+    addDeviceFaults();
     schedule(
         conditions.gatewayKillSeconds(),
         () -> simulation.getReplicas().get(simulation.getRandom().nextInt(3)).killFor(20 * SECOND));
@@ -85,6 +87,13 @@ public final class SimulatedField {
     Map<String, Number> figures = new FieldScore(plans, conditions, cluster).computeFigures();
     figures.putAll(conditions.summarize());
     return figures;
+  }
+
+  /** The first messages of their kind come from homes that the seed has drawn. */
+  private void addDeviceFaults() {
+    DeviceFaultInjector injector =
+        DeviceFaultInjector.attachTo(cluster, simulation.getRandom(), false);
+    conditions.deviceFaults().forEach(fault -> injector.addFault(fault, 1));
   }
 
   private void scheduleHome(int agent) {
