@@ -3,6 +3,7 @@ package org.treeplan.node.fault;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.transport.LinkFaults;
 
@@ -12,11 +13,13 @@ public final class LinkFaultInjector implements LinkFaults {
    * The faults on what this process sends.
    *
    * @param delayMs the delay to every peer that the other two fields do not name
+   * @param jitterMs the largest random addition to {@code delayMs}
    */
   public record Request(
       @Nullable List<Integer> dropPeers,
       int delayMs,
-      @Nullable Map<Integer, Integer> peerDelayMs) {}
+      @Nullable Map<Integer, Integer> peerDelayMs,
+      int jitterMs) {}
 
   private volatile LinkFaults current = NONE;
 
@@ -32,8 +35,12 @@ public final class LinkFaultInjector implements LinkFaults {
     if (request.dropPeers() != null) {
       request.dropPeers().forEach(peer -> delays.put(peer, DROP));
     }
-    Long defaultDelay = FaultDurations.convertToNanos("delay_ms", request.delayMs());
-    current = peer -> delays.getOrDefault(peer, defaultDelay);
+    long jitterNanos = FaultDurations.convertToNanos("jitter_ms", request.jitterMs());
+    long defaultDelay = FaultDurations.convertToNanos("delay_ms", request.delayMs());
+    current =
+        peer ->
+            delays.getOrDefault(
+                peer, defaultDelay + ThreadLocalRandom.current().nextLong(jitterNanos + 1));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.treeplan.node.hostapi;
 
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -26,7 +27,7 @@ import org.treeplan.protocol.host.HostQueries;
 public final class HostApi implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(HostApi.class);
   private static final long MAX_CLOCK_SKEW_SECONDS = 60;
-  private static final String PLANS_PATH = "/v1/agents/{agent}/plans/{date}";
+  public static final String PLANS_PATH = "/v1/agents/{agent}/plans/{date}";
 
   /** {@code clockSkewSeconds} is local time minus ledger time; null until the ledger answers. */
   record Health(
@@ -41,6 +42,7 @@ public final class HostApi implements HttpApi {
   private final PlanStore store;
   private final RoundFiles rounds;
   private final HostAccess access;
+  private final PlanRoutes plans;
   private final SelectionRoutes selections;
 
   public HostApi(HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds) {
@@ -49,13 +51,14 @@ public final class HostApi implements HttpApi {
     this.store = store;
     this.rounds = rounds;
     access = new HostAccess(config);
+    plans = new PlanRoutes(config.cluster(), host, store);
     selections = new SelectionRoutes(config.agents(), host, store);
   }
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    var plans = new PlanRoutes(config.cluster(), host, store);
-    routes.put(PLANS_PATH, context -> plans.putPlans(context, access.authorizeAgent(context)));
+
+    routes.put(PLANS_PATH, this::putPlans);
     routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));
     routes.delete(
         PLANS_PATH, context -> plans.deletePlans(context, access.authorizeAgent(context)));
@@ -65,6 +68,11 @@ public final class HostApi implements HttpApi {
           access.authorizeHost(context);
           selections.listSelections(context);
         });
+  }
+
+  /** Serves a PUT of {@link #PLANS_PATH}. */
+  public void putPlans(Context context) {
+    plans.putPlans(context, access.authorizeAgent(context));
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   private final LocalLink localLink;
   private @Nullable Receiver<M> receiver;
   private IntConsumer disconnectListener = peer -> {};
+  private volatile UnaryOperator<M> outputFault = UnaryOperator.identity();
   private ObjIntConsumer<M> sendObserver = (message, bytes) -> {};
 
   public Transport(
@@ -102,6 +104,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
     sendObserver = observer;
   }
 
+  /** Passes every message through {@code damage} before it is sent. Thread-safe. */
+  public void injectOutputFault(UnaryOperator<M> damage) {
+    outputFault = damage;
+  }
+
   /** Reports each peer whose last connection has closed, or that could not be dialed. */
   public void setDisconnectListener(IntConsumer listener) {
     disconnectListener = listener;
@@ -145,7 +152,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   @Override
   public void send(int peer, M message) {
-    codec.write(writer, message);
+    codec.write(writer, outputFault.apply(message));
     sendObserver.accept(message, writer.getLength());
     if (writer.getLength() > Frames.MAX_MESSAGE_BYTES) {
       context.metrics().droppedMessages++;

@@ -82,7 +82,7 @@ class TransportTest {
     network.settings = SHORT_KEEPALIVE;
     Peer first = network.startPeer(0);
     Peer second = network.startPeer(1);
-    first.faults.replaceFaults(new LinkFaultInjector.Request(null, 50, null));
+    first.faults.replaceFaults(new LinkFaultInjector.Request(null, 50, null, 0));
     int sequence = 0;
     do {
       first.sendPacket(1, sequence);
@@ -111,13 +111,13 @@ class TransportTest {
     sender.sendPacket(-1, 1);
     recipient.expectPacket(senderNumber, 1);
 
-    sender.faults.replaceFaults(new LinkFaultInjector.Request(List.of(-1), 0, null));
+    sender.faults.replaceFaults(new LinkFaultInjector.Request(List.of(-1), 0, null, 0));
     sender.sendPacket(-1, 2);
     waitUntil(
         () ->
             recipient.getMetric("silent.connections") > 0 && sender.getMetric("connections") == 0);
 
-    sender.faults.replaceFaults(new LinkFaultInjector.Request(null, 0, null));
+    sender.faults.replaceFaults(new LinkFaultInjector.Request(null, 0, null, 0));
     sender.sendPacket(-1, 3);
     recipient.expectPacket(senderNumber, 3);
   }
@@ -157,7 +157,7 @@ class TransportTest {
   void disconnectCancelsAPendingDial() throws Exception {
     network.settings = createSettings(600_000, 10, 100_000);
     Peer gateway = network.startPeer(-1);
-    gateway.faults.replaceFaults(new LinkFaultInjector.Request(List.of(0), 0, null));
+    gateway.faults.replaceFaults(new LinkFaultInjector.Request(List.of(0), 0, null, 0));
     Peer home = network.startDialOnlyPeer(network.issueCredentials(0));
     home.sendPacket(-1, 1);
     waitUntil(() -> gateway.getMetric("hosts") == 1);

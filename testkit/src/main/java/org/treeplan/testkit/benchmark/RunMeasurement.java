@@ -54,7 +54,7 @@ final class RunMeasurement {
             .sendRequest(
                 "PUT",
                 "/v1/faults/links",
-                new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null));
+                new LinkFaultInjector.Request(null, options.roundTripMillis / 2, null, 0));
       }
     }
     faults.injectInitialFaults();

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -44,6 +45,9 @@ public final class StandardFaults implements FaultSchedule {
   private final Map<String, Instant> pauseEndById = new HashMap<>();
   private final Map<String, Object> bodiesByHost = new HashMap<>();
 
+  private Map<String, Integer> delayMillisById = Map.of();
+  private Set<String> absentIds = Set.of();
+
   public StandardFaults(ClusterClient cluster, List<String> agentIds, long seed) {
     this.cluster = cluster;
     random = new Random(seed);
@@ -56,6 +60,25 @@ public final class StandardFaults implements FaultSchedule {
     for (Event event : Event.values()) {
       pendingEventMillis.put(event, random.nextInt(INJECTION_WINDOW_MILLIS));
     }
+  }
+
+  /** Adds agents that are always slow, and injects the current faults. */
+  public void setDelays(Map<String, Integer> millisById) {
+    delayMillisById = millisById;
+    sendRequests(this::createRequest);
+  }
+
+  /** Replaces the agents that are offline for a while. */
+  public void setOutage(Set<String> agentIds) {
+    if (!agentIds.equals(absentIds)) {
+      absentIds = agentIds;
+      sendRequests(this::createRequest);
+    }
+  }
+
+  /** Returns whether {@code agentId} has been killed or paused. */
+  public boolean affectsAgent(String agentId) {
+    return offlineIds.contains(agentId) || pauseEndById.containsKey(agentId);
   }
 
   @Override
@@ -112,7 +135,12 @@ public final class StandardFaults implements FaultSchedule {
                 id, (int) Math.max(0, Duration.between(Instant.now(), end).toMillis())));
     pausedMillis.keySet().retainAll(ids);
     return new AgentFaultInjector.Request(
-        ids.stream().filter(offlineIds::contains).toList(), pausedMillis, null, stragglers);
+        ids.stream().filter(id -> offlineIds.contains(id) || absentIds.contains(id)).toList(),
+        pausedMillis,
+        ids.stream()
+            .filter(delayMillisById::containsKey)
+            .collect(Collectors.toMap(id -> id, id -> delayMillisById.getOrDefault(id, 0))),
+        stragglers);
   }
 
   /** Calls only the hosts whose faults change, so that a fault is on time among 1,000 hosts. */

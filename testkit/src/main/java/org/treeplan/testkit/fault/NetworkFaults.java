@@ -78,7 +78,7 @@ final class NetworkFaults implements Closeable {
               "PUT",
               "/v1/faults/links",
               new LinkFaultInjector.Request(
-                  droppedPeers, sender.role() == Role.HOST ? hostDelayMillis : 0, null));
+                  droppedPeers, sender.role() == Role.HOST ? hostDelayMillis : 0, null, 0));
     }
   }
 

@@ -32,6 +32,9 @@ public record FieldConditions(
   public static final double LEAD_SECONDS = 60;
   public static final double WINDOW_SECONDS = 300;
 
+  static final int ROUND_TRIP_MILLIS = 40;
+  static final int JITTER_MILLIS = 20;
+
   private static final double QUIET_SECONDS = 120;
   private static final double LARGEST_SITE_SHARE = 0.002;
   private static final int FAULTY_MEMBER_COUNT = 9;
@@ -168,6 +171,11 @@ public record FieldConditions(
     outage.ifPresent(interval -> figures.put("outage_end_s", Math.round(interval.endSeconds())));
     figures.put("last_arrival_s", Math.round(getLastArrivalSeconds()));
     return figures;
+  }
+
+  /** Returns the time from opening to cutoff. The ledger finalizes a tenth of it earlier. */
+  static long computeCutoffSeconds(double leadSeconds) {
+    return Math.round((leadSeconds + WINDOW_SECONDS) * 10 / 9);
   }
 
   static int[] getDefaultWatts(PlanSet plans) {

@@ -5,118 +5,98 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
-import org.treeplan.testkit.simulation.DeviceFaultTable;
-import org.treeplan.testkit.simulation.EventQueue;
-import org.treeplan.testkit.simulation.check.CheckedCluster;
-import org.treeplan.testkit.simulation.check.RunTruth;
 
 /**
- * Scores a simulated run so that leaving a home out earns nothing. A connected home that is not
- * counted at one of its final plans is scored at its default plan, and stays free in the bound.
+ * Scores a run so that leaving a home out earns nothing. A connected home that is not counted at
+ * one of its final plans is scored at its default plan, and stays free in the bound.
+ *
+ * @param isFixed selects the homes that the faults have kept from moving
  */
-final class FieldScore {
+record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
   private static final double TARGET_GAP = 0.01;
 
-  private final List<PlanSet> plans;
-  private final FieldConditions conditions;
-  private final RunTruth run;
-  private final RunStatus status;
-  private final DeviceFaultTable deviceFaults;
+  /** What each home is counted at in one round. The plan index of a standard profile is -1. */
+  record Assignment(IntUnaryOperator planIndexes, int[][] watts) {}
 
-  FieldScore(List<PlanSet> plans, FieldConditions conditions, CheckedCluster cluster) {
-    this.plans = plans;
-    this.conditions = conditions;
-    run = cluster.getLatestRun();
-    deviceFaults = cluster.getSimulation().getDeviceFaults();
-    status =
-        cluster
-            .getSimulation()
-            .getLog()
-            .findLeader()
-            .orElseThrow()
-            .getLedger()
-            .getLocalState()
-            .getRun(run.getId());
-  }
-
-  Map<String, Number> computeFigures() {
-    List<RunTruth.CommittedRound> rounds = run.getRounds();
-    RunTruth.CommittedRound last = rounds.get(rounds.size() - 1);
+  /** Times are in seconds from the run's start, and {@code commitSeconds} has one per round. */
+  Map<String, Number> computeFigures(
+      double[] commitSeconds, double lastArrivalSeconds, IntFunction<Assignment> loadRound) {
+    Assignment last = loadRound.apply(commitSeconds.length - 1);
     double bound =
         PeakBound.computeBound(
             streamAgents()
                 .mapToObj(
                     agent ->
-                        isFixed(agent)
+                        isFixed.test(agent)
                             ? new int[][] {last.watts()[agent]}
                             : Workload.listWatts(plans.get(agent)))
                 .toList());
     long defaultPeak = computePeak(this::getDefaultWatts);
-    ToDoubleFunction<RunTruth.CommittedRound> computeGap =
+    ToDoubleFunction<Assignment> computeGap =
         round ->
             (computePeak(
                         agent ->
-                            isFixed(agent) || isCounted(round, agent)
+                            isFixed.test(agent) || isCounted(round, agent)
                                 ? round.watts()[agent]
                                 : getDefaultWatts(agent))
                     - bound)
                 / (defaultPeak - bound);
-    long originNanos =
-        Math.max(
-            rounds.get(0).commitNanos(),
-            SimulatedField.toNanos(conditions.getLastArrivalSeconds()));
+    double gap = computeGap.applyAsDouble(last);
     Map<String, Number> figures = new LinkedHashMap<>();
-    figures.put("gap_percent", (float) (100 * computeGap.applyAsDouble(last)));
-    // The search starts at the round that is in force at the origin.
-    rounds.stream()
-        .skip(rounds.stream().filter(round -> round.commitNanos() <= originNanos).count() - 1)
-        .filter(round -> computeGap.applyAsDouble(round) <= TARGET_GAP)
-        .findFirst()
-        .ifPresent(
-            round ->
-                figures.put(
-                    "time_to_1_percent_s",
-                    toSeconds(Math.max(0, round.commitNanos() - originNanos))));
-    figures.put(
-        "unjoined",
-        streamAgents().filter(agent -> !isFixed(agent) && last.planIndexes()[agent] < 0).count());
-    figures.put(
-        "unrevised",
-        streamAgents()
-            .filter(
-                agent ->
-                    !isFixed(agent) && last.planIndexes()[agent] >= 0 && !isCounted(last, agent))
-            .count());
+    figures.put("gap_percent", (float) (100 * gap));
+    if (gap <= TARGET_GAP) {
+      figures.put(
+          "time_to_1_percent_s",
+          computeTimeToTarget(
+              commitSeconds,
+              Math.max(commitSeconds[0], lastArrivalSeconds),
+              round -> computeGap.applyAsDouble(loadRound.apply(round)) <= TARGET_GAP));
+    }
+    int[] uncounted =
+        streamAgents().filter(agent -> !isFixed.test(agent) && !isCounted(last, agent)).toArray();
+    long unjoinedCount =
+        Arrays.stream(uncounted).filter(agent -> last.planIndexes().applyAsInt(agent) < 0).count();
+    figures.put("unjoined", unjoinedCount);
+    figures.put("unrevised", uncounted.length - unjoinedCount);
     figures.put("bound_watts", (long) bound);
-    figures.put("committed_peak_watts", Aggregate.getPeakWatts(last.round().total()));
+    figures.put("committed_peak_watts", computePeak(agent -> last.watts()[agent]));
     figures.put(
         "followed_peak_watts",
         computePeak(
             agent -> isCounted(last, agent) ? last.watts()[agent] : getDefaultWatts(agent)));
-    last.round()
-        .certificate()
-        .ifPresent(proof -> figures.put("published_bound_watts", proof.lowerBoundWatts()));
-    figures.put("round_0_s", toSeconds(rounds.get(0).commitNanos() - SimulatedField.toNanos(0)));
-    figures.put("iterations", status.health().iterationCount());
-    figures.put("epochs", status.epoch());
-    figures.put("named_faulty", status.health().faultyAgents().length);
+    figures.put("round_0_s", (float) commitSeconds[0]);
     return figures;
   }
 
-  private boolean isFixed(int agent) {
-    return conditions.homes().get(agent).offlineSeconds().isPresent()
-        || deviceFaults.isFaulty(agent);
+  /**
+   * Bisects, because loading a round queries every home. Where the gap rises, the result can only
+   * be too late.
+   */
+  private static float computeTimeToTarget(
+      double[] commitSeconds, double originSeconds, IntPredicate isWithinTarget) {
+    int low =
+        (int) Arrays.stream(commitSeconds).filter(seconds -> seconds <= originSeconds).count() - 1;
+    int high = commitSeconds.length - 1;
+    while (low < high) {
+      int middle = (low + high) / 2;
+      if (isWithinTarget.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return (float) Math.max(0, commitSeconds[high] - originSeconds);
   }
 
-  private boolean isCounted(RunTruth.CommittedRound round, int agent) {
-    int index = round.planIndexes()[agent];
+  private boolean isCounted(Assignment round, int agent) {
+    int index = round.planIndexes().applyAsInt(agent);
     return index >= 0 && Arrays.equals(round.watts()[agent], plans.get(agent).getWatts(index));
   }
 
@@ -134,9 +114,5 @@ final class FieldScore {
 
   private IntStream streamAgents() {
     return IntStream.range(0, plans.size());
-  }
-
-  private static float toSeconds(long nanos) {
-    return Math.round(10.0 * nanos / EventQueue.SECOND) / 10f;
   }
 }

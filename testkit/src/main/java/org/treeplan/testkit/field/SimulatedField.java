@@ -11,6 +11,7 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
@@ -18,15 +19,17 @@ import org.treeplan.testkit.simulation.SimulatedHost;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
 import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 import org.treeplan.testkit.simulation.scenario.NamedScenarios;
 
 /** One simulated run under {@link FieldConditions}, with every home enrolled on its own host. */
 public final class SimulatedField {
-  private static final LinkModel LINK = new LinkModel(40 * MILLISECOND, 10_000_000, 0);
+  private static final LinkModel LINK =
+      new LinkModel(FieldConditions.ROUND_TRIP_MILLIS * MILLISECOND, 10_000_000, 0);
 
-  /** The ledger finalizes a tenth of the run's duration before its cutoff. */
-  private static final long CUTOFF_NANOS = toNanos(FieldConditions.WINDOW_SECONDS) * 10 / 9;
+  private static final long CUTOFF_NANOS =
+      FieldConditions.computeCutoffSeconds(FieldConditions.LEAD_SECONDS) * SECOND;
 
   private final List<PlanSet> plans;
   private final FieldConditions conditions;
@@ -47,7 +50,7 @@ public final class SimulatedField {
                 Optional.of(
                     agent -> conditions.homes().get(agent).declareWattHours(plans.get(agent)))));
     simulation = cluster.getSimulation();
-    simulation.getNetwork().setJitterNanos(20 * MILLISECOND);
+    simulation.getNetwork().setJitterNanos(FieldConditions.JITTER_MILLIS * MILLISECOND);
     request =
         cluster.createRequest(
             TreeSettings.create(
@@ -84,7 +87,40 @@ public final class SimulatedField {
         .runUntil(
             () -> !cluster.getRounds().getRuns().isEmpty() && cluster.getLatestRun().isFinal(),
             CUTOFF_NANOS);
-    Map<String, Number> figures = new FieldScore(plans, conditions, cluster).computeFigures();
+    return computeFigures(cluster.getLatestRun());
+  }
+
+  private Map<String, Number> computeFigures(RunTruth run) {
+    List<RunTruth.CommittedRound> rounds = run.getRounds();
+    Map<String, Number> figures =
+        new FieldScore(
+                plans,
+                agent ->
+                    conditions.homes().get(agent).offlineSeconds().isPresent()
+                        || simulation.getDeviceFaults().isFaulty(agent))
+            .computeFigures(
+                rounds.stream()
+                    .mapToDouble(round -> (double) (round.commitNanos() - toNanos(0)) / SECOND)
+                    .toArray(),
+                conditions.getLastArrivalSeconds(),
+                number ->
+                    new FieldScore.Assignment(
+                        agent -> rounds.get(number).planIndexes()[agent],
+                        rounds.get(number).watts()));
+    run.getLatestRound()
+        .certificate()
+        .ifPresent(proof -> figures.put("published_bound_watts", proof.lowerBoundWatts()));
+    RunStatus status =
+        simulation
+            .getLog()
+            .findLeader()
+            .orElseThrow()
+            .getLedger()
+            .getLocalState()
+            .getRun(run.getId());
+    figures.put("iterations", status.health().iterationCount());
+    figures.put("epochs", status.epoch());
+    figures.put("named_faulty", status.health().faultyAgents().length);
     figures.putAll(conditions.summarize());
     return figures;
   }

@@ -13,6 +13,7 @@ import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
 import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Enrolled homes in one process. Each is a {@link HostRuntime}, and they share only threads.
@@ -53,6 +54,15 @@ final class Fleet {
   /** Returns the homes in the order of the agent ids. */
   List<HostRuntime> listRunningHomes() {
     return agentIds.stream().map(runningHomes::get).filter(Objects::nonNull).toList();
+  }
+
+  HostRuntime getHome(String agentId) {
+    return Optional.ofNullable(runningHomes.get(agentId))
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    RefusedException.Reason.NOT_FOUND,
+                    "agent " + agentId + " is not running in this fleet"));
   }
 
   private HostRuntime startHome(String agentId) throws IOException {

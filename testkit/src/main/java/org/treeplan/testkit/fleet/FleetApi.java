@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.hostapi.HostSelections;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.Requests;
@@ -25,6 +26,7 @@ import org.treeplan.node.process.HostRuntime;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.testkit.simulation.device.DeviceFault;
 
 /**
  * The control API of a fleet. It has the selection and fault routes of one host with all the
@@ -45,11 +47,23 @@ final class FleetApi implements HttpApi {
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    routes.before(
-        "/v1/*",
+    for (String path : List.of("/v1/runs/*", "/v1/faults/*", "/v1/transferred-bytes")) {
+      routes.before(
+          path,
+          context ->
+              Requests.authenticateBearer(
+                  context, bearer -> Optional.of(bearer).filter(token::equals)));
+    }
+    routes.put(
+        HostApi.PLANS_PATH,
+        context -> fleet.getHome(context.pathParam("agent")).getApi().putPlans(context));
+    routes.put(
+        "/v1/faults/devices/{agent}",
         context ->
-            Requests.authenticateBearer(
-                context, bearer -> Optional.of(bearer).filter(token::equals)));
+            fleet
+                .getHome(context.pathParam("agent"))
+                .getTransport()
+                .injectOutputFault(Requests.readJson(context, DeviceFault.class).createDamage()));
     routes.get(
         "/v1/runs/{id}/selections",
         context -> Requests.sendJson(context, fetchSelections(context)));

@@ -1,16 +1,21 @@
 package org.treeplan.testkit.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -20,6 +25,10 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.PortBlock;
 import org.treeplan.cli.local.ProcessGroup;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.testkit.simulation.device.DeviceFault;
 
 /**
  * The operator's processes and fleets of enrolled homes on loopback. The manifest lists each fleet
@@ -29,12 +38,16 @@ public final class FleetCluster extends ClusterClient {
 
   private final LocalCluster servers;
   private final FleetLauncher launcher;
+  private final Map<String, ProcessEntry> fleetsByAgentId = new HashMap<>();
 
   private FleetCluster(ClusterManifest manifest, LocalCluster servers, FleetLauncher launcher)
       throws IOException {
     super(manifest);
     this.servers = servers;
     this.launcher = launcher;
+    for (ProcessEntry fleet : manifest.listProcesses(ClusterManifest.Role.HOST)) {
+      Objects.requireNonNull(fleet.agentIds()).forEach(id -> fleetsByAgentId.put(id, fleet));
+    }
   }
 
   /**
@@ -83,6 +96,32 @@ public final class FleetCluster extends ClusterClient {
     return getManifest().processes().stream()
         .filter(process -> process.role() != ClusterManifest.Role.HOST)
         .toList();
+  }
+
+  /** Returns a client that submits plans with the token of {@code agentId}. */
+  public ApiClient createHomeClient(String agentId) throws IOException {
+    return getFleetClient(agentId)
+        .withToken(HostConfig.read(launcher.getConfigDirectory(agentId)).apiToken());
+  }
+
+  /** Gives a home a wrong secret, or damages its messages from now on. */
+  public void damageDevice(String agentId, DeviceFault fault)
+      throws IOException, InterruptedException {
+    if (fault.defect() != DeviceFault.Defect.WRONG_SECRET) {
+      getFleetClient(agentId)
+          .sendRequest("PUT", "/v1/faults/devices/" + ApiClient.encodeSegment(agentId), fault);
+      return;
+    }
+    Path file = launcher.getConfigDirectory(agentId).resolve(HostConfig.FILE_NAME);
+    JsonNode config = Json.MAPPER.readTree(file.toFile());
+    config.withObject("/agents/0").put("secret", new byte[AgentIdentity.SECRET_BYTES]);
+    Files.writeString(file, Json.format(config));
+    setStoppedHomes(Set.of(agentId));
+    setStoppedHomes(Set.of());
+  }
+
+  private ApiClient getFleetClient(String agentId) {
+    return getClient(Objects.requireNonNull(fleetsByAgentId.get(agentId)));
   }
 
   /** Sends SIGKILL and waits for the exit. */

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ import org.treeplan.protocol.run.TreeSettings;
  * Enrolls homes over HTTP, as {@code enroll invite} and {@code enroll join} do. The requests share
  * a connection pool.
  */
-record FleetEnrollment(ApiClient operator, PlanFileOptions planFiles, Path directory) {
+record FleetEnrollment(
+    ApiClient operator, PlanFileOptions planFiles, Path directory, JsonNode declaredWattHours) {
   private static final int THREAD_COUNT = 64;
 
   /** Writes the configuration directory of each of {@code agentIds} that has none. */
@@ -55,7 +57,13 @@ record FleetEnrollment(ApiClient operator, PlanFileOptions planFiles, Path direc
   private void enrollBatch(List<HostSpec.Agent> agents) throws IOException, InterruptedException {
     InviteRequest request =
         new InviteRequest(
-            agents.stream().map(agent -> new Invitee(agent.id(), agent.dailyWattHours())).toList());
+            agents.stream()
+                .map(
+                    agent ->
+                        new Invitee(
+                            agent.id(),
+                            declaredWattHours.path(agent.id()).asLong(agent.dailyWattHours())))
+                .toList());
     Map<String, String> tokensById =
         operator
             .sendJson("POST", "/v1/invitations", request, InviteResponse.class)

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.enroll.GatewayEnrollment;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -20,6 +21,7 @@ import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+import org.treeplan.node.http.Json;
 
 /** Starts the processes that a {@link FleetCluster} adds to the replicas in {@code directory}. */
 record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessGroup processes) {
@@ -54,6 +56,11 @@ record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessG
         1
             + (agentIds.size() - 1)
                 / Math.min(MAX_HOMES_PER_PROCESS, FleetServeCommand.computeMaxHomeCount());
+    Files.writeString(
+        getEnergyFile(),
+        Json.format(
+            spec.plans().agents().stream()
+                .collect(Collectors.toMap(HostSpec.Agent::id, HostSpec.Agent::dailyWattHours))));
     List<ProcessEntry> entries = new ArrayList<>();
     for (int index = 0; index < shardCount; index++) {
       HostShare share = HostShare.of(agentIds.size(), shardCount, index);
@@ -74,8 +81,7 @@ record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessG
 
   /** Starts {@code treeplan host} on the directories of a home that its fleet has stopped. */
   ProcessEntry startHome(String agentId, List<String> jvmOptions) throws IOException {
-    Path configDirectory =
-        new ProcessDirectory(getHomesDirectory().resolve(agentId)).getConfigDirectory();
+    Path configDirectory = getConfigDirectory(agentId);
     Endpoint address = ports.allocateAddress();
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     Collections.addAll(command, "host", "--config=" + configDirectory, "--http-listen=" + address);
@@ -86,6 +92,14 @@ record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessG
         address,
         HostConfig.read(configDirectory).apiToken(),
         List.of(agentId));
+  }
+
+  Path getConfigDirectory(String agentId) {
+    return new ProcessDirectory(getHomesDirectory().resolve(agentId)).getConfigDirectory();
+  }
+
+  private Path getEnergyFile() {
+    return directory.resolve("declared-energy.json");
   }
 
   private Path getOperatorDirectory() {
@@ -139,6 +153,7 @@ record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessG
         "--shard-count=" + shardCount,
         "--plans=" + spec.plans().path(),
         "--scale=" + spec.plans().wattsPerUnit(),
+        "--declared-energy=" + getEnergyFile(),
         "--data-dir=" + getHomesDirectory(),
         "--credentials=" + getOperatorDirectory());
     spec.listDates().forEach(date -> command.add("--date=" + date));

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.command.PlanFileImporter;
 import org.treeplan.cli.command.PlanFileOptions;
@@ -18,6 +19,7 @@ import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.HttpServer;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.plans.PlanFiles;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Tls;
@@ -69,6 +71,12 @@ public final class FleetServeCommand implements Callable<Integer> {
       description = "Index of this process among them, from 0.")
   private int shardIndex;
 
+  @Option(
+      names = "--declared-energy",
+      paramLabel = "FILE",
+      description = "A JSON object of daily watt-hours by agent id (default: those of the plans).")
+  private @Nullable Path energyFile;
+
   /** Returns how many homes fit the file descriptor limit of one process. */
   static int computeMaxHomeCount() {
     long descriptorLimit =
@@ -91,7 +99,14 @@ public final class FleetServeCommand implements Callable<Integer> {
     Arguments.requireRange("--shard-index", shardIndex, 0, shardCount - 1);
     HostShare share = HostShare.of(allIds.size(), shardCount, shardIndex);
     List<String> agentIds = allIds.subList(share.start(), share.end());
-    new FleetEnrollment(operator.createClient(), planFiles, directory).enrollHomes(agentIds);
+    new FleetEnrollment(
+            operator.createClient(),
+            planFiles,
+            directory,
+            energyFile == null
+                ? Json.MAPPER.createObjectNode()
+                : Json.MAPPER.readTree(energyFile.toFile()))
+        .enrollHomes(agentIds);
     System.out.println(Instant.now() + " Enrolled " + agentIds.size() + " homes");
 
     Fleet fleet =

@@ -40,7 +40,7 @@ class HostKillIT {
       cluster.callHosts(
           (host, client) ->
               client.sendRequest(
-                  "PUT", "/v1/faults/links", new LinkFaultInjector.Request(null, 10, null)));
+                  "PUT", "/v1/faults/links", new LinkFaultInjector.Request(null, 10, null, 0)));
       OpenRunBody settings = new OpenRunBody();
       settings.finalize = OpenRunBody.Finalization.CONVERGED;
       settings.maxIterations = 40;

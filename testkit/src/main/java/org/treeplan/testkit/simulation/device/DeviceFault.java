@@ -3,6 +3,9 @@ package org.treeplan.testkit.simulation.device;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import org.treeplan.protocol.message.Message;
 
 /** A lasting {@code defect} of one device, which begins when it first produces {@code output}. */
 public record DeviceFault(Defect defect, Output output) {
@@ -57,6 +60,18 @@ public record DeviceFault(Defect defect, Output output) {
     public boolean isAnyField() {
       return paths.equals(".*");
     }
+  }
+
+  /**
+   * Returns a function that damages every message of a device with flipped bits or wrong lengths.
+   */
+  public UnaryOperator<Message> createDamage() {
+    Corruptor corruptor = new Corruptor(new SplittableRandom(0));
+    return message ->
+        (Message)
+            (defect == Defect.FLIPPED_BIT
+                ? corruptor.flipBit(message, output.paths)
+                : corruptor.changeLength(message, output.paths));
   }
 
   @Override

@@ -1,0 +1,105 @@
+package org.treeplan.testkit.field;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.generate.PlanFileWriter;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.fleet.FleetCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints one line of JSON. */
+@Command(
+    name = "field",
+    description = "Run enrolled homes under field conditions and score the run.",
+    showDefaultValues = true)
+public final class FleetFieldCommand implements Callable<Integer> {
+  private static final int REPLICA_COUNT = 3;
+
+  @Parameters(paramLabel = "DIR", description = "A directory of plan files in kW.")
+  private Path planDirectory = Path.of("");
+
+  @Option(names = "--seed", description = "The seed of the conditions.")
+  private long seed = 1;
+
+  @Option(names = "--gateways", description = "Standalone gateways beside the replicas.")
+  private int gatewayCount;
+
+  @Option(
+      names = "--lead-seconds",
+      description = "The time before the start in which plans arrive.")
+  private int leadSeconds = 180;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "Keep the cluster's data and logs in DIR.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--jvm-option",
+      description = "An option for the replicas and gateways; repeatable.")
+  private List<String> jvmOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PlanDirectory files = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
+    List<PlanSet> plans = Workload.readPlanSets(planDirectory);
+    FieldConditions conditions = FieldConditions.draw(seed, plans);
+    List<HostSpec.Agent> agents =
+        IntStream.range(0, plans.size())
+            .mapToObj(
+                agent ->
+                    new HostSpec.Agent(
+                        files.agents().get(agent).id(),
+                        conditions.homes().get(agent).declareWattHours(plans.get(agent)),
+                        files.agents().get(agent).powerLimitWatts()))
+            .toList();
+    ClusterSpec spec =
+        new ClusterSpec(
+            new PlanDirectory(
+                files.path(), files.wattsPerUnit(), files.slotCount(), files.valueCount(), agents),
+            ClusterSpec.createNominalDay(),
+            0,
+            0,
+            REPLICA_COUNT,
+            TreeSettings.DEFAULT_MIN_MOVERS,
+            true,
+            jvmOptions);
+    Map<String, Object> line = new LinkedHashMap<>();
+    line.put("workload", String.valueOf(planDirectory.getFileName()));
+    line.put("seed", seed);
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      FleetCluster cluster =
+          FleetCluster.start(
+              dataDirectory == null
+                  ? cleanup.createTemporaryDirectory()
+                  : Files.createDirectories(dataDirectory),
+              spec,
+              gatewayCount,
+              cleanup);
+      PlanSubmitter submitter =
+          new PlanSubmitter(
+              cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, spec.day().date());
+      line.putAll(new FleetField(submitter, conditions, seed, leadSeconds).execute());
+      System.out.println(Json.format(line));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,100 @@
+package org.treeplan.testkit.field;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleFunction;
+import java.util.stream.IntStream;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.cli.local.ConcurrentCalls;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.testkit.fleet.FleetCluster;
+
+/**
+ * Submits every home's plans over HTTP, with its own token, at the times of the {@link
+ * FieldConditions}.
+ */
+record PlanSubmitter(
+    FleetCluster cluster, List<String> agentIds, List<PlanSet> plans, LocalDate date) {
+  private static final int THREAD_COUNT = 128;
+
+  private record Submission(double seconds, int agent, boolean isDraft) {}
+
+  /**
+   * Returns when the last submission was confirmed. {@code toInstant} converts the times of {@code
+   * conditions}.
+   */
+  Instant submitAll(FieldConditions conditions, DoubleFunction<Instant> toInstant) {
+    List<Submission> submissions = new ArrayList<>();
+    IntStream.range(0, plans.size())
+        .forEach(
+            agent -> {
+              FieldConditions.Home home = conditions.homes().get(agent);
+              home.draftSeconds()
+                  .ifPresent(seconds -> submissions.add(new Submission(seconds, agent, true)));
+              submissions.add(new Submission(home.submitSeconds(), agent, false));
+            });
+    submissions.sort(Comparator.comparingDouble(Submission::seconds));
+    boolean[] hasFinalPlans = new boolean[plans.size()];
+    return Collections.max(
+        ConcurrentCalls.mapItems(
+            submissions,
+            THREAD_COUNT,
+            submission -> {
+              TimeUnit.MILLISECONDS.sleep(
+                  Duration.between(Instant.now(), toInstant.apply(submission.seconds()))
+                      .toMillis());
+              // A draft must not overtake its revision.
+              synchronized (plans.get(submission.agent())) {
+                if (!hasFinalPlans[submission.agent()]) {
+                  submitPlans(submission);
+                  hasFinalPlans[submission.agent()] = !submission.isDraft();
+                }
+              }
+              return Instant.now();
+            }));
+  }
+
+  private void submitPlans(Submission submission) throws IOException, InterruptedException {
+    int agent = submission.agent();
+    PlanSet set =
+        submission.isDraft()
+            ? FieldConditions.createDraft(plans.get(agent), agent)
+            : plans.get(agent);
+    String id = agentIds.get(agent);
+    cluster
+        .createHomeClient(id)
+        .sendRequest(
+            "PUT",
+            "/v1/agents/" + ApiClient.encodeSegment(id) + "/plans/" + date,
+            Map.of(
+                "plans",
+                IntStream.range(0, set.getPlanCount())
+                    .mapToObj(index -> describePlan(set, index))
+                    .toList()));
+  }
+
+  private Map<String, Object> describePlan(PlanSet set, int index) {
+    return Map.of(
+        "start",
+        date + "T00:00:00Z",
+        "duration",
+        "P1D",
+        "unit",
+        "W",
+        "values",
+        set.getWatts(index),
+        "cost",
+        (double) set.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
+        "default",
+        index == set.getDefaultIndex());
+  }
+}
