@@ -82,7 +82,7 @@ class ClientIsolationIT {
     PlanFileOptions files =
         CommandLine.populateCommand(
             new PlanFileOptions(), "--plans", plans.path().toString(), "--unit", "kW");
-    new FleetEnrollment(cluster.getLedgerClient(), files, directory).enrollHomes(agentIds);
+    new FleetEnrollment(cluster.getLedgerClient(), files, directory, Json.MAPPER.createObjectNode()).enrollHomes(agentIds);
   }
 
   @AfterEach
