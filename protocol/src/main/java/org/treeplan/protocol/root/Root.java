@@ -220,7 +220,7 @@ public final class Root {
           createOrder(
               IterationKind.JOIN,
               search.createSignal(),
-search.isInherited() || search.isConverged() ? fullWaitNanos : waitNanos);
+              search.isInherited() || search.isConverged() ? fullWaitNanos : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };

@@ -28,6 +28,7 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
@@ -82,7 +83,8 @@ class ClientIsolationIT {
     PlanFileOptions files =
         CommandLine.populateCommand(
             new PlanFileOptions(), "--plans", plans.path().toString(), "--unit", "kW");
-    new FleetEnrollment(cluster.getLedgerClient(), files, directory, Json.MAPPER.createObjectNode()).enrollHomes(agentIds);
+    new FleetEnrollment(cluster.getLedgerClient(), files, directory, Json.MAPPER.createObjectNode())
+        .enrollHomes(agentIds);
   }
 
   @AfterEach
