@@ -32,7 +32,7 @@ record Inheritance(long[] total, TokenTable tokens) {
   }
 
   /** Returns {@code request} with the ancestors and the standard profiles of {@code base}. */
-  static RunRequest createRequest(RunRecord base, RunRequest request) {
+  static RunRequest createRequest(RunRecord base, RunRequest request, boolean isNextDayFinal) {
     RunRequest baseRequest = base.getSpec().request();
     List<Amendment.Ancestor> ancestors = new ArrayList<>(baseRequest.getAncestors());
     ancestors.add(new Amendment.Ancestor(base.getSpec().key(), base.getClaim().epoch()));
@@ -42,7 +42,7 @@ record Inheritance(long[] total, TokenTable tokens) {
         .withSearch(
             new SearchSettings(search.objective(), search.maxIterations(), false, search.method()),
             request.startAtMillis())
-        .withAmendment(new Amendment(ancestors, baseRequest.countsUnderPrices()))
+        .withAmendment(new Amendment(ancestors, baseRequest.countsUnderPrices(), isNextDayFinal))
         .withLookaheadIncluded(baseRequest.includesLookahead())
         .withProfileShape(baseRequest.profileShape());
   }

@@ -6,6 +6,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -176,7 +177,16 @@ final class RunCatalog {
                         .orElse(request.date() + "-" + (earlierCount + 1)),
                     replaced.map(RunRecord::needsJoinCover).orElse(earlierCount > 0 || isRestored),
                     nowMillis,
-                    base.map(result -> Inheritance.createRequest(result, request))
+                    base.map(
+                            result ->
+                                Inheritance.createRequest(
+                                    result,
+                                    request,
+                                    getResultsByDate()
+                                        .containsKey(
+                                            LocalDate.parse(request.date())
+                                                .plusDays(1)
+                                                .toString())))
                         .orElse(request)
                         .withAgentCount(roster.getAgentCount()),
                     roster),

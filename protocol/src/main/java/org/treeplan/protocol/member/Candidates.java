@@ -36,26 +36,23 @@ final class Candidates {
   private @Nullable Subset changed;
 
   /**
-   * Selects the plans whose frozen slots equal those of the plan at {@code followedIndex}.
+   * Selects the plans at the ascending {@code indexes}.
    *
    * @param inheritedWatts the home's load in the amended result, or empty
    */
-  Candidates(PlanSet plans, int followedIndex, SearchSettings search, int[] inheritedWatts) {
+  Candidates(PlanSet plans, int[] indexes, SearchSettings search, int[] inheritedWatts) {
     this.plans = plans;
     this.search = search;
     this.inheritedWatts = inheritedWatts;
-    agreeing =
-        createSubset(
-            plans.findAgreeingPlans(
-                plans.getWatts(followedIndex), search.objective().frozenSlotCount()));
+    agreeing = createSubset(indexes);
   }
 
-  Candidates withFollowedPlan(int index) {
-    return new Candidates(plans, index, search, inheritedWatts);
+  Candidates withIndexes(int[] indexes) {
+    return new Candidates(plans, indexes, search, inheritedWatts);
   }
 
-  boolean containsPlan(int index) {
-    return agreeing.getRank(index) >= 0;
+  boolean hasIndexes(int[] indexes) {
+    return Arrays.equals(indexes, agreeing.indexes());
   }
 
   /** The {@code statistics} cover the inherited plan too, so that a bound holds for all plans. */

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 
 /** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
@@ -78,6 +79,26 @@ public final class HorizonPlans {
   /** Returns the index of the stored plan that {@code chooser} takes among the candidates. */
   public int choosePlan(ToIntFunction<PlanSet> chooser) {
     return toEligibleIndex(chooser.applyAsInt(createCandidates()));
+  }
+
+  /**
+   * Returns the candidates that equal the stored plan {@code followedWatts} in all frozen slots.
+   */
+  int[] findAgreeingPlans(int[] followedWatts) {
+    int frozenCount = request.search().objective().frozenSlotCount();
+    int dayEnd = request.getDaySlotCount();
+    int end =
+        request.amendment().filter(Amendment::freezesNextDay).isPresent()
+            ? Math.min(stored.getSlotCount(), followedWatts.length)
+            : dayEnd;
+    return IntStream.range(0, stored.getPlanCount())
+        .filter(
+            index -> {
+              int[] watts = stored.getWatts(toEligibleIndex(index));
+              return Arrays.equals(watts, 0, frozenCount, followedWatts, 0, frozenCount)
+                  && Arrays.equals(watts, dayEnd, end, followedWatts, dayEnd, end);
+            })
+        .toArray();
   }
 
   PlanSet getStored() {

@@ -32,13 +32,17 @@ record LoadedPlans(
         plans,
         key.computeDigest(stored),
         checksums,
-        new Candidates(plans, plans.getDefaultIndex(), request.search(), inheritedWatts));
+        new Candidates(
+            plans,
+            source.findAgreeingPlans(stored.getWatts(stored.getDefaultIndex())),
+            request.search(),
+            inheritedWatts));
   }
 
-  /** Returns these plans for a home that follows the plan at {@code index}. */
-  LoadedPlans withFollowedPlan(int index) {
-    return candidates.containsPlan(index)
+  /** Returns these plans with the candidates at {@code indexes}. */
+  LoadedPlans withCandidates(int[] indexes) {
+    return candidates.hasIndexes(indexes)
         ? this
-        : new LoadedPlans(source, plans, digest, checksums, candidates.withFollowedPlan(index));
+        : new LoadedPlans(source, plans, digest, checksums, candidates.withIndexes(indexes));
   }
 }

@@ -194,24 +194,19 @@ public final class Member {
 
   /** Applies the frozen slots. A revision is not offered if all its plans contradict them. */
   private MemberStatus restrictCandidates(Token token, MemberStatus status) {
-    SearchSettings search = context.getRequest().search();
-    if (working == null || search.objective().frozenSlotCount() == 0) {
+    if (working == null || request.amendment().isEmpty()) {
       return status;
     }
-    int index = key.decryptPlanIndex(token);
-    working = working.withFollowedPlan(index);
+    int[] followedWatts = working.source().getStored().getWatts(key.decryptPlanIndex(token));
+    working = working.withCandidates(working.source().findAgreeingPlans(followedWatts));
     if (latest == null) {
       return status;
     }
-    int[] agreeing =
-        latest
-            .plans()
-            .findAgreeingPlans(
-                working.plans().getWatts(index), search.objective().frozenSlotCount());
+    int[] agreeing = latest.source().findAgreeingPlans(followedWatts);
     if (agreeing.length == 0) {
       return MemberStatus.ACTIVE;
     }
-    latest = latest.withFollowedPlan(agreeing[0]);
+    latest = latest.withCandidates(agreeing);
     return status;
   }
 

@@ -8,10 +8,13 @@ import java.util.List;
  *
  * @param ancestors oldest first. The ledger sets them when it opens the run
  * @param countsUnderPrices {@link RunRequest#countsUnderPrices} of the base
+ * @param freezesNextDay whether the next day has a result, so that no load after midnight may
+ *     change
  */
-public record Amendment(List<Ancestor> ancestors, boolean countsUnderPrices) {
+public record Amendment(
+    List<Ancestor> ancestors, boolean countsUnderPrices, boolean freezesNextDay) {
   /** Asks to continue the date's result, if there is one. */
-  public static final Amendment REQUESTED = new Amendment(List.of(), false);
+  public static final Amendment REQUESTED = new Amendment(List.of(), false, false);
 
   /** The final run with key {@code run}, whose tokens have at most epoch {@code lastEpoch}. */
   public record Ancestor(long run, int lastEpoch) {}

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -183,6 +185,47 @@ class AmendmentTest {
         .isEqualTo(FROZEN_SLOT_COUNT);
     assertThat(AmendmentChecker.streamChangedAgents(second)).isNotEmpty();
     cluster.checkFinalState();
+  }
+
+  @Test
+  void changesNoLoadOfANextDayThatIsFinal() {
+    int[][] watts = new int[3][SLOT_COUNT + 8];
+    watts[0][40] = 3000;
+    watts[1][SLOT_COUNT + 2] = 3000;
+    watts[2][44] = 3000;
+    Objective flat = Objective.of("price", new long[SLOT_COUNT]);
+    RunRequest request = createRequest(flat).withLookahead(8, flat);
+    long[] curve = new long[SLOT_COUNT];
+    curve[40] = 2_000_000;
+    curve[44] = 1_000_000;
+    Objective prices = Objective.of("price", curve);
+    IntStream.range(0, AGENT_COUNT)
+        .forEach(
+            agent ->
+                simulation.submitPlans(agent, request.date(), new PlanSet(watts, new long[3], 0)));
+    simulation.startMachines();
+    executeRun(request);
+    RunRequest next = createRequest(PEAK);
+    executeRun(
+        new RunRequest(
+            next.nonce(),
+            LocalDate.parse(next.date()).plusDays(1).toString(),
+            next.timeZone(),
+            next.dayStartMillis() + Duration.ofDays(1).toMillis(),
+            next.slotSeconds(),
+            next.profileShape(),
+            next.startAtMillis(),
+            next.cutoffMillis(),
+            true,
+            next.tree(),
+            next.search()));
+
+    RunTruth second =
+        executeRun(
+            createRequest(prices).withLookahead(8, prices).withAmendment(Amendment.REQUESTED));
+
+    assertThat(second.getLatestRound().total()[44]).isPositive();
+    assertThat(second.getLatestRound().total()[SLOT_COUNT + 2]).isZero();
   }
 
   private RunTruth executeFirstRun(int joinedCount) {
