@@ -3,6 +3,7 @@ package org.treeplan.testkit.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -123,6 +124,21 @@ class HostProcessIT {
     assertThat(natHost.getJson("/v1/runs/" + id + "/selections").findValuesAsText("counted_as"))
         .hasSize(AGENTS_PER_HOST)
         .containsOnly("plan");
+    assertInstructionOutlivesAllProcesses(natHost);
+  }
+
+  private void assertInstructionOutlivesAllProcesses(ApiClient natHost) throws Exception {
+    String prefix = "/v1/agents/" + NAT_HOST * AGENTS_PER_HOST;
+    JsonNode selection = natHost.getJson(prefix + "/selection/" + date);
+    while (!processes.isEmpty()) {
+      processes.pop().close();
+    }
+    startHost(NAT_HOST, false);
+
+    JsonNode instruction = natHost.getJson(prefix + "/instruction/" + date);
+    assertThat(instruction.get("source").asText()).isEqualTo("selection");
+    assertThat(instruction.get("round")).isEqualTo(selection.get("round"));
+    assertThat(instruction.get("values")).isEqualTo(selection.get("values"));
   }
 
   @Test
