@@ -22,8 +22,11 @@ In 12 simulated runs of 240 homes, 20 were cut off 0.4 to 4.4 s after round 0.
 | **The working token of its last poll** | 218 |
 
 The working token is as good and needs no second token in every poll. It may be uncommitted, so it is served with
-`round` and `confirmed_at` null. A home cannot know whether its last proposal was approved. Roll calls are ignored,
-because an idle root may hold a working total that it never commits.
+`round` and `confirmed_at` null. A home cannot know whether its last proposal was approved. Roll calls are ignored.
+
+An idle root used to keep a working total that was worse than the last round. When late plans resumed the search, it
+committed working tokens of homes that had lost power and stored their committed ones. The root now returns to the last
+round before it idles.
 
 **Wrong guess:** that leaving a gateway is the only sign of a lost connection. With only the uplink cut, polls keep
 arriving, and all such homes stayed at their default plans. A failed query now also stores the polled tokens.

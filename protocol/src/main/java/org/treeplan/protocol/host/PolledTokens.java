@@ -34,9 +34,7 @@ final class PolledTokens {
     tokens.set(row, token);
   }
 
-  /**
-   * An idle search calls the roll with tokens that it may never commit, so those are not reported.
-   */
+  /** A roll call changes no token, so it is not reported. */
   void recordPoll(Poll poll) {
     if (poll.hasRounds() && poll.kind() != IterationKind.ROLL_CALL) {
       onMove.accept(() -> createRound(poll));

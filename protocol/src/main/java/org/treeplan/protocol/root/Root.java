@@ -23,7 +23,7 @@ import org.treeplan.protocol.tree.Collector;
  * <pre>
  * before round 0:  LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
  * after round 0:   LOADING -> SEARCHING, ADMITTING, CERTIFYING, IDLE, in any order -> FINISHED
- *                  SEARCHING, CERTIFYING -> LOADING, if joins cannot be admitted
+ *                  SEARCHING, CERTIFYING -> LOADING, if joins or the last moves cannot be committed
  * in an amendment: LOADING -> AWAITING_MEMBERS, until the start -> the states after round 0
  * </pre>
  */
@@ -71,6 +71,7 @@ public final class Root {
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
+  private boolean idlesAfterLoading;
   private long pauseNanos;
 
   public Root(RunSpec spec, RoleTask.Baseline baseline) {
@@ -128,7 +129,12 @@ public final class Root {
     switch (state) {
       case LOADING -> {
         hasRounds = task.baseline().orElseThrow().isRound();
+        int iterationCount = search.getIterationCount();
         search = new Search(spec, task.baseline().orElseThrow());
+        if (idlesAfterLoading) {
+          search.markConverged(iterationCount);
+          idlesAfterLoading = false;
+        }
       }
       case JOINING -> {
         return approved.stream().findAny().map(Search::createJoinRound);
@@ -177,9 +183,13 @@ public final class Root {
     if (task.census().activeCount() > 0 && certification.claimAttempt(task.millisUntilFinal())) {
       return State.CERTIFYING;
     }
-    return spec.request().finalizeWhenConverged() && !resumption.hasPendingJoins(task)
-        ? State.FINISHED
-        : State.IDLE;
+    if (spec.request().finalizeWhenConverged() && !resumption.hasPendingJoins(task)) {
+      return State.FINISHED;
+    }
+    // A home that leaves an idle run follows its committed plan, so the search must resume from
+    // that.
+    idlesAfterLoading = search.hasUncommittedMoves() && state.canPrecede(State.LOADING);
+    return idlesAfterLoading ? State.LOADING : State.IDLE;
   }
 
   private void transitionTo(State next) {

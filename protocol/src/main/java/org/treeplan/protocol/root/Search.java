@@ -55,6 +55,7 @@ final class Search {
   private Optional<long[]> initialTotal;
 
   private boolean hasUncommittedJoins;
+  private boolean isMarkedConverged;
 
   Search(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
@@ -98,7 +99,9 @@ final class Search {
   }
 
   boolean isConverged() {
-    return controller.isConverged() || threshold.filter(GainThreshold::isStalled).isPresent();
+    return isMarkedConverged
+        || controller.isConverged()
+        || threshold.filter(GainThreshold::isStalled).isPresent();
   }
 
   /** Returns whether this is an amendment that has proposed no round yet. */
@@ -108,6 +111,16 @@ final class Search {
 
   boolean hasUncommittedJoins() {
     return hasUncommittedJoins;
+  }
+
+  boolean hasUncommittedMoves() {
+    return !Arrays.equals(total, proposed.total());
+  }
+
+  /** Takes over from a search that converged after {@code spentIterationCount} iterations. */
+  void markConverged(int spentIterationCount) {
+    isMarkedConverged = true;
+    iterationCount = spentIterationCount;
   }
 
   boolean needsRedraw() {
@@ -134,6 +147,7 @@ final class Search {
   }
 
   void resume() {
+    isMarkedConverged = false;
     controller.resume();
     threshold.ifPresent(GainThreshold::resetStallCount);
     signal = null;
