@@ -164,8 +164,10 @@ final class AgentRoles {
     if (root != null && (lastDecision == null || id - lastDecision.id() > 0)) {
       lastDecision =
           createResponse.apply(
-              root.decide(
-                  task, task.sums().map(sums -> Collector.collect(context, sums, onFaulty))));
+              root.expectsTask(task)
+                  ? root.decide(
+                      task, task.sums().map(sums -> Collector.collect(context, sums, onFaulty)))
+                  : new RoleResult.Declined());
     }
     return Optional.ofNullable(lastDecision).filter(response -> response.id() == id);
   }

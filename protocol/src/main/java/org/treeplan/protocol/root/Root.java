@@ -81,9 +81,17 @@ public final class Root {
     search = new Search(spec, baseline);
   }
 
+  /**
+   * Returns false if {@code task} follows another decision than this root has made, as after a
+   * flipped bit.
+   */
+  public boolean expectsTask(RoleTask.Decide task) {
+    return task.baseline().isPresent() == (state == State.LOADING);
+  }
+
   /** Takes the outcome of the previous decision, with the root's own approval of its sums. */
   public RoleResult.Decision decide(RoleTask.Decide task, Optional<Collector.Outcome> outcome) {
-    if (task.baseline().isPresent() != (state == State.LOADING)) {
+    if (!expectsTask(task)) {
       throw new IllegalStateException(
           "a baseline must arrive exactly in state LOADING; state is " + state);
     }

@@ -106,6 +106,9 @@ public final class Collector {
       long[] masks = released.get().masks().words();
       Arrays.setAll(words, index -> words[index] - masks[index]);
     }
+    long[] poolStatistics = ReplyLayout.getStatisticsSection(words);
+    // The last word balances the checksum, which thereby also covers the member count.
+    poolStatistics[poolStatistics.length - 1] += pool.memberCount();
     SealedContent.Report opened =
         new SealedContent.Report(
             checksumsByPool.containsKey(pool.pool())
@@ -113,7 +116,7 @@ public final class Collector {
                     new SealedContent.Proposal(
                         ReplyLayout.getDeltaSection(words), new int[] {pool.pool()}))
                 : List.of(),
-            ReplyLayout.getStatisticsSection(words),
+            poolStatistics,
             pool.memberCount());
     if (context.getDrops().check(isIntact(opened), DropReason.CHECKSUM)) {
       addReport(opened);
@@ -163,7 +166,7 @@ public final class Collector {
       }
     }
     return report.statistics().length == statistics.length
-        && ReplyLayout.computeChecksum(report.statistics()) == 0;
+        && ReplyLayout.computeChecksum(report.statistics()) == report.memberCount();
   }
 
   private void addReport(SealedContent.Report report) {
