@@ -85,6 +85,11 @@ public final class Controller {
     return policy.getCheckpoint();
   }
 
+  /** Returns whether the bound is above the committed cost. */
+  public boolean isCommitInfeasible() {
+    return progress.isCommitInfeasible();
+  }
+
   public boolean isConverged() {
     return progress.isConverged();
   }

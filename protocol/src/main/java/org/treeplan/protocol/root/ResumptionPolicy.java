@@ -25,6 +25,8 @@ final class ResumptionPolicy {
 
   private static final long FIRST_BACKOFF_MILLIS = 250;
 
+  private static final int MAX_REPETITIONS = 2;
+
   private final double significantCount;
   private final long windowMillis;
   private final boolean finalizesWhenConverged;
@@ -36,6 +38,7 @@ final class ResumptionPolicy {
   private long retryMillis = Long.MAX_VALUE;
   private int attemptedCount;
   private int rejectedCount;
+  private int repetitionCount;
   private int failedAttemptCount;
 
   ResumptionPolicy(RunSpec spec) {
@@ -75,6 +78,7 @@ final class ResumptionPolicy {
     if (wasOpened) {
       attemptedCount += task.census().openedJoinCount();
       rejectedCount = 0;
+      repetitionCount = 0;
       failedAttemptCount = 0;
       nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
     } else if (!task.census().canRetryJoin()) {
@@ -87,6 +91,16 @@ final class ResumptionPolicy {
                       (double) maxBackoffMillis,
                       Math.scalb((double) FIRST_BACKOFF_MILLIS, failedAttemptCount++));
     }
+  }
+
+  /**
+   * Returns whether to search again for the opened joins. A later attempt would expose them in one
+   * more sum.
+   */
+  boolean claimRepetition(RoleTask.Decide task, Search search) {
+    return !hasPendingJoins(task)
+        && isAffordable(task, search)
+        && repetitionCount++ < MAX_REPETITIONS;
   }
 
   /** Postpones the waiting joins by half of the remaining time, unless others arrive. */

@@ -176,8 +176,11 @@ public final class Root {
       }
     }
     if (search.isConverged() && search.hasUncommittedJoins()) {
-      resumption.recordRejection(task);
-      return State.LOADING;
+      if (search.excludesJoins() || !resumption.claimRepetition(task, search)) {
+        resumption.recordRejection(task);
+        return State.LOADING;
+      }
+      search.resume();
     }
     if (resumption.shouldResume(task, search)) {
       search.resume();

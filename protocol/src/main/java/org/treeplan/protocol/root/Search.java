@@ -123,6 +123,11 @@ final class Search {
     iterationCount = spentIterationCount;
   }
 
+  /** Returns whether the bound proves that no round can admit the uncommitted joins. */
+  boolean excludesJoins() {
+    return controller.isCommitInfeasible();
+  }
+
   boolean needsRedraw() {
     return controller.needsReshuffle();
   }
