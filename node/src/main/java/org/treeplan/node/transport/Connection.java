@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -44,6 +46,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final OptionalInt dialedPeer;
   private final FrameReader reader;
   private final ReadRateLimiter rateLimiter;
+  private final Deque<ByteBuf> delayedFrames = new ArrayDeque<>(0);
 
   private int peer;
   private String keyFingerprint = "";
@@ -112,7 +115,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     } else if (delayNanos == LinkFaults.DROP) {
       frames.release();
     } else {
-      context.scheduler().schedule(delayNanos, () -> channel.writeAndFlush(frames));
+      // A stream keeps its order under a varying delay.
+      delayedFrames.add(frames);
+      context.scheduler().schedule(delayNanos, () -> channel.writeAndFlush(delayedFrames.remove()));
     }
   }
 
