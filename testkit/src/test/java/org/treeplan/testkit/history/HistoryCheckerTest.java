@@ -242,6 +242,31 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAnAmendmentThatChangesAFrozenSlot() {
+    readSelections(1, A_MOVED, B_DEFAULT);
+    var amendment =
+        new RunState(
+            "second",
+            "2030-01-01",
+            "peak",
+            Instant.ofEpochSecond(CUTOFF_SECONDS),
+            Instant.EPOCH,
+            null,
+            0,
+            RUN,
+            1);
+    readRun(1, null);
+    RunState base = operations.remove(operations.size() - 1).body().runs().get(0);
+    addOperation(Kind.RUNS, null, 200, new Body(List.of(base, amendment), List.of(), List.of()));
+    addOperation(amendment.id(), Kind.SELECTIONS, 0, 200, createAnswer(0, A_MOVED, B_DEFAULT));
+    assertThat(checkHistory(Set.of())).isEmpty();
+
+    addOperation(amendment.id(), Kind.SELECTIONS, 1, 200, createAnswer(1, A_DEFAULT, B_DEFAULT));
+
+    assertViolation(Property.VALID_SELECTION);
+  }
+
+  @Test
   void detectsAnUnauthorizedRead() {
     addOperation(Kind.UNAUTHORIZED, null, 200, Body.EMPTY);
     assertViolation(Property.ACCESS_CONTROL);
@@ -322,9 +347,13 @@ class HistoryCheckerTest {
   }
 
   private void addOperation(Kind kind, @Nullable Integer round, int status, Body body) {
+    addOperation(RUN, kind, round, status, body);
+  }
+
+  private void addOperation(String run, Kind kind, @Nullable Integer round, int status, Body body) {
     operations.add(
         new Operation(
-            new Call(kind == Kind.SELECTIONS ? "host" : "ledger", kind, RUN, round),
+            new Call(kind == Kind.SELECTIONS ? "host" : "ledger", kind, run, round),
             Instant.ofEpochSecond(nowSeconds),
             Instant.ofEpochSecond(nowSeconds + 1),
             status,
