@@ -140,7 +140,7 @@ class DashboardFaultsIT {
 
   private void verifyFinalRunSurvivesARestart() throws Exception {
     cluster.readOutput(
-        "run --start-at PT5S --cutoff PT4M --finalize converged --max-iterations 5 --wait --date "
+        "run --fresh --start-at PT5S --cutoff PT4M --finalize converged --max-iterations 5 --wait --date "
             + DATE);
     String path = "/v1/runs/" + DATE + "-3";
     JsonNode run = cluster.ledger.getJson(path);
