@@ -97,6 +97,23 @@ class CollectorTest {
     assertThat(cohort.accusedAgents).containsExactly(report.sender());
   }
 
+  @Test
+  void refusesAReportWithAWrongMemberCount() {
+    SealedContent.Report intact = openPool();
+    Sealed damaged =
+        sealReport(
+            1,
+            new SealedContent.Report(
+                intact.proposals(), intact.statistics(), intact.memberCount() + 1));
+
+    SealedContent.Report merged = collectInput(List.of(), List.of(damaged));
+
+    assertThat(intact.memberCount()).isEqualTo(MIN_MOVERS);
+    assertThat(merged.proposals()).isEmpty();
+    assertThat(merged.memberCount()).isZero();
+    assertThat(cohort.accusedAgents).containsExactly(damaged.sender());
+  }
+
   private Sealed sealReport(int childCohort, SealedContent.Report report) {
     int child =
         cohort.topology.streamCandidates(Role.COLLECTOR, childCohort).findFirst().orElseThrow();

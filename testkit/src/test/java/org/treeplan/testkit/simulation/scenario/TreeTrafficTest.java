@@ -3,18 +3,23 @@ package org.treeplan.testkit.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.timing.AdaptiveTimeout;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
@@ -33,6 +38,28 @@ class TreeTrafficTest {
               AGENT_COUNT, AGENT_COUNT, 0, 3, 96, new LinkModel(SECOND / 100, 1_000_000_000, 0)));
   private final Simulation simulation = cluster.getSimulation();
   private final Set<Integer> approvedPools = new HashSet<>();
+
+  /** The simulated time from poll to decision of each move that does not await every member. */
+  private final List<Long> moveDurationsNanos = new ArrayList<>();
+
+  private OptionalLong moveStartNanos = OptionalLong.empty();
+
+  @Test
+  void silentMembersDoNotDelayAMoveUntilItsTimeout() {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                message instanceof Message.MemberAnswer answer
+                    && answer.member().agent() % 10 == 0
+                    && moveStartNanos.isPresent(),
+            AgentFaultTable.PERMANENT_NANOS);
+    executeRun();
+
+    assertThat(moveDurationsNanos)
+        .hasSizeGreaterThan(2)
+        .allSatisfy(nanos -> assertThat(nanos).isLessThan(new AdaptiveTimeout().getNanos()));
+  }
 
   @Test
   void silentSiblingsDoNotKeepACohortOut() {
@@ -86,10 +113,19 @@ class TreeTrafficTest {
         new Observer() {
           @Override
           public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.RelayPoll request
+                && request.poll().kind() == IterationKind.MOVE
+                && request.rules().waitNanos() == 0
+                && moveStartNanos.isEmpty()) {
+              moveStartNanos = OptionalLong.of(simulation.getEvents().getNanos());
+            }
             if (message instanceof Message.Forwarded forwarded
                 && forwarded.call() instanceof Call.RoleResponse response
                 && response.result() instanceof RoleResult.Decision decision) {
               Arrays.stream(decision.approvedPools()).forEach(approvedPools::add);
+              moveStartNanos.ifPresent(
+                  nanos -> moveDurationsNanos.add(simulation.getEvents().getNanos() - nanos));
+              moveStartNanos = OptionalLong.empty();
             }
           }
         });

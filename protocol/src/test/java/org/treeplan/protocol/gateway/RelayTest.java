@@ -1,0 +1,143 @@
+package org.treeplan.protocol.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.authority.Grant;
+import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.runtime.RecordingNetwork;
+import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
+
+/** Polls one member. Its cohort has no holders, so its replies need no masks. */
+class RelayTest {
+  private static final long RUN = 1;
+  private static final int AGENT = 3;
+  private static final int HOST = 5;
+  private static final int SLOT_COUNT = 2;
+  private static final long DIGEST = 11;
+  private static final long REVISED_DIGEST = 12;
+  private static final Token BASE_TOKEN = new Token(1, (byte) 0, DIGEST, 0);
+  private static final SignedGrant GRANT =
+      new SignedGrant(new Grant(RUN, 0, 0, new byte[0], 0, false), new byte[0]);
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final RecordingNetwork network = new RecordingNetwork();
+  private final DropCounter drops = new DropCounter();
+  private final Relay relay = new Relay(scheduler, network, host -> true, drops);
+
+  @Test
+  void sumsALateReplyOnceInTheNextPoll() {
+    Message.MemberAnswer late = answerMoveLate();
+
+    startPoll(3, IterationKind.MOVE, BASE_TOKEN);
+    relay.receiveAnswer(HOST, late);
+    assertThat(awaitSummedWatts()).containsExactly(100L);
+
+    startPoll(4, IterationKind.MOVE, BASE_TOKEN);
+    relay.receiveAnswer(HOST, late);
+    assertThat(awaitSummedWatts()).isEmpty();
+    assertThat(network.listMessages(HOST, Message.HostPoll.class))
+        .extracting(message -> message.poll().iteration())
+        .containsExactly(2L, 4L);
+  }
+
+  @Test
+  void dropsALateReplyWithAStaleBasis() {
+    answerMoveLate();
+
+    startPoll(3, IterationKind.MOVE, BASE_TOKEN.withBlindedChecksum(1));
+
+    assertThat(awaitSummedWatts()).isEmpty();
+    assertThat(drops.getCount(DropReason.STALE_BASIS)).isOne();
+  }
+
+  @Test
+  void dropsAnAnswerForTheAgentOfAnotherHost() {
+    startPoll(2, IterationKind.MOVE, BASE_TOKEN);
+    relay.receiveAnswer(HOST + 1, createAnswer(2, MemberStatus.ACTIVE, DIGEST, 100));
+    relay.receiveAnswer(HOST, createAnswer(2, MemberStatus.ACTIVE, DIGEST, 200));
+
+    assertThat(awaitSummedWatts()).containsExactly(200L);
+    assertThat(drops.getCount(DropReason.WRONG_SENDER)).isOne();
+  }
+
+  @Test
+  void lateMoveDoesNotTakeTheRowOfARevision() {
+    startPoll(2, IterationKind.MOVE, BASE_TOKEN);
+    assertThat(awaitSummedWatts()).isEmpty();
+    relay.receiveAnswer(HOST, createAnswer(2, MemberStatus.READY, DIGEST, 100));
+
+    startPoll(3, IterationKind.JOIN, BASE_TOKEN);
+    relay.receiveAnswer(HOST, createAnswer(3, MemberStatus.JOIN_SENT, REVISED_DIGEST, 200));
+
+    assertThat(awaitSummedWatts()).containsExactly(200L);
+  }
+
+  /** Answers iteration 2 with a delta of 100 W after its poll has closed. */
+  private Message.MemberAnswer answerMoveLate() {
+    startPoll(2, IterationKind.MOVE, BASE_TOKEN);
+    assertThat(awaitSummedWatts()).isEmpty();
+    Message.MemberAnswer answer = createAnswer(2, MemberStatus.ACTIVE, DIGEST, 100);
+    relay.receiveAnswer(HOST, answer);
+    return answer;
+  }
+
+  private void startPoll(long iteration, IterationKind kind, Token token) {
+    relay.startPoll(
+        RecordingNetwork.REPLICA,
+        new Message.RelayPoll(
+            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 0, 0),
+            0,
+            List.of(createCohort(token)),
+            new int[] {HOST},
+            new int[1],
+            new Message.RelayRules(SLOT_COUNT, 0, 0, 1, 0)));
+  }
+
+  /** Lets the poll close, and returns the first slot of each of its sums. */
+  private List<Long> awaitSummedWatts() {
+    scheduler.runFor(Duration.ofNanos(Timeouts.MAX_LATENCY_NANOS));
+    List<Message.RelayReply> replies =
+        network.listMessages(RecordingNetwork.REPLICA, Message.RelayReply.class);
+    return replies.get(replies.size() - 1).sums().stream().map(sum -> sum.words()[0]).toList();
+  }
+
+  private static CohortPoll createCohort(Token token) {
+    TokenTable tokens = TokenTable.create(1);
+    tokens.set(0, token);
+    return new CohortPoll(0, List.of(), new long[0], new int[] {AGENT}, tokens);
+  }
+
+  private static Message.MemberAnswer createAnswer(
+      long iteration, MemberStatus status, long digest, long deltaWatts) {
+    long[] words = new long[ReplyLayout.getWidth(SLOT_COUNT)];
+    words[0] = deltaWatts;
+    Token token =
+        new Token(iteration, (byte) 0, digest, 0)
+            .withBlindedChecksum(ReplyLayout.computeResidual(words));
+    long basis = MaskedReply.computeBasis(createCohort(BASE_TOKEN).computeTeamId(0), BASE_TOKEN);
+    return new Message.MemberAnswer(
+        RUN,
+        iteration,
+        new Message.Announcement(AGENT, new byte[Keys.KEY_BYTES], 10_000),
+        status,
+        Optional.of(new MaskedReply(basis, words, token, new long[0])),
+        false);
+  }
+}
