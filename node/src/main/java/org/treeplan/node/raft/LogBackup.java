@@ -3,6 +3,7 @@ package org.treeplan.node.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,9 @@ import org.treeplan.protocol.message.Command;
 public final class LogBackup {
   private static final Pattern COMMENT = Pattern.compile("treeplan-backup-v1 (\\S+) (-?\\d{1,18})");
 
+  /** Includes class loading and the TLS handshakes in a JVM that has just started. */
+  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(10);
+
   /** {@code isCurrent} means that a quorum confirmed that no committed command is missing. */
   public record Summary(int sourceReplica, long lastIndex, boolean isCurrent) {}
 
@@ -50,7 +54,7 @@ public final class LogBackup {
     Path workDirectory = Files.createTempDirectory(parent, ".backup");
     try (var client = new ReplicaClient(addresses, credentials);
         var storage = ReplicaStorage.open(workDirectory, groupId)) {
-      Collection<ReplicaReport> reports = client.pollReports().join().values();
+      Collection<ReplicaReport> reports = client.pollReports(FIRST_REPORT_TIMEOUT).join().values();
       Optional<ReplicaClient.LogSource> confirmed = client.commitBarrier(reports, 0);
       if (confirmed.isEmpty() && !allowStale) {
         throw new IOException(

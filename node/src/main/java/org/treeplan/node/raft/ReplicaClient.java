@@ -88,18 +88,18 @@ final class ReplicaClient implements Closeable {
         .build();
   }
 
-  /** Returns the reports by replica index, without the replicas that did not answer. */
   CompletableFuture<Map<Integer, ReplicaReport>> pollReports() {
+    return pollReports(REPORT_TIMEOUT);
+  }
+
+  /** Returns the reports by replica index, without the replicas that did not answer. */
+  CompletableFuture<Map<Integer, ReplicaReport>> pollReports(Duration timeout) {
     Map<Integer, ReplicaReport> reports = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             IntStream.range(0, channels.size())
                 .mapToObj(
                     replica ->
-                        callUnary(
-                                replica,
-                                ReplicaProtocol.GET_REPORT,
-                                new ReportRequest(),
-                                REPORT_TIMEOUT)
+                        callUnary(replica, ReplicaProtocol.GET_REPORT, new ReportRequest(), timeout)
                             .thenAccept(report -> reports.put(report.health().index(), report)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((ignored, failure) -> reports);

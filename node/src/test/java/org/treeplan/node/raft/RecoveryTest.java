@@ -11,6 +11,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -96,6 +98,23 @@ class RecoveryTest {
       cluster.startReplica(1);
       cluster.assertConfirmedCommands();
     }
+  }
+
+  @ClusterTest
+  void backupWaitsForASlowHandshake() throws Exception {
+    int follower = (cluster.awaitLeader() + 1) % 3;
+    cluster.stopReplica(follower);
+    // The backup uses the stopped follower's links, which forward nothing for 3 s.
+    cluster.isolateReplicas(follower);
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(cluster::isolateReplicas);
+    RaftConfig config = cluster.getConfig(follower);
+    LogBackup.Summary summary =
+        LogBackup.createBackup(
+            config.addresses(),
+            config.credentialsDirectory(),
+            directory.resolve("slow.zip"),
+            false);
+    assertThat(summary.isCurrent()).isTrue();
   }
 
   @ClusterTest
