@@ -121,6 +121,9 @@ public final class HostApi implements HttpApi {
       warnings.add(
           "stored plans are damaged; submit the plans again for the dates that the log names");
     }
+    if (!config.agents().stream().allMatch(agent -> host.hasEnrolledSecret(agent.number()))) {
+      warnings.add(SelectionRoutes.WRONG_SECRET_MESSAGE);
+    }
     if (rounds.hasUnwrittenDates()) {
       warnings.add("instructions could not be synced to disk and would not survive a restart");
     }

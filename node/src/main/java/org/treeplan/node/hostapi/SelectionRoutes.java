@@ -29,6 +29,8 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 /** Answers which plan each agent is counted at in a committed round. */
 final class SelectionRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SelectionRoutes.class);
+  static final String WRONG_SECRET_MESSAGE =
+      "a secret in host.json is not the enrolled one; restore that file from a backup, or ask the operator for a replacement token";
 
   record Body(
       String agentId,
@@ -49,6 +51,9 @@ final class SelectionRoutes {
   }
 
   CompletableFuture<Body> getSelection(AgentConfig agent, String date, Executor executor) {
+    if (!host.hasEnrolledSecret(agent.number())) {
+      throw new RefusedException(Reason.UNAVAILABLE, WRONG_SECRET_MESSAGE);
+    }
     var query = host.getSelectionsForDate(Requests.parseDate("date", date).toString());
     return query.handleAsync((round, error) -> describeSelection(agent, query.join()), executor);
   }

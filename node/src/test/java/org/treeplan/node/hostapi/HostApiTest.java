@@ -80,6 +80,7 @@ class HostApiTest {
           SearchSettings.create(Objective.of("peak")));
 
   private static final class ScriptedHost implements HostQueries {
+    volatile int wrongSecretAgent = -1;
     volatile List<Selection> selections = List.of();
     volatile Admission admission = Admission.AT_START;
     volatile boolean hasQuorum = true;
@@ -111,6 +112,11 @@ class HostApiTest {
     @Override
     public CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet plans) {
       return CompletableFuture.completedFuture(hasQuorum ? admission : Admission.UNKNOWN);
+    }
+
+    @Override
+    public boolean hasEnrolledSecret(int agent) {
+      return agent != wrongSecretAgent;
     }
 
     @Override
@@ -390,6 +396,16 @@ class HostApiTest {
           413,
           "80000 values");
     }
+  }
+
+  @Test
+  void reportsAWrongSecretInHealthAndSelection() throws Exception {
+    host.wrongSecretAgent = 0;
+    assertThat(getJson("/health", "none", 200).toString())
+        .contains("degraded", "not the enrolled one");
+    assertThat(getJson(SELECTION_PATH, "a-token", 503).path("detail").asText())
+        .contains("not the enrolled one");
+    getJson("/v1/agents/b/selection/" + DATE, "b-token", 404);
   }
 
   @Test

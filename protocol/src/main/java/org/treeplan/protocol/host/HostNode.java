@@ -188,6 +188,11 @@ public final class HostNode implements HostQueries {
   }
 
   @Override
+  public boolean hasEnrolledSecret(int agent) {
+    return secretCheck.hasEnrolledSecret(agent);
+  }
+
+  @Override
   public OptionalLong getLedgerTimeMillis() {
     return ledgerClockOffset.stream().map(offset -> offset + getMonotonicMillis()).findAny();
   }

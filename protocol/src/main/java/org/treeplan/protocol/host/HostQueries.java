@@ -27,6 +27,9 @@ public interface HostQueries {
   /** Returns the estimated current time on the ledger's clock, once the ledger has answered. */
   OptionalLong getLedgerTimeMillis();
 
+  /** Returns false once the secret of {@code agent} is known not to match its enrolled key. */
+  boolean hasEnrolledSecret(int agent);
+
   /** Tells the unfinished runs of the ISO {@code date} that {@code agent} has stored new plans. */
   void notifyPlans(int agent, String date);
 

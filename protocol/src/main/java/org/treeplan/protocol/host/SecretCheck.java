@@ -2,9 +2,9 @@ package org.treeplan.protocol.host;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +22,7 @@ final class SecretCheck {
   private final LedgerClient ledger;
   private final Executor background;
   private final List<AgentIdentity> identities;
-  private final Set<Integer> mismatchedAgents = new HashSet<>();
+  private final Set<Integer> mismatchedAgents = ConcurrentHashMap.newKeySet();
   private final List<Runnable> waitingActions = new ArrayList<>();
   private boolean isDone;
 
@@ -60,6 +60,7 @@ final class SecretCheck {
     }
   }
 
+  /** Thread-safe. */
   boolean hasEnrolledSecret(int agentNumber) {
     return !mismatchedAgents.contains(agentNumber);
   }
