@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.treeplan</groupId>
   <artifactId>treeplan</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0-dev</version>
   <packaging>pom</packaging>
   <name>Treeplan</name>
   <description>Private, fault-tolerant collective plan selection</description>
@@ -22,6 +22,8 @@
   </modules>
 
   <properties>
+    <!-- One test JVM per eight cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests that take over a minute; run them with -Dgroups=slow -DexcludedGroups=. -->

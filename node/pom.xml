@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.treeplan</groupId>
     <artifactId>treeplan</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0-dev</version>
   </parent>
   <artifactId>treeplan-node</artifactId>
 

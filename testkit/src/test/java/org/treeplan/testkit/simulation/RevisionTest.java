@@ -51,6 +51,15 @@ class RevisionTest {
   }
 
   @Test
+  void opensTheRevisionOfAHomeThatIsAlwaysSlow() {
+    run.simulation.getAgentFaults().setPermanentDelay(AGENT, 5 * SECOND);
+    run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
+    assertThat(revisePlans(-20_000)).isEqualTo(Admission.IF_COST_ALLOWS);
+    run.waitUntil(run.getTruth()::isFinal);
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(-20_000);
+  }
+
+  @Test
   void promisesNoAdmissionOfACostlyRevisionOrAfterTheFinalRound() {
     run.runForSeconds(50);
     assertThat(revisePlans(90_000)).isEqualTo(Admission.IF_COST_ALLOWS);
