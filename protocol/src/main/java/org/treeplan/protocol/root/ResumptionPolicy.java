@@ -37,6 +37,7 @@ final class ResumptionPolicy {
 
   private long retryMillis = Long.MAX_VALUE;
   private int attemptedCount;
+  private int previousAttemptedCount;
   private int rejectedCount;
   private int repetitionCount;
   private int failedAttemptCount;
@@ -105,7 +106,10 @@ final class ResumptionPolicy {
 
   /** Postpones the waiting joins by half of the remaining time, unless others arrive. */
   void recordRejection(RoleTask.Decide task) {
-    rejectedCount = attemptedCount;
+    // Joins that no sum can hold must not cause the others to be opened again and again.
+    boolean isRepeated = attemptedCount <= previousAttemptedCount;
+    previousAttemptedCount = attemptedCount;
+    rejectedCount = attemptedCount + (isRepeated ? task.census().waitingCount() : 0);
     retryMillis =
         task.millisUntilFinal() / 2 > MIN_RETRY_MILLIS
             ? task.millisUntilFinal() / 2
