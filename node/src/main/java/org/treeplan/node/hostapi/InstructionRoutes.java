@@ -17,6 +17,7 @@ import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRound.Confirmation;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** Answers which plan an agent should follow, from the host's own disk. */
 final class InstructionRoutes {
@@ -57,6 +58,10 @@ final class InstructionRoutes {
     Instruction instruction =
         Instruction.find(agent.toIdentity(), store, date, round)
             .orElseThrow(() -> PlanRoutes.refuseMissingPlans(agent, day));
+    if (instruction.isJoined() && !host.hasEnrolledSecret(agent.number())) {
+      throw new RefusedException(
+          RefusedException.Reason.UNAVAILABLE, SelectionRoutes.WRONG_SECRET_MESSAGE);
+    }
     Selection plan = instruction.plan();
     Optional<Confirmation> confirmation = round.flatMap(KnownRound::confirmation);
     return new Body(

@@ -21,7 +21,7 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param waitingCount late joiners that are recorded but not yet counted at their own plans
  * @param baselinePeakWatts the peak of round 0
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
- *     the whole horizon
+ *     the whole horizon. Null for an amendment, whose round 0 is already optimized
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
  * @param replacedBy the later, final run that stands for this date
  * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention

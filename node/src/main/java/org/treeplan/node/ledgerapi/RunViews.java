@@ -104,7 +104,9 @@ final class RunViews {
                     Arrays.stream(getLookaheadWatts(request, round)).boxed().max(Long::compare))
             .orElse(null),
         bound,
-        computeGap(computeCost(request, baseline), computeCost(request, latest), bound),
+        request.findBase().isPresent()
+            ? null
+            : computeGap(computeCost(request, baseline), computeCost(request, latest), bound),
         violations,
         request.tree(),
         state.readRegistry(registry -> createTreeView(run, attendance, registry)),

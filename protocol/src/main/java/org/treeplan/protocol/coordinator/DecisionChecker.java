@@ -58,19 +58,16 @@ final class DecisionChecker {
         && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())
         && order
             .signal()
-            .map(
-                signal ->
-                    hasSlotCount(
-                            signal,
-                            request.getSlotCount() - request.search().objective().frozenSlotCount())
-                        && signal.cohortsPerForecast() > 0)
+            .map(signal -> hasExpectedLengths(signal, request) && signal.cohortsPerForecast() > 0)
             .orElse(!hasRounds);
   }
 
-  private static boolean hasSlotCount(Signal signal, int slotCount) {
+  private static boolean hasExpectedLengths(Signal signal, RunRequest request) {
+    int slotCount = request.getSlotCount() - request.search().objective().frozenSlotCount();
+    int pricedSlotCount = request.search().isClassic() ? 0 : slotCount;
     return signal.total().length == Aggregate.getWidth(slotCount)
-        && signal.forecast().length == slotCount
-        && signal.approvalOffset().length == slotCount
+        && signal.forecast().length == pricedSlotCount
+        && signal.approvalOffset().length == pricedSlotCount
         && (signal.boundWeights().length == 0 || signal.boundWeights().length == slotCount);
   }
 

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
@@ -21,6 +23,7 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 import org.treeplan.testkit.simulation.scenario.StepObserver;
 
 /** Faults around round 0 keep no home out, and distort neither the baseline nor a preference. */
+@Execution(ExecutionMode.CONCURRENT)
 class JoinFaultTest {
   private static final int AGENT_COUNT = 4000;
 
