@@ -46,14 +46,8 @@ public final class GatewayProcess implements HttpApi {
     credentials = Credentials.readForPeer(configDirectory, Peers.getGatewayPeer(config.number()));
     GatewayDirectory directory = new GatewayDirectory(config.cluster(), this::fetchHosts);
     transport =
-        process.addService(
-            new Transport<>(
-                NodeProcess.MESSAGE_CODEC,
-                credentials,
-                scheduler,
-                directory,
-                TransportSettings.createForGateway(),
-                linkFaults));
+        process.addTransport(
+            credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
     node =
         new StandaloneGateway(
             credentials.getPeer(),

@@ -69,14 +69,8 @@ public final class HostRuntime {
     HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);
     rounds = process.addService(new RoundFiles(dataDirectory.resolve("rounds")));
     transport =
-        process.addService(
-            new Transport<>(
-                NodeProcess.MESSAGE_CODEC,
-                credentials,
-                scheduler,
-                directory,
-                TransportSettings.createDefault(),
-                linkFaults));
+        process.addTransport(
+            credentials, scheduler, directory, TransportSettings.createDefault(), linkFaults);
     HostEnvironment environment =
         new HostEnvironment(
             scheduler,

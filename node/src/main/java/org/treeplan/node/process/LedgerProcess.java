@@ -72,14 +72,8 @@ public final class LedgerProcess {
     EventLoopScheduler scheduler = new EventLoopScheduler();
     PeerDirectory directory = new RegistryDirectory(config.cluster(), state);
     Transport<Message> transport =
-        process.addService(
-            new Transport<>(
-                NodeProcess.MESSAGE_CODEC,
-                credentials,
-                scheduler,
-                directory,
-                TransportSettings.createForGateway(),
-                linkFaults));
+        process.addTransport(
+            credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
     ReplicaNode node =
         new ReplicaNode(
             new ReplicaEnvironment(

@@ -20,7 +20,11 @@ import org.treeplan.node.http.HttpServer;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
+import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.node.transport.LinkFaults;
+import org.treeplan.node.transport.PeerDirectory;
 import org.treeplan.node.transport.Transport;
+import org.treeplan.node.transport.TransportSettings;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.Message;
@@ -31,8 +35,7 @@ import org.treeplan.protocol.schema.Codec;
  * order.
  */
 public final class NodeProcess implements AutoCloseable {
-  static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
-
+  private static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   @FunctionalInterface
@@ -93,6 +96,17 @@ public final class NodeProcess implements AutoCloseable {
   synchronized <T extends AutoCloseable> T addService(T service) {
     services.push(service);
     return service;
+  }
+
+  Transport<Message> addTransport(
+      Credentials credentials,
+      EventLoopScheduler scheduler,
+      PeerDirectory directory,
+      TransportSettings settings,
+      LinkFaults faults)
+      throws IOException {
+    return addService(
+        new Transport<>(MESSAGE_CODEC, credentials, scheduler, directory, settings, faults));
   }
 
   void reportFailure(IOException failure) {
