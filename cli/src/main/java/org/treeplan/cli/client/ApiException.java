@@ -11,10 +11,6 @@ public final class ApiException extends RuntimeException {
     this.status = status;
   }
 
-  public int getStatus() {
-    return status;
-  }
-
   /** Returns whether the server refused the content of the request, which is exit status 2. */
   public boolean isBadInput() {
     return status / 100 == 4 && status != 401 && status != 403 && status != 429;
