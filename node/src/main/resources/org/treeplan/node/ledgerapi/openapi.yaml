@@ -696,7 +696,7 @@ components:
         lower_bound_watts: {type: [integer, "null"], format: int64}
         certified_gap:
           type: [number, "null"]
-          description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead.
+          description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.
         limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}

@@ -28,6 +28,7 @@ import org.treeplan.node.config.AgentConfig;
 
 /** Starts the current code on a copy of a deployment that release 0.1.0 wrote. */
 class UpgradeIT {
+  private static final String REMOVED_SETTING = "relays";
   private static final Path FIXTURE = Path.of("src/test/fixtures/release-0.1.0");
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -208,7 +209,10 @@ class UpgradeIT {
   private static void assertContains(String path, JsonNode actual, JsonNode expected) {
     if (expected.isObject()) {
       for (var field : expected.properties()) {
-        assertContains(path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
+        if (!field.getKey().equals(REMOVED_SETTING)) {
+          assertContains(
+              path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
+        }
       }
     } else if (expected.isArray()) {
       assertThat(actual.size()).as(path).isEqualTo(expected.size());

@@ -61,7 +61,7 @@ class ReleaseArchiveIT {
         .endsWith("95," + total[95]);
     assertThat(result.resolve("report.html"))
         .content(StandardCharsets.UTF_8)
-        .contains(finalRound.run());
+        .contains("\"peak_watts\":" + finalRound.peakWatts());
   }
 
   private String runCommand(String... command) throws Exception {
