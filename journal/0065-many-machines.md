@@ -1,6 +1,6 @@
 # What broke on 10, 93, 300 and 1,000 machines
 
-This is the first campaign; 0068 has the second. Hardware and method: [docs/performance.md](../docs/performance.md#many-machines).
+This is the first campaign; 0068 has the second. Hardware and method: [docs/performance.md](0153-figures-of-0.1.0.md#many-machines).
 Unless a gain is given, a change was not measured
 by itself.
 

@@ -42,7 +42,7 @@ team, and that subtree feedback no longer closed early at fanout 4. All three we
 ## 560 machines
 
 The remaining machine time allowed 560 machines, since starting 1,000 would have used most of it. Each host therefore had
-72 agents instead of 40. The [figures](../docs/performance.md#many-machines) include the startup schedule of 0013, which
+72 agents instead of 40. The [figures](0153-figures-of-0.1.0.md#many-machines) include the startup schedule of 0013, which
 by itself cut the iterations under faults from 13.4 to 7.5 in the search model.
 
 The cohort latency is about 0.5 ms per agent on a host: 38 ms at 80 agents, 82 ms at 145. The tunnel takes almost half
