@@ -18,6 +18,7 @@ import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRound.Confirmation;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
 
 /** Answers which plan an agent should follow, from the host's own disk. */
 final class InstructionRoutes {
@@ -55,13 +56,18 @@ final class InstructionRoutes {
         rounds
             .getRounds(date)
             .findInForce(host.getLedgerTimeMillis().orElseGet(System::currentTimeMillis));
-    Instruction instruction =
-        Instruction.find(agent.toIdentity(), store, date, round)
-            .orElseThrow(() -> PlanRoutes.refuseMissingPlans(agent, day));
-    if (instruction.isJoined() && !host.hasEnrolledSecret(agent.number())) {
+    if (!host.hasEnrolledSecret(agent.number())
+        && round
+            .flatMap(known -> known.findToken(agent.number()))
+            .filter(Token::isJoined)
+            .isPresent()) {
       throw new RefusedException(
           RefusedException.Reason.UNAVAILABLE, SelectionRoutes.WRONG_SECRET_MESSAGE);
     }
+    Instruction instruction =
+        Instruction.find(agent.toIdentity(), store, date, round)
+            .orElseThrow(() -> PlanRoutes.refuseMissingPlans(agent, day));
+
     Selection plan = instruction.plan();
     Optional<Confirmation> confirmation = round.flatMap(KnownRound::confirmation);
     return new Body(

@@ -265,6 +265,10 @@ class HostApiTest {
     assertThat(getJson(INSTRUCTION_PATH, "a-token", 200).toString())
         .contains("\"source\":\"default\"", "\"confirmed_at\":null", "\"duration\":\"PT25H\"");
     storeFinalRound();
+    host.wrongSecretAgent = 0;
+    assertThat(getJson(INSTRUCTION_PATH, "a-token", 503).toString())
+        .contains("not the enrolled one");
+    host.wrongSecretAgent = -1;
 
     stopServer();
     startServer();

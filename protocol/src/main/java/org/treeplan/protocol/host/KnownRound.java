@@ -41,7 +41,7 @@ public record KnownRound(
     return confirmation.filter(Confirmation::isFinal).isPresent();
   }
 
-  Optional<Token> findToken(int agent) {
+  public Optional<Token> findToken(int agent) {
     int row = Arrays.binarySearch(agents, agent);
     return row < 0 ? Optional.empty() : Optional.of(tokens.get(row));
   }
