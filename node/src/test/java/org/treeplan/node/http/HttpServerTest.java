@@ -32,7 +32,7 @@ class HttpServerTest {
     @Override
     public void registerRoutes(RoutesConfig routes) {
       routes.before(context -> requestCount.incrementAndGet());
-      routes.get(
+      routes.post(
           "/pending",
           context ->
               context.future(
@@ -109,8 +109,12 @@ class HttpServerTest {
     var api = new ExampleApi();
     CompletableFuture<?> response;
     try (var server = new TestServer(api)) {
+      // The client would repeat a GET on a new connection, which races with the shutdown.
       response =
-          CompletableFuture.supplyAsync(() -> server.sendRequest(server.createRequest("/pending")));
+          CompletableFuture.supplyAsync(
+              () ->
+                  server.sendRequest(
+                      server.createRequest("/pending").POST(BodyPublishers.noBody())));
       api.pendingRequestReceived.join();
       readSuccess(server.sendRequest(server.createRequest("/health")));
     }
