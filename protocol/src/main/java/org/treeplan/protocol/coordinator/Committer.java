@@ -123,7 +123,12 @@ final class Committer {
             .mapToLong(run.attendance::getPowerLimitWatts)
             .sum();
     return new Command.RoundContent(
-        round.total(), round.blinding(), tokens.computeUpdates(baseTokens), addedLimitWatts);
+        round.total(),
+        round.blinding(),
+        tokens.computeUpdates(baseTokens),
+        addedLimitWatts,
+        round.zoneTotals(),
+        round.zoneBlindings());
   }
 
   private void execute(Command command) {

@@ -66,7 +66,8 @@ final class Format3Replay {
             && batchCount >= base.admittedBatchCount()
             && batchCount <= batches.size(),
         "the round does not match its base, slots and join batches");
-    RoundValidator.requireNoWorse(run.getSpec(), command.total(), base.round().total());
+    RoundValidator.requireNoWorse(
+        run.getSpec(), List.of(command.total()), base.round().listZoneTotals());
     TokenTable tokens = run.getTokens().copy();
     batches
         .subList(base.admittedBatchCount(), batchCount)
@@ -77,7 +78,11 @@ final class Format3Replay {
         "the root's token table differs from the ledger's");
     Round round =
         run.createRound(
-            tokens, command.iterationCount(), command.total(), command.certificate(), nowMillis);
+            tokens,
+            command.iterationCount(),
+            List.of(command.total()),
+            command.certificate(),
+            nowMillis);
     run.appendRound(
         new RunHistory.Entry(round, command.id(), batchCount, command.updates()), tokens);
   }

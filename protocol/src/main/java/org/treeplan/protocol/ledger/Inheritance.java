@@ -2,20 +2,24 @@ package org.treeplan.protocol.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** The result that an unfinished amendment starts from, on the amendment's roster. */
-record Inheritance(long[] total, TokenTable tokens) {
+record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
   private static final int BACKUPS_PER_BLOCK = 256;
 
   /**
@@ -47,19 +51,26 @@ record Inheritance(long[] total, TokenTable tokens) {
         .withProfileShape(baseRequest.profileShape());
   }
 
-  /** Maps the final run {@code base} to the roster of {@code profiles}. */
-  static Inheritance create(RunRecord base, StandardProfiles profiles) {
+  /**
+   * Maps the final run {@code base} to the roster of {@code profiles} and the zones of {@code
+   * grid}.
+   */
+  static Inheritance create(RunRecord base, StandardProfiles profiles, RunGrid grid) {
+    Map<Integer, Integer> zonesByBaseZone = new HashMap<>();
     RosterIndex baseRoster = base.createRosterIndex();
     TokenTable tokens = TokenTable.create(profiles.roster().getSize());
     for (int index = 0; index < tokens.getSize(); index++) {
       int baseIndex = baseRoster.findIndex(profiles.roster().getAgentNumber(index));
       if (baseIndex >= 0) {
         tokens.set(index, base.getTokens().get(baseIndex));
+        zonesByBaseZone.put(base.getSpec().getZone(baseIndex), grid.getZone(index));
       }
     }
-    long[] total = profiles.sumUnjoined(base.getSpec().request(), tokens);
-    Aggregate.add(total, base.sumJoinedPlans());
-    return new Inheritance(total, tokens);
+    List<long[]> totals = profiles.sumUnjoined(base.getSpec().request(), grid, tokens);
+    List<long[]> plans = base.sumJoinedPlans();
+    zonesByBaseZone.forEach(
+        (baseZone, zone) -> Aggregate.add(totals.get(zone), plans.get(baseZone)));
+    return new Inheritance(Aggregate.sum(totals), tokens, grid.packTotals(totals));
   }
 
   /** Gives the final {@code amendment} the backups of the agents whose token it has inherited. */

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
@@ -29,7 +30,11 @@ import org.treeplan.protocol.schema.PositionalTranscoder;
  */
 public final class LedgerFormat {
 
-  record Head(Registry.Snapshot registry, List<Command.PutSetting> settings, boolean isRestored) {}
+  record Head(
+      Registry.Snapshot registry,
+      List<Command.PutSetting> settings,
+      boolean isRestored,
+      GridDefinition grid) {}
 
   record Content(Head head, List<RunRecord> runs) {}
 

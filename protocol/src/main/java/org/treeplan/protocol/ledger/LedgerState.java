@@ -17,16 +17,20 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.topology.Roster;
@@ -52,6 +56,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private Registry registry;
   private RunCatalog runs;
+  private GridDefinition grid = GridDefinition.NONE;
   private volatile int revocationCount;
 
   /** Creates the state before the first command. All replicas start from equal registries. */
@@ -71,7 +76,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false);
+    runs = new RunCatalog(bufferFactory, this::planGrid, false);
   }
 
   /** Creates a state that keeps encrypted backups on the heap. */
@@ -99,7 +104,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .toList();
     return LedgerFormat.captureSnapshot(
         new LedgerFormat.Content(
-            new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored()),
+            new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored(), grid),
             List.copyOf(runs.getAll())));
   }
 
@@ -114,7 +119,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
+    runs = new RunCatalog(bufferFactory, this::planGrid, snapshot.head().isRestored());
+    grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
   }
 
@@ -189,6 +195,30 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private void validateRoster(RunRequest request, Roster roster) {
     new RosterPolicy(createRosterIndex(roster), request.tree()).validate();
+  }
+
+  public synchronized GridDefinition getGrid() {
+    return grid;
+  }
+
+  /** Returns the planner of the stored grid for the current roster. */
+  public synchronized GridPlanner createGridPlanner(TreeSettings tree) {
+    return createGridPlanner(tree, registry.createRoster());
+  }
+
+  private GridPlanner createGridPlanner(TreeSettings tree, Roster roster) {
+    return new GridPlanner(
+        grid,
+        new RosterPolicy(createRosterIndex(roster), tree),
+        number -> registry.getAgent(number).id());
+  }
+
+  private RunGrid planGrid(RunRequest request, Roster roster, Optional<RunSpec> base) {
+    if (grid.nodes().isEmpty()) {
+      return RunGrid.NONE;
+    }
+    GridPlanner planner = createGridPlanner(request.tree(), roster);
+    return base.map(planner::planAmendment).orElseGet(planner::planRun);
   }
 
   public RosterIndex createRosterIndex(Roster roster) {
@@ -307,11 +337,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
           RefusedException.Reason.CONFLICT,
           "revision is " + change.revision() + ", expected " + getRevision());
     }
-    runs.replaceRuns(
-        change.requests(),
-        registry,
-        (request, roster) -> validateRoster(request, roster),
-        nowMillis);
+    runs.validateReplacements(change.requests(), registry, this::validateRoster, nowMillis);
+    grid = change.grid().orElse(grid);
+    runs.replaceRuns(change.requests(), registry, nowMillis);
     runs.applyRetention(nowMillis);
     change.settings().forEach(this::putSetting);
     settings.put(REVISION_KEY, Long.toString(change.revision() + 1));

@@ -1,7 +1,9 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.Arrays;
-import org.treeplan.core.cost.Objective;
+import java.util.List;
+import org.treeplan.core.cost.Cost;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunSpec;
@@ -24,34 +26,70 @@ final class RoundValidator {
                             && update.iteration() > 0
                             && update.tags().length == update.ciphertexts().length),
         "the round does not match the run's slots and roster");
+    requireZoneSums(spec.getGrid(), content);
     TokenTable tokens = base.copy();
     content.updates().forEach(tokens::apply);
     return tokens;
   }
 
+  private static void requireZoneSums(Grid grid, Command.RoundContent content) {
+    int zoneCount = grid.isEmpty() ? 0 : grid.getZoneCount();
+    require(
+        content.zoneBlindings().length == zoneCount
+            && content.zoneTotals().words().length == zoneCount * content.total().length,
+        "the round does not match the run's " + zoneCount + " zones");
+    require(
+        grid.isEmpty()
+            || (Arrays.equals(Aggregate.sum(content.listZoneTotals()), content.total())
+                && Arrays.stream(content.zoneBlindings()).sum() == content.blinding()),
+        "the total is not the sum of the zone totals");
+  }
+
   /**
-   * Requires that the sum of the joined agents' plans matches their tokens and their power limits.
+   * Requires that each zone's sum of the joined agents' plans matches their tokens, and that the
+   * sum of all zones is within their power limits.
    */
   static void requireConsistent(
-      long[] joinedTotal, long blinding, TokenTable tokens, long limitWatts) {
+      RunSpec spec,
+      List<long[]> joinedTotals,
+      Command.RoundContent content,
+      TokenTable tokens,
+      long limitWatts) {
     require(
-        LinearChecksum.compute(joinedTotal) + blinding == tokens.sumBlindedChecksums(),
+        Arrays.equals(
+            computeBlindings(spec, joinedTotals, tokens),
+            spec.getGrid().isEmpty() ? new long[] {content.blinding()} : content.zoneBlindings()),
         "the total does not match the checksums in the tokens");
     require(
-        Arrays.stream(Aggregate.getWatts(joinedTotal))
+        Arrays.stream(Aggregate.getWatts(Aggregate.sum(joinedTotals)))
             .allMatch(watts -> watts >= -limitWatts && watts <= limitWatts),
         "the total exceeds the joined agents' power limits of " + limitWatts + " W");
   }
 
-  static void requireNoWorse(RunSpec spec, long[] total, long[] baseTotal) {
+  /** Returns the blinding value with which each zone's sum of plans matches its tokens. */
+  static long[] computeBlindings(RunSpec spec, List<long[]> joinedTotals, TokenTable tokens) {
+    long[] blindings =
+        joinedTotals.stream().mapToLong(total -> -LinearChecksum.compute(total)).toArray();
+    for (int index = 0; index < tokens.getSize(); index++) {
+      blindings[spec.getZone(index)] += tokens.get(index).getBlindedChecksum();
+    }
+    return blindings;
+  }
+
+  static void requireNoWorse(RunSpec spec, List<long[]> totals, List<long[]> baseTotals) {
     require(
-        !isWorse(spec, total, baseTotal),
+        !isWorse(spec, totals, baseTotals),
         "the round's cost is worse than that of the previous round");
   }
 
-  static boolean isWorse(RunSpec spec, long[] total, long[] baseTotal) {
-    Objective objective = spec.request().search().objective();
-    return objective.computeCost(total).compareTo(objective.computeCost(baseTotal)) > 0;
+  /** Compares two rounds by their zone totals. */
+  static boolean isWorse(RunSpec spec, List<long[]> totals, List<long[]> baseTotals) {
+    return computeCost(spec, totals).compareTo(computeCost(spec, baseTotals)) > 0;
+  }
+
+  private static Cost computeCost(RunSpec spec, List<long[]> totals) {
+    return spec.getGrid()
+        .computeCost(spec.request().search().objective(), Aggregate.sum(totals), totals);
   }
 
   private static void require(boolean condition, String cause) {

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -30,6 +31,11 @@ import org.treeplan.protocol.topology.Roster;
 
 /** All runs in the order of opening: admission, lookup and retention. */
 final class RunCatalog {
+  /** Freezes the grid for a run that opens, and amends {@code base} if that is present. */
+  interface GridSource {
+    RunGrid planGrid(RunRequest request, Roster roster, Optional<RunSpec> base);
+  }
+
   static final int MAX_UNFINISHED_RUNS = 4;
   private static final long BACKUP_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
   private static final long ROUND_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
@@ -38,11 +44,13 @@ final class RunCatalog {
 
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
   private final Supplier<AppendBuffer> bufferFactory;
+  private final GridSource gridSource;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, GridSource gridSource, boolean isRestored) {
+    this.gridSource = gridSource;
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
@@ -122,11 +130,8 @@ final class RunCatalog {
     return addRun(request, roster, registry, nowMillis);
   }
 
-  /**
-   * Opens all {@code requests} or none. A run's specification is immutable, so a joining run with
-   * the same nonce is abandoned, and its id passes to a run with a new key.
-   */
-  void replaceRuns(
+  /** Throws {@link RefusedException} unless {@link #replaceRuns} can open all {@code requests}. */
+  void validateReplacements(
       List<RunRequest> requests,
       Registry registry,
       BiConsumer<RunRequest, Roster> validateRoster,
@@ -140,6 +145,13 @@ final class RunCatalog {
       validateRequest(request, nowMillis);
       validateRoster.accept(request, createRoster(request, registry));
     }
+  }
+
+  /**
+   * Opens validated {@code requests}. A run's specification is immutable, so a joining run with the
+   * same nonce is abandoned, and its id passes to a run with a new key.
+   */
+  void replaceRuns(List<RunRequest> requests, Registry registry, long nowMillis) {
     requests.forEach(
         request -> addRun(request, createRoster(request, registry), registry, nowMillis));
   }
@@ -189,7 +201,8 @@ final class RunCatalog {
                                                 .toString())))
                         .orElse(request)
                         .withAgentCount(roster.getAgentCount()),
-                    roster),
+                    roster,
+                    gridSource.planGrid(request, roster, base.map(RunRecord::getSpec))),
                 findNewest(earlier -> earlier.getTokens().getSize() > 0)
                     .map(
                         earlier ->

@@ -56,7 +56,12 @@ record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
 
   long estimateBytes() {
     long roundBytes =
-        entries.stream().mapToLong(entry -> (long) Long.BYTES * entry.round().total().length).sum();
+        entries.stream()
+            .map(Entry::round)
+            .mapToLong(
+                round ->
+                    (long) Long.BYTES * (round.total().length + round.zoneTotals().words().length))
+            .sum();
     return roundBytes
         + Stream.concat(
                 joinBatches.stream().map(JoinBatch::tokens),

@@ -3,7 +3,7 @@ package org.treeplan.protocol.ledger;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -27,10 +27,8 @@ import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
-import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /**
@@ -88,8 +86,8 @@ final class RunRecord {
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
 
-  /** The standard profiles in the latest round, by its joined count. */
-  private final LruCache<Integer, long[]> profileTotals = new LruCache<>(1);
+  /** Each zone's standard profiles in the latest round, by its joined count. */
+  private final LruCache<Integer, List<long[]>> profileTotals = new LruCache<>(1);
 
   /** By attendance revision, round count, phase and roster size, on which it depends. */
   private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
@@ -133,7 +131,7 @@ final class RunRecord {
 
   /** Makes this newly opened run start from the result of {@code base}. */
   void inheritResult(RunRecord base) {
-    inheritance = Optional.of(Inheritance.create(base, getProfiles()));
+    inheritance = Optional.of(Inheritance.create(base, getProfiles(), spec.runGrid()));
     tokens = inheritance.get().tokens();
     claim = new Claim(base.claim.epoch(), -1, 0);
     limitWatts = base.limitWatts;
@@ -224,17 +222,17 @@ final class RunRecord {
     }
     TokenTable next = RoundValidator.applyUpdates(spec, tokens, joins);
     RoundValidator.requireConsistent(
-        joins.total(), joins.blinding(), next, joins.addedLimitWatts());
+        spec, joins.listZoneTotals(), joins, next, joins.addedLimitWatts());
     getProfiles()
         .fitShape(joins.total(), next)
         .ifPresent(shape -> spec = spec.withRequest(spec.request().withProfileShape(shape)));
     limitWatts = joins.addedLimitWatts();
     startedAtMillis = nowMillis;
     history.joinBatches().clear();
-    long[] total = Aggregate.sum(List.of(joins.total(), sumUnjoinedProfiles(next)));
+    List<long[]> totals = combineTotals(joins.listZoneTotals(), sumUnjoinedProfiles(next), 1);
     appendRound(
         new RunHistory.Entry(
-            createRound(next, 0, total, Optional.empty(), nowMillis), 0, 0, removeTags(joins)),
+            createRound(next, 0, totals, Optional.empty(), nowMillis), 0, 0, removeTags(joins)),
         next);
   }
 
@@ -243,14 +241,14 @@ final class RunRecord {
     if (getPhase() != RunPhase.JOINING) {
       return;
     }
-    long[] total = computeInitialTotal();
+    List<long[]> totals = computeInitialTotals();
     TokenTable next = tokens.copy();
     for (JoinBatch batch : history.joinBatches()) {
-      Aggregate.add(total, batch.delta());
+      Aggregate.add(totals.get(0), batch.delta());
       next.apply(batch.tokens());
     }
     startedAtMillis = nowMillis;
-    Round round = createRound(next, 0, total, Optional.empty(), nowMillis);
+    Round round = createRound(next, 0, totals, Optional.empty(), nowMillis);
     appendRound(
         new RunHistory.Entry(round, 0, history.joinBatches().size(), listUpdates(tokens)), next);
   }
@@ -270,23 +268,23 @@ final class RunRecord {
     long nextLimitWatts =
         content.addedLimitWatts()
             + (limitWatts > 0 ? limitWatts : (long) PlanSet.MAX_WATTS * tokens.countJoined());
+    List<long[]> totals = content.listZoneTotals();
     RoundValidator.requireConsistent(
-        subtractProfiles(content.total(), next), content.blinding(), next, nextLimitWatts);
-    long[] baseTotal = getLatestTotal();
+        spec, subtractProfiles(totals, next), content, next, nextLimitWatts);
+    List<long[]> baseTotals = getLatestTotals();
     if (extendsInheritance
         && inheritance.get().hasNewPlansIn(next)
-        && RoundValidator.isWorse(spec, content.total(), baseTotal)) {
+        && RoundValidator.isWorse(spec, totals, baseTotals)) {
       // The operator has asked for these plans, so this round is round 0.
       startedAtMillis = nowMillis;
     } else {
-      RoundValidator.requireNoWorse(spec, content.total(), baseTotal);
+      RoundValidator.requireNoWorse(spec, totals, baseTotals);
       startWithoutRoot(nowMillis);
     }
     limitWatts = nextLimitWatts;
     checkpoint = command.checkpoint();
     Round round =
-        createRound(
-            next, command.iterationCount(), content.total(), command.certificate(), nowMillis);
+        createRound(next, command.iterationCount(), totals, command.certificate(), nowMillis);
     appendRound(
         new RunHistory.Entry(
             round,
@@ -407,7 +405,8 @@ final class RunRecord {
         health,
         latest,
         startedAtMillis,
-        finalizedAtMillis);
+        finalizedAtMillis,
+        spec.runGrid());
   }
 
   List<Round> getRounds() {
@@ -417,22 +416,23 @@ final class RunRecord {
   RunHead getHead() {
     requireUnfinished();
     Optional<Round> latest = findLatestRound();
-    long[] total = getLatestTotal();
+    List<long[]> totals = getLatestTotals();
     boolean isRound = latest.isPresent() || inheritance.isPresent();
-    long blinding =
-        !isRound
-            ? 0
-            : tokens.sumBlindedChecksums()
-                - LinearChecksum.compute(subtractProfiles(total, tokens));
+    long[] blindings =
+        isRound
+            ? RoundValidator.computeBlindings(spec, subtractProfiles(totals, tokens), tokens)
+            : new long[totals.size()];
     return new RunHead(
         new RoleTask.Baseline(
             isRound,
             new RoundProposal(
-                total,
-                blinding,
+                Aggregate.sum(totals),
+                Arrays.stream(blindings).sum(),
                 latest.map(Round::iteration).orElse(0),
                 latest.flatMap(Round::certificate),
-                checkpoint),
+                checkpoint,
+                spec.runGrid().packTotals(totals),
+                spec.getGrid().isEmpty() ? new long[0] : blindings),
             latest.isEmpty() && inheritance.isPresent()),
         history.findLatest().map(RunHistory.Entry::id).orElse(0L),
         tokens,
@@ -455,8 +455,9 @@ final class RunRecord {
     return new RosterIndex(spec.roster(), Integer.MAX_VALUE);
   }
 
-  long[] sumJoinedPlans() {
-    return subtractProfiles(getLatestTotal(), tokens);
+  /** Returns each zone's sum of plans in the latest round. */
+  List<long[]> sumJoinedPlans() {
+    return subtractProfiles(getLatestTotals(), tokens);
   }
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
@@ -513,28 +514,21 @@ final class RunRecord {
   void discardSelections() {
     tokens = TokenTable.create(0);
     attendance = attendance.withoutAgents();
-    spec =
-        new RunSpec(
-            spec.key(),
-            spec.number(),
-            spec.id(),
-            spec.repeat(),
-            spec.openedAtMillis(),
-            spec.request(),
-            new Roster(List.of(), new BitSet()));
+    spec = spec.withoutAgents();
   }
 
   private Optional<Round> findLatestRound() {
     return history.findLatest().map(RunHistory.Entry::round);
   }
 
-  private long[] getLatestTotal() {
-    return findLatestRound().map(Round::total).orElseGet(this::computeInitialTotal);
+  /** Returns one total per zone, like the other methods that return a list of totals. */
+  private List<long[]> getLatestTotals() {
+    return findLatestRound().map(Round::listZoneTotals).orElseGet(this::computeInitialTotals);
   }
 
-  private long[] computeInitialTotal() {
+  private List<long[]> computeInitialTotals() {
     return inheritance
-        .map(result -> result.total().clone())
+        .map(result -> result.zoneTotals().splitTotal(result.total()))
         .orElseGet(() -> sumUnjoinedProfiles(tokens));
   }
 
@@ -545,20 +539,29 @@ final class RunRecord {
         .toList();
   }
 
-  private long[] sumUnjoinedProfiles(TokenTable table) {
-    return getProfiles().sumUnjoined(spec.request(), table);
+  private List<long[]> sumUnjoinedProfiles(TokenTable table) {
+    return getProfiles().sumUnjoined(spec.request(), spec.runGrid(), table);
   }
 
-  /** Returns the joined agents' part of a round's {@code total}. No agent ever leaves a run. */
-  private long[] subtractProfiles(long[] total, TokenTable table) {
+  /** Returns the joined agents' part of a round's {@code totals}. No agent ever leaves a run. */
+  private List<long[]> subtractProfiles(List<long[]> totals, TokenTable table) {
     int joinedCount = table.countJoined();
-    long[] profiles =
+    List<long[]> profiles =
         joinedCount == tokens.countJoined()
             ? profileTotals.computeIfAbsent(joinedCount, unused -> sumUnjoinedProfiles(table))
             : sumUnjoinedProfiles(table);
-    return IntStream.range(0, total.length)
-        .mapToLong(index -> total[index] - profiles[index])
-        .toArray();
+    return combineTotals(totals, profiles, -1);
+  }
+
+  /** Returns {@code first + sign * second}, zone by zone. */
+  private static List<long[]> combineTotals(List<long[]> first, List<long[]> second, int sign) {
+    return IntStream.range(0, first.size())
+        .mapToObj(
+            zone ->
+                IntStream.range(0, first.get(zone).length)
+                    .mapToLong(word -> first.get(zone)[word] + sign * second.get(zone)[word])
+                    .toArray())
+        .toList();
   }
 
   private static List<TokenUpdate> removeTags(Command.RoundContent content) {
@@ -568,7 +571,7 @@ final class RunRecord {
   Round createRound(
       TokenTable table,
       int iterationCount,
-      long[] total,
+      List<long[]> totals,
       Optional<Certificate> certificate,
       long nowMillis) {
     long elapsedMillis =
@@ -580,10 +583,11 @@ final class RunRecord {
         iterationCount,
         false,
         elapsedMillis,
-        total,
+        Aggregate.sum(totals),
         certificate,
         table.getSize(),
-        table.getSize() - table.countJoined());
+        table.getSize() - table.countJoined(),
+        spec.runGrid().packTotals(totals));
   }
 
   void require(boolean condition, String cause) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -28,9 +30,14 @@ record StandardProfiles(RosterIndex roster, IntFunction<AgentRecord> agentsByNum
     return total;
   }
 
-  long[] sumUnjoined(RunRequest request, TokenTable tokens) {
-    return sumProfiles(
-        request, IntStream.range(0, tokens.getSize()).filter(index -> !tokens.isJoined(index)));
+  /** Returns each zone's total of the agents that have not joined. */
+  List<long[]> sumUnjoined(RunRequest request, RunGrid grid, TokenTable tokens) {
+    List<IntStream.Builder> zones =
+        Stream.generate(IntStream::builder).limit(grid.grid().getZoneCount()).toList();
+    IntStream.range(0, tokens.getSize())
+        .filter(index -> !tokens.isJoined(index))
+        .forEach(index -> zones.get(grid.getZone(index)).accept(index));
+    return zones.stream().map(indexes -> sumProfiles(request, indexes.build())).toList();
   }
 
   /** Returns the shape of the joined agents' total per declared watt-hour, if it is usable. */

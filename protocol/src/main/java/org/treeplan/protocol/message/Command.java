@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.TokenUpdate;
 
 /**
@@ -24,9 +26,19 @@ public sealed interface Command extends Request {
   /**
    * Stores {@code settings} and opens {@code requests} atomically, unless the ledger's revision has
    * changed. A request with the nonce of a joining run replaces that run and takes its id.
+   *
+   * @param grid replaces the stored grid before the runs open
    */
-  record Reconfigure(long revision, List<PutSetting> settings, List<RunRequest> requests)
-      implements Command {}
+  record Reconfigure(
+      long revision,
+      List<PutSetting> settings,
+      List<RunRequest> requests,
+      Optional<GridDefinition> grid)
+      implements Command {
+    public Reconfigure(long revision, List<PutSetting> settings, List<RunRequest> requests) {
+      this(revision, settings, requests, Optional.empty());
+    }
+  }
 
   /** Finalizes a run if the leader's time stamp says that it is due. */
   record FinalizeIfDue(long run) implements Command {}
@@ -65,9 +77,25 @@ public sealed interface Command extends Request {
    * @param blinding the sum of the blinding values in all tokens
    * @param updates the tokens that have changed
    * @param addedLimitWatts the sum of the power limits of the agents that join
+   * @param zoneBlindings see {@link RoundProposal}
    */
   record RoundContent(
-      long[] total, long blinding, List<TokenUpdate> updates, long addedLimitWatts) {}
+      long[] total,
+      long blinding,
+      List<TokenUpdate> updates,
+      long addedLimitWatts,
+      ZoneTotals zoneTotals,
+      long[] zoneBlindings) {
+    /** Creates the content of a run without enforced nodes. */
+    public RoundContent(
+        long[] total, long blinding, List<TokenUpdate> updates, long addedLimitWatts) {
+      this(total, blinding, updates, addedLimitWatts, ZoneTotals.NONE, new long[0]);
+    }
+
+    public List<long[]> listZoneTotals() {
+      return zoneTotals.splitTotal(total);
+    }
+  }
 
   /** Commits round 0. The ledger adds the standard profiles of the agents that are not in it. */
   record CommitJoins(long run, int epoch, RoundContent joins) implements Fenced {}

@@ -1,17 +1,38 @@
 package org.treeplan.protocol.message;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.protocol.run.ZoneTotals;
 
 /**
  * The root's part of a round. The coordinator adds the tokens.
  *
  * @param blinding the sum of the blinding values in all tokens
  * @param checkpoint the state of the search, which only a root decodes
+ * @param zoneBlindings each zone's part of {@code blinding}; empty without enforced nodes, like
+ *     {@code zoneTotals}
  */
 public record RoundProposal(
     long[] total,
     long blinding,
     int iterationCount,
     Optional<Certificate> certificate,
-    byte[] checkpoint) {}
+    byte[] checkpoint,
+    ZoneTotals zoneTotals,
+    long[] zoneBlindings) {
+  /** Creates a round of a run without enforced nodes. */
+  public RoundProposal(
+      long[] total,
+      long blinding,
+      int iterationCount,
+      Optional<Certificate> certificate,
+      byte[] checkpoint) {
+    this(total, blinding, iterationCount, certificate, checkpoint, ZoneTotals.NONE, new long[0]);
+  }
+
+  /** Returns a copy of each zone's total. */
+  public List<long[]> listZoneTotals() {
+    return zoneTotals.splitTotal(total);
+  }
+}

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.run;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 
@@ -19,7 +20,13 @@ public record Round(
     long[] total,
     Optional<Certificate> certificate,
     int agentCount,
-    int standardProfileCount) {
+    int standardProfileCount,
+    ZoneTotals zoneTotals) {
+  /** Returns one total per zone of the run's grid. */
+  public List<long[]> listZoneTotals() {
+    return zoneTotals.splitTotal(total);
+  }
+
   public Round toFinal() {
     return new Round(
         runId,
@@ -30,6 +37,7 @@ public record Round(
         total,
         certificate,
         agentCount,
-        standardProfileCount);
+        standardProfileCount,
+        zoneTotals);
   }
 }

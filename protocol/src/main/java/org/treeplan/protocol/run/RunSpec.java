@@ -1,5 +1,8 @@
 package org.treeplan.protocol.run;
 
+import java.util.BitSet;
+import java.util.List;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.topology.Roster;
 
 /**
@@ -16,8 +19,31 @@ public record RunSpec(
     boolean repeat,
     long openedAtMillis,
     RunRequest request,
-    Roster roster) {
+    Roster roster,
+    RunGrid runGrid) {
   private static final long MAX_BACKUP_TIMEOUT_MILLIS = 8_000;
+
+  /** Returns the enforced nodes and their zones. */
+  public Grid getGrid() {
+    return runGrid.grid();
+  }
+
+  public int getZone(int rosterIndex) {
+    return runGrid.getZone(rosterIndex);
+  }
+
+  /** Returns this without the parts that grow with the roster. */
+  public RunSpec withoutAgents() {
+    return new RunSpec(
+        key,
+        number,
+        id,
+        repeat,
+        openedAtMillis,
+        request,
+        new Roster(List.of(), new BitSet()),
+        runGrid.withoutAgents());
+  }
 
   /** Returns when the ledger finalizes the run: early enough to survive a leader election. */
   public long getFinalizeAtMillis() {
@@ -50,7 +76,7 @@ public record RunSpec(
   }
 
   public RunSpec withRequest(RunRequest other) {
-    return new RunSpec(key, number, id, repeat, openedAtMillis, other, roster);
+    return new RunSpec(key, number, id, repeat, openedAtMillis, other, roster, runGrid);
   }
 
   public RunSpec withLookaheadIncluded(boolean isIncluded) {

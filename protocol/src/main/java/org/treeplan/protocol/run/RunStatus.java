@@ -23,4 +23,5 @@ public record RunStatus(
     TreeHealth health,
     Optional<Round> latestRound,
     long startedAtMillis,
-    long finalizedAtMillis) {}
+    long finalizedAtMillis,
+    RunGrid runGrid) {}

@@ -57,26 +57,7 @@ class LedgerStateTest {
 
   @BeforeEach
   void commitRoundZero() {
-    Registry registry = new Registry();
-    for (int host = 0; host < 3; host++) {
-      List<AgentTable.Row> rows =
-          IntStream.range(30 * host, 30 * host + 30)
-              .mapToObj(
-                  agent ->
-                      new AgentTable.Row(
-                          "home" + agent,
-                          AgentIdentity.derivePublicKey(new byte[] {(byte) agent}),
-                          0))
-              .toList();
-      registry.apply(
-          new RegistryCommand.AddHost(
-              "host" + host,
-              Optional.of("localhost:700" + host),
-              "key" + host,
-              AgentTable.of(rows)),
-          0);
-    }
-    state = new LedgerState(registry);
+    state = new LedgerState(TestRegistries.createRegistry(0));
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
     run = state.readRuns(runs -> runs.getById(RUN_ID).getSpec().key());
     Command joins = createJoins(run);

@@ -1,0 +1,30 @@
+package org.treeplan.protocol.grid;
+
+import java.util.List;
+import org.treeplan.core.grid.Grid;
+
+/**
+ * The operator's whole grid, including the nodes that are too small to be enforced.
+ *
+ * @param nodes each parent precedes its children
+ * @param minHomeCount the smallest group of homes whose total may follow from published totals
+ */
+public record GridDefinition(List<Entry> nodes, int minHomeCount) {
+  public static final int MIN_HOME_COUNT = 1_000;
+  public static final GridDefinition NONE = new GridDefinition(List.of(), 0);
+
+  /**
+   * A node and the agents that are connected directly to it. They are named by id, because an
+   * agent's number changes when it is enrolled again.
+   */
+  public record Entry(Grid.Node node, List<String> agentIds) {}
+
+  public GridDefinition {
+    // Validates the parent indexes and the limits, so that no stored grid can fail to open a run.
+    var unused = new Grid(nodes.stream().map(Entry::node).toList(), List.of());
+  }
+
+  public List<Grid.Node> listNodes() {
+    return nodes.stream().map(Entry::node).toList();
+  }
+}

@@ -1,0 +1,150 @@
+package org.treeplan.protocol.grid;
+
+import static org.treeplan.core.grid.Grid.NO_NODE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/** Derives a run's grid from the operator's grid and a roster. Deterministic. */
+public final class GridPlanner {
+  private final List<Grid.Node> nodes;
+  private final RosterPolicy policy;
+  private final int minHomeCount;
+
+  /** For each roster index, an index into {@link #nodes}, or {@code NO_NODE}. */
+  private final int[] agentNodes;
+
+  private final NodeSelector selector;
+
+  /** Creates a planner for the roster of {@code policy}. */
+  public GridPlanner(
+      GridDefinition definition, RosterPolicy policy, IntFunction<String> agentIdsByNumber) {
+    this.policy = policy;
+    nodes = definition.listNodes();
+    // Sums are opened within a zone, so a zone must be able to provide min_movers.
+    minHomeCount = Math.max(definition.minHomeCount(), 2 * policy.settings().minMovers());
+    Map<String, Integer> nodesByAgentId = new HashMap<>();
+    for (int node = 0; node < nodes.size(); node++) {
+      for (String agentId : definition.nodes().get(node).agentIds()) {
+        nodesByAgentId.put(agentId, node);
+      }
+    }
+    agentNodes =
+        IntStream.range(0, policy.roster().getSize())
+            .map(policy.roster()::getAgentNumber)
+            .map(number -> nodesByAgentId.getOrDefault(agentIdsByNumber.apply(number), NO_NODE))
+            .toArray();
+    selector = selectNodes(nodes, agentNodes, node -> true);
+  }
+
+  /** Returns the homes in the subtree of the definition's node with index {@code node}. */
+  public int countHomes(int node) {
+    return selector.countHomes(node);
+  }
+
+  /** Returns the roster's agents that the definition connects to no node. */
+  public int countUnassignedAgents() {
+    return (int) Arrays.stream(agentNodes).filter(node -> node == NO_NODE).count();
+  }
+
+  public RunGrid planRun() {
+    return createGrid(nodes, agentNodes, selector);
+  }
+
+  /**
+   * Returns the grid of an amendment: the nodes of {@code base}, with their current limits. Only
+   * the totals of its zones are known, so a zone can be merged, but no agent can leave it.
+   */
+  public RunGrid planAmendment(RunSpec base) {
+    Map<String, Integer> indexes = indexById(nodes);
+    List<Grid.Node> inherited = new ArrayList<>();
+    for (Grid.Node node : base.getGrid().nodes()) {
+      Integer index = indexes.get(node.id());
+      inherited.add(copyWithParent(index == null ? node : nodes.get(index), node.parentIndex()));
+    }
+    RosterIndex baseRoster = new RosterIndex(base.roster(), Integer.MAX_VALUE);
+    int[] inheritedNodes = mapToAncestors(nodes, agentNodes, inherited);
+    for (int agent = 0; agent < inheritedNodes.length; agent++) {
+      int baseIndex = baseRoster.findIndex(policy.roster().getAgentNumber(agent));
+      if (baseIndex >= 0) {
+        inheritedNodes[agent] = base.getGrid().zoneNodes().get(base.getZone(baseIndex));
+      }
+    }
+    return createGrid(
+        inherited,
+        inheritedNodes,
+        selectNodes(
+            inherited, inheritedNodes, node -> indexes.containsKey(inherited.get(node).id())));
+  }
+
+  private NodeSelector selectNodes(List<Grid.Node> tree, int[] leaves, IntPredicate isCandidate) {
+    return new NodeSelector(tree, leaves, policy::hidesOthers, isCandidate, minHomeCount);
+  }
+
+  private RunGrid createGrid(List<Grid.Node> tree, int[] leaves, NodeSelector selection) {
+    List<Grid.Node> selected =
+        IntStream.range(0, tree.size()).filter(selection::isEnforced).mapToObj(tree::get).toList();
+    int[] parents =
+        mapToAncestors(
+            tree, selected.stream().mapToInt(Grid.Node::parentIndex).toArray(), selected);
+    int[] lowestNodes = mapToAncestors(tree, leaves, selected);
+    int[] zoneNodes = Arrays.stream(lowestNodes).distinct().sorted().toArray();
+    Map<String, Integer> selectedIndexes = indexById(selected);
+    return RunGrid.create(
+        new Grid(
+            IntStream.range(0, parents.length)
+                .mapToObj(node -> copyWithParent(selected.get(node), parents[node]))
+                .toList(),
+            Arrays.stream(zoneNodes).boxed().toList()),
+        Arrays.stream(lowestNodes).map(node -> Arrays.binarySearch(zoneNodes, node)).toArray(),
+        IntStream.range(0, nodes.size())
+            .filter(selector::hasEnoughHomes)
+            .mapToObj(node -> nodes.get(node).id())
+            .filter(id -> !selectedIndexes.containsKey(id))
+            .toList());
+  }
+
+  /**
+   * Maps each of {@code indexes} into {@code tree} to the index in {@code targets} of that node or
+   * its nearest ancestor, by id; or to {@code NO_NODE}.
+   */
+  private static int[] mapToAncestors(
+      List<Grid.Node> tree, int[] indexes, List<Grid.Node> targets) {
+    Map<String, Integer> targetIndexes = indexById(targets);
+    int[] ancestors = new int[tree.size()];
+    for (int node = 0; node < ancestors.length; node++) {
+      int parent = tree.get(node).parentIndex();
+      ancestors[node] =
+          Objects.requireNonNullElse(
+              targetIndexes.get(tree.get(node).id()),
+              parent == NO_NODE ? NO_NODE : ancestors[parent]);
+    }
+    return Arrays.stream(indexes)
+        .map(node -> node == NO_NODE ? NO_NODE : ancestors[node])
+        .toArray();
+  }
+
+  private static Map<String, Integer> indexById(List<Grid.Node> tree) {
+    Map<String, Integer> indexes = new HashMap<>();
+    for (int node = 0; node < tree.size(); node++) {
+      indexes.put(tree.get(node).id(), node);
+    }
+    return indexes;
+  }
+
+  private static Grid.Node copyWithParent(Grid.Node node, int parentIndex) {
+    return new Grid.Node(node.id(), parentIndex, node.importLimitWatts(), node.exportLimitWatts());
+  }
+}

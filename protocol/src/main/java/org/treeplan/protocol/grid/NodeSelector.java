@@ -1,0 +1,119 @@
+package org.treeplan.protocol.grid;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.grid.Grid;
+
+/**
+ * Selects the nodes to enforce. Every sum or difference of their totals and the whole roster's is a
+ * combination of zones, so each zone must be empty or have {@code minHomeCount} homes.
+ */
+final class NodeSelector {
+  /** A node, or at the last index the whole roster. */
+  private static final class Subtree {
+    final int index;
+
+    /** The enforced descendants that have no enforced node between them and this one. */
+    final List<Subtree> enforcedChildren = new ArrayList<>();
+
+    /** The agents of the subtree that hide others. */
+    int homeCount;
+
+    /** Those of them that are under no enforced descendant. */
+    int zoneHomeCount;
+
+    boolean hasZone;
+
+    Subtree(int index) {
+      this.index = index;
+    }
+
+    void mergeZone(Subtree descendant) {
+      zoneHomeCount += descendant.zoneHomeCount;
+      hasZone |= descendant.hasZone;
+      enforcedChildren.addAll(descendant.enforcedChildren);
+    }
+  }
+
+  private final List<Grid.Node> nodes;
+  private final int minHomeCount;
+  private final List<Subtree> subtrees;
+  private final BitSet enforced = new BitSet();
+
+  /**
+   * Selects among {@code nodes}.
+   *
+   * @param agentNodes the node of each roster index, or {@link Grid#NO_NODE}
+   * @param hidesOthers whether a roster index counts toward the size of a group
+   * @param isCandidate whether a node index may be enforced
+   */
+  NodeSelector(
+      List<Grid.Node> nodes,
+      int[] agentNodes,
+      IntPredicate hidesOthers,
+      IntPredicate isCandidate,
+      int minHomeCount) {
+    this.nodes = nodes;
+    this.minHomeCount = minHomeCount;
+    subtrees = IntStream.rangeClosed(0, nodes.size()).mapToObj(Subtree::new).toList();
+    for (int agent = 0; agent < agentNodes.length; agent++) {
+      Subtree subtree = getSubtree(agentNodes[agent]);
+      subtree.hasZone = true;
+      subtree.homeCount += hidesOthers.test(agent) ? 1 : 0;
+      subtree.zoneHomeCount = subtree.homeCount;
+    }
+    for (int node = nodes.size() - 1; node >= 0; node--) {
+      Subtree subtree = getSubtree(node);
+      Subtree parent = getSubtree(nodes.get(node).parentIndex());
+      parent.homeCount += subtree.homeCount;
+      if (hasEnoughHomes(node) && isCandidate.test(node)) {
+        enlargeZone(subtree);
+        enforced.set(node);
+        parent.enforcedChildren.add(subtree);
+      } else {
+        parent.mergeZone(subtree);
+      }
+    }
+    enlargeZone(getSubtree(Grid.NO_NODE));
+  }
+
+  boolean isEnforced(int node) {
+    return enforced.get(node);
+  }
+
+  boolean hasEnoughHomes(int node) {
+    return countHomes(node) >= minHomeCount;
+  }
+
+  int countHomes(int node) {
+    return getSubtree(node).homeCount;
+  }
+
+  /**
+   * Deselects descendants until the zone is large enough. One with a zone of its own suffices, and
+   * the one with the highest import limit per home is the least likely to be congested.
+   */
+  private void enlargeZone(Subtree subtree) {
+    Comparator<Subtree> order =
+        Comparator.<Subtree, Boolean>comparing(child -> child.hasZone)
+            .thenComparingDouble(
+                child -> (double) nodes.get(child.index).importLimitWatts() / child.homeCount);
+    while (subtree.hasZone
+        && subtree.zoneHomeCount < minHomeCount
+        && !subtree.enforcedChildren.isEmpty()) {
+      Subtree child = Collections.max(subtree.enforcedChildren, order);
+      subtree.enforcedChildren.remove(child);
+      enforced.clear(child.index);
+      subtree.mergeZone(child);
+    }
+  }
+
+  private Subtree getSubtree(int node) {
+    return subtrees.get(node == Grid.NO_NODE ? nodes.size() : node);
+  }
+}

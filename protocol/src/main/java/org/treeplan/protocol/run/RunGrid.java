@@ -1,0 +1,65 @@
+package org.treeplan.protocol.run;
+
+import java.util.BitSet;
+import java.util.List;
+import org.treeplan.core.grid.Grid;
+
+/**
+ * The grid as it was frozen when a run opened.
+ *
+ * @param zoneSizes the agent count of each zone; empty without enforced nodes
+ * @param zoneBits the zone of each roster index, in the fewest bits that hold every zone index,
+ *     least significant first. Every host downloads it
+ * @param omittedNodeIds nodes that have enough homes, but whose totals would reveal a smaller group
+ *     or are not part of the amended result
+ */
+public record RunGrid(Grid grid, int[] zoneSizes, BitSet zoneBits, List<String> omittedNodeIds) {
+  public static final RunGrid NONE = new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of());
+
+  /** Creates a run's grid in which roster index {@code i} is in zone {@code zones[i]}. */
+  public static RunGrid create(Grid grid, int[] zones, List<String> omittedNodeIds) {
+    int[] sizes = new int[grid.getZoneCount()];
+    int bitCount = countZoneBits(grid);
+    BitSet bits = new BitSet();
+    for (int index = 0; index < zones.length; index++) {
+      sizes[zones[index]]++;
+      for (int bit = 0; bit < bitCount; bit++) {
+        bits.set(index * bitCount + bit, ((zones[index] >> bit) & 1) != 0);
+      }
+    }
+    return new RunGrid(grid, grid.isEmpty() ? new int[0] : sizes, bits, omittedNodeIds);
+  }
+
+  public int getZone(int rosterIndex) {
+    int bitCount = countZoneBits(grid);
+    int zone = 0;
+    for (int bit = 0; bit < bitCount; bit++) {
+      zone |= zoneBits.get(rosterIndex * bitCount + bit) ? 1 << bit : 0;
+    }
+    return zone;
+  }
+
+  /** Returns the number of agents that each node supplies. */
+  public int[] countNodeAgents() {
+    int[] counts = new int[grid.nodes().size()];
+    for (int zone = 0; zone < zoneSizes.length; zone++) {
+      for (int node : grid.findPath(zone)) {
+        counts[node] += zoneSizes[zone];
+      }
+    }
+    return counts;
+  }
+
+  /** Returns the stored form of one total per zone. */
+  public ZoneTotals packTotals(List<long[]> totals) {
+    return grid.isEmpty() ? ZoneTotals.NONE : ZoneTotals.of(totals);
+  }
+
+  RunGrid withoutAgents() {
+    return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds);
+  }
+
+  private static int countZoneBits(Grid grid) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(grid.getZoneCount() - 1);
+  }
+}

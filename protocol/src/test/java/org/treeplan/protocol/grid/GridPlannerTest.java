@@ -1,0 +1,136 @@
+package org.treeplan.protocol.grid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.core.grid.Grid.NO_NODE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.schema.Codec;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
+
+class GridPlannerTest {
+  private final List<GridDefinition.Entry> entries = new ArrayList<>();
+  private int agentCount;
+
+  @Test
+  void enforcesNodesFromOneThousandHomes() {
+    int substation = addNode("substation", NO_NODE, 0, 0);
+    int feeder = addNode("feeder", substation, 0, 0);
+    addNode("transformer_a", feeder, 600, 0);
+    addNode("transformer_b", feeder, 400, 0);
+    addNode("small_a", substation, 999, 0);
+    addNode("small_b", substation, 1, 0);
+
+    RunGrid grid = planRun(0);
+
+    assertThat(grid.grid().nodes())
+        .extracting(Grid.Node::id)
+        .containsExactly("substation", "feeder");
+    assertThat(grid.countNodeAgents()).containsExactly(2000, 1000);
+    assertThat(grid.omittedNodeIds()).isEmpty();
+  }
+
+  @Test
+  void omitsTheLeastCongestedSiblingOfASmallNode() {
+    int substation = addNode("substation", NO_NODE, 0, 0);
+    addNode("congested", substation, 1000, 1_000_000);
+    addNode("uncongested", substation, 1000, 3_000_000);
+    addNode("small", substation, 5, 0);
+
+    RunGrid grid = planRun(0);
+
+    assertThat(grid.omittedNodeIds()).containsExactly("uncongested");
+    assertThat(grid.zoneSizes()).containsExactly(1005, 1000);
+  }
+
+  @Test
+  void doesNotCountStandInsBesideEnrolledHomes() {
+    addNode("mixed", NO_NODE, 1500, 0);
+    addNode("enrolled_a", NO_NODE, 1000, 1);
+    addNode("enrolled_b", NO_NODE, 1000, 2);
+
+    assertThat(planRun(1490).grid().nodes())
+        .extracting(Grid.Node::id)
+        .containsExactly("enrolled_a");
+  }
+
+  @Test
+  void encodesTwentyZonesInFiveBitsPerAgent() {
+    IntStream.range(0, 20).forEach(feeder -> addNode("feeder_" + feeder, NO_NODE, 2000, 0));
+
+    assertThat(Codec.of(RunGrid.class).encode(planRun(0)).length).isBetween(25_000, 26_000);
+  }
+
+  @Test
+  void keepsZonesLargeAndMembershipExactInRandomGrids() {
+    Random random = new Random(1);
+    int enforcedCount = 0;
+    for (int trial = 0; trial < 100; trial++) {
+      entries.clear();
+      agentCount = random.nextInt(3);
+      for (int node = 0; node < 15; node++) {
+        int homeCount = random.nextBoolean() ? 0 : random.nextInt(1, 1800);
+        addNode("" + node, random.nextInt(NO_NODE, node), homeCount, random.nextInt(1000));
+      }
+
+      RunGrid grid = planRun(0);
+
+      assertThat(Arrays.stream(grid.zoneSizes())).allMatch(size -> size >= 1000);
+      List<String> enforced = grid.grid().nodes().stream().map(Grid.Node::id).toList();
+      enforcedCount += enforced.size();
+      for (int node = 0; node < entries.size(); node++) {
+        List<String> expected = listAncestors(node).stream().filter(enforced::contains).toList();
+        assertThat(
+                entries.get(node).agentIds().stream()
+                    .map(Integer::valueOf)
+                    .map(grid::getZone)
+                    .distinct())
+            .allMatch(
+                zone ->
+                    Arrays.stream(grid.grid().findPath(zone))
+                        .mapToObj(enforced::get)
+                        .toList()
+                        .equals(expected));
+      }
+    }
+    assertThat(enforcedCount).isGreaterThan(200);
+  }
+
+  private List<String> listAncestors(int node) {
+    return IntStream.iterate(
+            node, index -> index != NO_NODE, index -> entries.get(index).node().parentIndex())
+        .mapToObj(String::valueOf)
+        .toList();
+  }
+
+  private int addNode(String id, int parent, int homeCount, long importLimitWatts) {
+    entries.add(
+        new GridDefinition.Entry(
+            new Grid.Node(id, parent, importLimitWatts, 0),
+            IntStream.range(agentCount, agentCount + homeCount)
+                .mapToObj(String::valueOf)
+                .toList()));
+    agentCount += homeCount;
+    return entries.size() - 1;
+  }
+
+  private RunGrid planRun(int standInCount) {
+    Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)), new BitSet());
+    return new GridPlanner(
+            new GridDefinition(entries, GridDefinition.MIN_HOME_COUNT),
+            new RosterPolicy(
+                new RosterIndex(roster, standInCount), TreeSettings.create(4, 512, 32, 1)),
+            String::valueOf)
+        .planRun();
+  }
+}
