@@ -115,6 +115,11 @@ class HostApiTest {
     }
 
     @Override
+    public boolean isConnected() {
+      return hasQuorum;
+    }
+
+    @Override
     public boolean hasEnrolledSecret(int agent) {
       return agent != wrongSecretAgent;
     }

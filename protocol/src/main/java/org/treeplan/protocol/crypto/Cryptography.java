@@ -6,7 +6,7 @@ import java.util.Optional;
  * The public-key operations of a host. A process supplies native code, and the simulator a model.
  */
 public interface Cryptography {
-  /** Returns the X25519 public key of {@code privateKey}. */
+  /** Returns the X25519 public key of {@code privateKey}. Thread-safe. */
   byte[] computePublicKey(byte[] privateKey);
 
   /** Returns the X25519 shared secret, which is all zeros for a low-order {@code peerPublicKey}. */

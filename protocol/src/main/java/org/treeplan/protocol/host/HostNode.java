@@ -188,6 +188,11 @@ public final class HostNode implements HostQueries {
   }
 
   @Override
+  public boolean isConnected() {
+    return uplink.isAttached();
+  }
+
+  @Override
   public boolean hasEnrolledSecret(int agent) {
     return secretCheck.hasEnrolledSecret(agent);
   }

@@ -27,6 +27,9 @@ public interface HostQueries {
   /** Returns the estimated current time on the ledger's clock, once the ledger has answered. */
   OptionalLong getLedgerTimeMillis();
 
+  /** Returns whether the host has a gateway that is in touch with the ledger's leader. */
+  boolean isConnected();
+
   /** Returns false once the secret of {@code agent} is known not to match its enrolled key. */
   boolean hasEnrolledSecret(int agent);
 

@@ -62,7 +62,8 @@ public record Instruction(Source source, Selection plan, boolean isJoined) {
         .filter(restored -> restored.backup().agent() == identity.getNumber())
         .filter(restored -> revision.isEmpty() || revision.equals(restored.outdatedDigest()))
         .findAny()
-        .map(restored -> reader.decryptBackup(restored.backup().ciphertext()));
+        .map(restored -> reader.decryptBackup(restored.backup().ciphertext()))
+        .filter(backup -> backup.kind() == Selection.Kind.PLAN);
   }
 
   private static Instruction recommendPlan(

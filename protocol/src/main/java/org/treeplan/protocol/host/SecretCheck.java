@@ -1,9 +1,13 @@
 package org.treeplan.protocol.host;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -13,7 +17,10 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 
-/** Compares each agent's secret with the public key that the ledger has enrolled for it. */
+/**
+ * Compares each agent's secret with the public key that the ledger has enrolled for it. Until the
+ * ledger answers, it uses the keys that an earlier process has stored.
+ */
 final class SecretCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SecretCheck.class);
   private static final long RETRY_NANOS = 500_000_000;
@@ -21,9 +28,10 @@ final class SecretCheck {
   private final HostEnvironment environment;
   private final LedgerClient ledger;
   private final Executor background;
-  private final List<AgentIdentity> identities;
-  private final Set<Integer> mismatchedAgents = ConcurrentHashMap.newKeySet();
+  private final SortedMap<Integer, AgentIdentity> identities = new TreeMap<>();
+  private final Map<Integer, Long> ownKeyPrefixes = new ConcurrentHashMap<>();
   private final List<Runnable> waitingActions = new ArrayList<>();
+  private volatile EnrolledKeys enrolledKeys;
   private boolean isDone;
 
   SecretCheck(
@@ -34,18 +42,24 @@ final class SecretCheck {
     this.environment = environment;
     this.ledger = ledger;
     this.background = background;
-    this.identities = identities;
+    identities.forEach(identity -> this.identities.put(identity.getNumber(), identity));
+    enrolledKeys = environment.rounds().readEnrolledKeys();
   }
 
   void start() {
-    int[] numbers = identities.stream().mapToInt(AgentIdentity::getNumber).toArray();
+    int[] numbers = identities.keySet().stream().mapToInt(Integer::intValue).toArray();
     var unused =
         ledger
             .fetchPages(numbers, Query.GetAgents::new, Reply.Agents.class, Reply.Agents::agents)
             .whenComplete(
                 (agents, failure) -> {
                   if (failure == null) {
-                    compareKeys(agents);
+                    compareKeys(
+                        new EnrolledKeys(
+                            numbers,
+                            agents.stream()
+                                .mapToLong(agent -> getPrefix(agent.publicKey()))
+                                .toArray()));
                   } else {
                     environment.scheduler().schedule(RETRY_NANOS, this::start);
                   }
@@ -62,26 +76,40 @@ final class SecretCheck {
 
   /** Thread-safe. */
   boolean hasEnrolledSecret(int agentNumber) {
-    return !mismatchedAgents.contains(agentNumber);
+    EnrolledKeys keys = enrolledKeys;
+    int row = Arrays.binarySearch(keys.agents(), agentNumber);
+    return row < 0 || keys.keyPrefixes()[row] == computeOwnKeyPrefix(agentNumber);
   }
 
-  private void compareKeys(List<Reply.PublicAgent> agents) {
-    for (int index = 0; index < agents.size(); index++) {
-      AgentIdentity identity = identities.get(index);
-      byte[] enrolledKey = agents.get(index).publicKey();
+  private long computeOwnKeyPrefix(int agentNumber) {
+    AgentIdentity identity = Objects.requireNonNull(identities.get(agentNumber));
+    return ownKeyPrefixes.computeIfAbsent(
+        agentNumber, unused -> getPrefix(identity.computePublicKey(environment.cryptography())));
+  }
+
+  private static long getPrefix(byte[] publicKey) {
+    return ByteBuffer.wrap(publicKey).getLong();
+  }
+
+  private void compareKeys(EnrolledKeys keys) {
+    for (int row = 0; row < keys.agents().length; row++) {
+      int agentNumber = keys.agents()[row];
+      long enrolledPrefix = keys.keyPrefixes()[row];
       background.execute(
           () -> {
-            if (!Arrays.equals(
-                identity.computePublicKey(environment.cryptography()), enrolledKey)) {
-              mismatchedAgents.add(identity.getNumber());
+            if (computeOwnKeyPrefix(agentNumber) != enrolledPrefix) {
               LOG.error(
                   "The secret of agent number {} is not the enrolled one, so it takes part in no run. Restore host.json from a backup, or ask the operator for a replacement token",
-                  identity.getNumber());
+                  agentNumber);
             }
           });
     }
     background.execute(
         () -> {
+          if (!keys.hasContentOf(enrolledKeys)) {
+            enrolledKeys = keys;
+            environment.rounds().storeEnrolledKeys(keys);
+          }
           isDone = true;
           waitingActions.forEach(Runnable::run);
           waitingActions.clear();

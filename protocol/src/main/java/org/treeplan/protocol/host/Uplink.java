@@ -29,7 +29,7 @@ final class Uplink {
   private final Runnable onDetached;
   private List<Integer> gateways = List.of();
   private int gateway;
-  private boolean isAttached;
+  private volatile boolean isAttached;
   private boolean isUrgent;
   private long chosenNanos;
   private long queueingNanos;
@@ -56,6 +56,11 @@ final class Uplink {
   /** Extends the wait for an answer on an established connection. */
   void setQueueingNanos(long nanos) {
     queueingNanos = nanos;
+  }
+
+  /** Thread-safe. */
+  boolean isAttached() {
+    return isAttached;
   }
 
   int getGateway() {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
@@ -124,17 +125,29 @@ final class SelectionKey {
                 LongStream.of(run, plaintext.getInt(0)), Arrays.stream(watts).asLongStream())
             .toArray();
     byte[] nonce = Arrays.copyOf(identity.deriveKey("backup-nonce", content), GCM_NONCE_BYTES);
-    byte[] ciphertext = applyBackupCipher(Cipher.ENCRYPT_MODE, nonce, plaintext.array());
+    byte[] ciphertext =
+        applyBackupCipher(Cipher.ENCRYPT_MODE, nonce, plaintext.array()).orElseThrow();
     return ByteBuffer.allocate(nonce.length + ciphertext.length).put(nonce).put(ciphertext).array();
   }
 
+  /** The result is unresolved if another secret has encrypted {@code backup}. */
   Selection decryptBackup(byte[] backup, int slotCount) {
-    ByteBuffer plaintext =
-        ByteBuffer.wrap(
-            applyBackupCipher(
-                Cipher.DECRYPT_MODE,
-                Arrays.copyOf(backup, GCM_NONCE_BYTES),
-                Arrays.copyOfRange(backup, GCM_NONCE_BYTES, backup.length)));
+    return applyBackupCipher(
+            Cipher.DECRYPT_MODE,
+            Arrays.copyOf(backup, GCM_NONCE_BYTES),
+            Arrays.copyOfRange(backup, GCM_NONCE_BYTES, backup.length))
+        .map(plaintext -> decodeBackup(ByteBuffer.wrap(plaintext), slotCount))
+        .orElseGet(
+            () ->
+                new Selection(
+                    identity.getNumber(),
+                    Selection.Kind.UNRESOLVED,
+                    -1,
+                    new int[0],
+                    Optional.empty()));
+  }
+
+  private Selection decodeBackup(ByteBuffer plaintext, int slotCount) {
     int extensionCount = plaintext.getShort();
     int planIndex = plaintext.getShort();
     int[] watts = new int[plaintext.remaining() / Integer.BYTES];
@@ -148,14 +161,16 @@ final class SelectionKey {
         Arrays.copyOf(watts, slotCount));
   }
 
-  private byte[] applyBackupCipher(int mode, byte[] nonce, byte[] input) {
+  private Optional<byte[]> applyBackupCipher(int mode, byte[] nonce, byte[] input) {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       cipher.init(
           mode,
           Keys.toAesKey(identity.deriveKey("backup", firstRun)),
           new GCMParameterSpec(GCM_TAG_BITS, nonce));
-      return cipher.doFinal(input);
+      return Optional.of(cipher.doFinal(input));
+    } catch (AEADBadTagException e) {
+      return Optional.empty();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(
           "AES-GCM failed on the backup of agent " + identity.getNumber(), e);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.PlanSource;
@@ -16,13 +17,25 @@ public final class PlanDisk implements PlanSource, RoundStore {
 
   private final Map<Key, List<PlanSet>> versions = new HashMap<>();
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
+  private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private boolean damaged;
+
+  @Override
+  public void storeEnrolledKeys(EnrolledKeys keys) {
+    enrolledKeys = keys;
+  }
+
+  @Override
+  public EnrolledKeys readEnrolledKeys() {
+    return enrolledKeys;
+  }
 
   @Override
   public void updateRounds(String date, UnaryOperator<KnownRounds> update) {
     roundsByDate.put(date, update.apply(getRounds(date)));
   }
 
+  @Override
   public KnownRounds getRounds(String date) {
     return roundsByDate.getOrDefault(date, KnownRounds.NONE);
   }
@@ -39,6 +52,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   public void dropVersions(int versionCount) {
     damaged = true;
     roundsByDate.clear();
+    enrolledKeys = EnrolledKeys.NONE;
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());
   }
 

@@ -80,7 +80,7 @@ public final class Population {
     return identityFactories.get(agent).apply(minMoversFloors.getOrDefault(agent, 1));
   }
 
-  AgentIdentity createIdentityWithWrongSecret(int agent) {
+  public AgentIdentity createIdentityWithWrongSecret(int agent) {
     return new AgentIdentity(
         agent, new byte[AgentIdentity.SECRET_BYTES], 1, PlanSet.MAX_WATTS, true);
   }

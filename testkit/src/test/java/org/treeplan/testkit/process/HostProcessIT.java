@@ -125,6 +125,27 @@ class HostProcessIT {
         .hasSize(AGENTS_PER_HOST)
         .containsOnly("plan");
     assertInstructionOutlivesAllProcesses(natHost);
+    assertWrongSecretIsRefusedWithoutTheLedger(natHost);
+  }
+
+  private void assertWrongSecretIsRefusedWithoutTheLedger(ApiClient natHost) throws Exception {
+    processes.pop().close();
+    Path configDirectory = deployment.hosts().get(NAT_HOST).directory().getConfigDirectory();
+    HostConfig config = HostConfig.read(configDirectory);
+    config.agents().get(0).secret()[0]++;
+    config.write(configDirectory);
+
+    startHost(NAT_HOST, false);
+
+    String suffix = "/instruction/" + date;
+    assertThatThrownBy(() -> natHost.getJson("/v1/agents/" + config.agents().get(0).id() + suffix))
+        .hasMessageContaining("not the enrolled one");
+    assertThat(
+            natHost
+                .getJson("/v1/agents/" + config.agents().get(1).id() + suffix)
+                .get("source")
+                .asText())
+        .isEqualTo("selection");
   }
 
   private void assertInstructionOutlivesAllProcesses(ApiClient natHost) throws Exception {

@@ -134,6 +134,23 @@ class InstructionTest {
   }
 
   @Test
+  void aReplacedSecretIgnoresTheBackupOfTheEarlierOne() {
+    run.openRun().waitUntil(run.getTruth()::isFinal);
+    run.getHost(AGENT).crashFor(SECOND);
+    run.getHost(AGENT).getDisk().dropVersions(1);
+    run.runForSeconds(4);
+    assertFollowsCountedPlan(AGENT);
+
+    assertThat(
+            Instruction.find(
+                run.simulation.getPopulation().createIdentityWithWrongSecret(AGENT),
+                run.getHost(AGENT).getDisk(),
+                run.request.date(),
+                findRound(AGENT)))
+        .isEmpty();
+  }
+
+  @Test
   void aHostThatSendsNoBackupDelaysTheFinalEntryOnlyByTheTimeout() {
     run = new TestRun(1, 4, true).openRun();
     run.simulation
