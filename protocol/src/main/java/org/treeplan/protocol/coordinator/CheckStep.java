@@ -89,15 +89,15 @@ final class CheckStep {
     long[] countMasks = checks.stream().mapToLong(RoleResult.ListChecked::countMask).toArray();
     int hidingCount =
         (int) Arrays.stream(sum.agents()).filter(context.run().rosterPolicy::hidesOthers).count();
-    ReplyLayout.openMoverCount(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
+    ReplyLayout.openMoverCounts(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
         .ifPresentOrElse(
-            moverCount ->
+            movers ->
                 batches.add(
                     new Batch(
                         sum,
                         cohort.holders(),
                         countMasks,
-                        new SumSize(hidingCount, moverCount, countJoins(sum)))),
+                        new SumSize(hidingCount, 0, countJoins(sum)).add(movers))),
             () -> suspectHolders(cohort));
   }
 

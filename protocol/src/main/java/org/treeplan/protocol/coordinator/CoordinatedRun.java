@@ -44,6 +44,7 @@ final class CoordinatedRun {
   final Attendance attendance;
   final JoinCover joinCover;
   final LookaheadPolicy lookaheadPolicy;
+  final LookaheadGate lookaheadGate;
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
 
@@ -68,6 +69,7 @@ final class CoordinatedRun {
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
     attendance = new Attendance(this, hosts.length);
     joinCover = new JoinCover(openingPolicy);
+    lookaheadGate = new LookaheadGate(openingPolicy);
     lookaheadPolicy = new LookaheadPolicy(spec.request(), rosterPolicy);
     for (Step step : Step.values()) {
       detectors.put(step, new FailureDetector(scheduler::getNanoTime));

@@ -249,7 +249,8 @@ final class Epoch {
             hasRounds,
             order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
             order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds) : 0,
-            order.minGainWatts());
+            order.minGainWatts(),
+            run.lookaheadGate.getFactor(order.kind()));
     IterationContext context =
         new IterationContext(
             run,

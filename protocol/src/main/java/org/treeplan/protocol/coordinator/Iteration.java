@@ -136,12 +136,13 @@ final class Iteration {
           () -> finishWave(height));
       return;
     }
+    List<List<Batch>> pools =
+        run.openingPolicy.formPools(
+            batches, batch -> batch.size().moverCount(), tree.getCohortCount());
+    run.lookaheadGate.recordMoves(context.poll(), Batch.sumSizes(batches));
     releaseMasks(
         height,
-        run
-            .openingPolicy
-            .formPools(batches, batch -> batch.size().moverCount(), tree.getCohortCount())
-            .stream()
+        run.lookaheadGate.mergePools(pools).stream()
             .flatMap(pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
             .toList());
   }

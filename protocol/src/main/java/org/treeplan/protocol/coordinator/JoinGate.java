@@ -34,7 +34,9 @@ final class JoinGate {
   double computeCoverShare(boolean hasRounds) {
     JoinCover.Participants participants = run.attendance.getCoverParticipants();
     return hasRounds
-        ? run.joinCover.computeLateShare(participants)
+        ? Math.max(
+            run.joinCover.computeLateShare(participants),
+            run.lookaheadGate.computeMinCoverShare(participants.activeCount()))
         : run.joinCover.computeFirstShare(mayHaveBeenOpened, participants.joinerCount());
   }
 
@@ -65,10 +67,13 @@ final class JoinGate {
       changeHorizon.accept(!includesLookahead);
       return;
     }
-    boolean hasEnoughMovers = run.openingPolicy.canOpenDelta(size, participantCount);
+    boolean hidesLookahead = run.lookaheadGate.recordJoins(poll, size);
+    boolean hasEnoughMovers =
+        hidesLookahead && run.openingPolicy.canOpenDelta(size, participantCount);
     canRetry =
         (poll.hasRounds() || mayHaveBeenOpened)
             && run.joinCover.recordAttempt(poll.coverShare(), size.moverCount(), participantCount);
+    canRetry |= !hidesLookahead && poll.lookaheadFactor() > 0;
     if (!hasEnoughMovers) {
       onRefused.run();
     } else if (poll.hasRounds() || mayHaveBeenOpened) {

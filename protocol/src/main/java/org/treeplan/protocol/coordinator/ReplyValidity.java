@@ -23,6 +23,8 @@ final class ReplyValidity {
         waitNanos > 0
             && (poll.kind() == IterationKind.MOVE
                 || (poll.kind() == IterationKind.JOIN && request.search().isClassic()));
+    // A kept join that changes the lookahead would block the other joins again.
+    needsFreshReplies |= poll.kind() == IterationKind.JOIN && poll.lookaheadFactor() == 0;
     if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
       firstValidIteration = poll.iteration();
     }
@@ -40,7 +42,9 @@ final class ReplyValidity {
     return second.grant().grant().epoch() - first.grant().grant().epoch() <= 1
         && (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
         && first.grant().grant().includesLookahead() == second.grant().grant().includesLookahead()
-        && (first.hasRounds() || haveSimilarCover(first.coverShare(), second.coverShare()));
+        && (first.hasRounds()
+            || (haveSimilarCover(first.coverShare(), second.coverShare())
+                && first.lookaheadFactor() == second.lookaheadFactor()));
   }
 
   /** The share varies with the joiner count, which must not void the joins of slow homes. */

@@ -11,6 +11,8 @@ import org.treeplan.protocol.run.RunRequest;
 
 /** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
 public final class HorizonPlans {
+  private static final int[] NO_WATTS = {};
+
   private final PlanSet stored;
   private final RunRequest request;
   private final int[] daySlots;
@@ -19,7 +21,8 @@ public final class HorizonPlans {
     this.stored = stored;
     this.request = request;
     daySlots =
-        request.lookahead().isEmpty() || stored.getSlotCount() == request.getSlotCount()
+        request.lookahead().isEmpty()
+                || (stored.getSlotCount() == request.getSlotCount() && !request.includesLookahead())
             ? new int[0]
             : request.getHorizon().mapToDaySlots();
   }
@@ -42,8 +45,7 @@ public final class HorizonPlans {
     if (daySlots.length == 0) {
       return stored.getWatts(index);
     }
-    int source = request.countsUnderPrices() ? stored.getDefaultIndex() : index;
-    return Horizon.fitValues(stored.getWatts(index), stored.getWatts(source), daySlots);
+    return Horizon.fitValues(stored.getWatts(index), getExtensionSource(index), daySlots);
   }
 
   /**
@@ -99,6 +101,35 @@ public final class HorizonPlans {
                   && Arrays.equals(watts, dayEnd, end, followedWatts, dayEnd, end);
             })
         .toArray();
+  }
+
+  /** Returns whether the run counts values of these plans after midnight. */
+  boolean hasOwnLookahead() {
+    return request.includesLookahead() && stored.getSlotCount() > request.getDaySlotCount();
+  }
+
+  /**
+   * Returns a plan's counted watts minus those that it would have if it ended at midnight, or an
+   * empty array if they are equal.
+   */
+  int[] computeOwnLookahead(int index) {
+    if (!hasOwnLookahead()) {
+      return NO_WATTS;
+    }
+    int[] counted = getCountedWatts(index);
+    int[] morning = getExtensionSource(index);
+    int[] difference = new int[counted.length - request.getDaySlotCount()];
+    boolean differs = false;
+    for (int offset = 0; offset < difference.length; offset++) {
+      int slot = request.getDaySlotCount() + offset;
+      difference[offset] = counted[slot] - morning[daySlots[slot]];
+      differs |= difference[offset] != 0;
+    }
+    return differs ? difference : NO_WATTS;
+  }
+
+  private int[] getExtensionSource(int index) {
+    return stored.getWatts(request.countsUnderPrices() ? stored.getDefaultIndex() : index);
   }
 
   PlanSet getStored() {

@@ -32,6 +32,16 @@ public final class Member {
     boolean hasWattsOf(Plan other) {
       return Arrays.equals(set.plans().getWatts(index), other.set.plans().getWatts(other.index));
     }
+
+    /** Returns whether a change from {@code other}, or a first join, is a lookahead move. */
+    boolean movesLookaheadFrom(@Nullable Plan other) {
+      return other == null
+          ? set.source().hasOwnLookahead()
+          : (index != other.index || set.digest() != other.set.digest())
+              && !Arrays.equals(
+                  set.source().computeOwnLookahead(index),
+                  other.set.source().computeOwnLookahead(other.index));
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -225,7 +235,10 @@ public final class Member {
             identity.getNumber(),
             context.getRequest().date(),
             Objects.requireNonNull(latest).source().getStored())) {
-      return Optional.of(createJoin(poll, token, current, randomness));
+      Optional<MaskedReply> join = createJoin(poll, token, current, randomness);
+      if (join.isPresent()) {
+        return join;
+      }
     }
     if (current == null) {
       return Optional.empty();
@@ -241,33 +254,58 @@ public final class Member {
       SelectionKey.Randomness randomness) {
     LoadedPlans set = current.set();
     long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
+
     int index =
         poll.kind() == IterationKind.JOIN
             ? set.candidates()
-                .chooseCover(signal, current.index(), getCoverShare(poll), randomness.seed())
+                .chooseCover(
+                    signal, current.index(), computeOwnCoverShare(poll, set), randomness.seed())
             : set.candidates()
                 .chooseMove(
                     signal, poll.minGainWatts(), current.index(), randomness.seed(), statistics);
     Plan next = new Plan(set, set.source().toEligibleIndex(index));
-    return createChange(token, current, next, randomness, statistics, !next.hasWattsOf(current));
+    if (poll.lookaheadFactor() == 0 && next.movesLookaheadFrom(current)) {
+      next = current;
+    }
+    return createChange(
+        token,
+        current,
+        next,
+        randomness,
+        statistics,
+        !next.hasWattsOf(current),
+        next.movesLookaheadFrom(current));
   }
 
-  private MaskedReply createJoin(
+  /** Returns empty if the join would change the lookahead, and {@code poll} forbids that. */
+  private Optional<MaskedReply> createJoin(
       MemberPoll poll, Token token, @Nullable Plan current, SelectionKey.Randomness randomness) {
     LoadedPlans set = Objects.requireNonNull(latest);
     SearchSettings search = context.getRequest().search();
     double coverShare = poll.poll().hasRounds() ? 0 : getCoverShare(poll.poll());
+    double ownShare = coverShare == 0 ? 0 : computeOwnCoverShare(poll.poll(), set);
     int index =
         search.isClassic()
             ? ClassicChooser.choosePlan(
                 search.objective(), set.plans(), poll.signal().orElseThrow().total())
-            : set.candidates().chooseJoin(coverShare, randomness.seed());
+            : set.candidates().chooseJoin(ownShare, randomness.seed());
     Plan next = new Plan(set, set.source().toEligibleIndex(index));
     // In a repeated first join, the default plans cancel against the earlier sum.
     Plan cancelled =
         coverShare > 0 && coverShare < 1 ? new Plan(set, set.plans().getDefaultIndex()) : current;
     boolean moved = cancelled == null || !next.hasWattsOf(cancelled) || search.isClassic();
-    return createChange(token, current, next, randomness, NO_STATISTICS, moved);
+    boolean movedLookahead = next.movesLookaheadFrom(ownShare < 1 ? cancelled : current);
+    return movedLookahead
+            && poll.poll().kind() == IterationKind.JOIN
+            && poll.poll().lookaheadFactor() == 0
+        ? Optional.empty()
+        : Optional.of(
+            createChange(token, current, next, randomness, NO_STATISTICS, moved, movedLookahead));
+  }
+
+  private double computeOwnCoverShare(Poll poll, LoadedPlans set) {
+    double factor = set.source().hasOwnLookahead() ? Math.max(1, poll.lookaheadFactor()) : 1;
+    return Math.min(1, factor * getCoverShare(poll));
   }
 
   /** A change that the operator can compute hides nobody. */
@@ -289,7 +327,7 @@ public final class Member {
               new long[PlanChooser.STATISTIC_COUNT]);
     }
     Token token = new Token(lastIteration, (byte) 0, base.digest(), 0);
-    return maskReply(base, token, createWords(), 0, NO_STATISTICS, false);
+    return maskReply(base, token, createWords(), 0, NO_STATISTICS, false, false);
   }
 
   private MaskedReply createChange(
@@ -298,7 +336,8 @@ public final class Member {
       Plan next,
       SelectionKey.Randomness randomness,
       long[] statistics,
-      boolean moved) {
+      boolean moved,
+      boolean movedLookahead) {
     Token token =
         new Token(lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest(), 0);
     long[] words = createWords();
@@ -311,7 +350,7 @@ public final class Member {
     long checksumChange =
         next.set().checksums()[Byte.toUnsignedInt(token.ciphertext()) ^ randomness.pad()]
             - (current == null ? 0 : current.set().checksums()[current.index()]);
-    return maskReply(base, token, words, checksumChange, statistics, moved);
+    return maskReply(base, token, words, checksumChange, statistics, moved, movedLookahead);
   }
 
   private MaskedReply maskReply(
@@ -320,13 +359,12 @@ public final class Member {
       long[] words,
       long checksumChange,
       long[] statistics,
-      boolean moved) {
+      boolean moved,
+      boolean movedLookahead) {
     long blindingChange = context.getRandom().nextLong();
+    boolean hidesOthers = context.getRosterPolicy().hidesOthers(context.getIndex());
     ReplyLayout.complete(
-        words,
-        blindingChange,
-        statistics,
-        moved && context.getRosterPolicy().hidesOthers(context.getIndex()));
+        words, blindingChange, statistics, moved && hidesOthers, movedLookahead && hidesOthers);
     long[] maskResiduals = masker.addMasks(words, token.iteration());
     return new MaskedReply(
         MaskedReply.computeBasis(masker.getTeamId(), base),

@@ -10,6 +10,8 @@ import org.treeplan.protocol.authority.SignedGrant;
  * @param hasRounds whether round 0 is committed. Members then answer any poll with their join
  * @param coverShare in a join, the share of the members that should make a change as cover
  * @param minGainWatts see {@link Order}
+ * @param lookaheadFactor 0 forbids any change to the lookahead. Otherwise a member with plans past
+ *     midnight multiplies {@code coverShare} by it
  */
 public record Poll(
     SignedGrant grant,
@@ -19,7 +21,8 @@ public record Poll(
     boolean hasRounds,
     Optional<Signal> signal,
     double coverShare,
-    double minGainWatts) {
+    double minGainWatts,
+    double lookaheadFactor) {
   public long getRun() {
     return grant.grant().run();
   }

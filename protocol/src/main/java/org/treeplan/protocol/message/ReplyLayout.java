@@ -1,9 +1,10 @@
 package org.treeplan.protocol.message;
 
 import java.util.Arrays;
-import java.util.OptionalInt;
+import java.util.Optional;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 
@@ -13,9 +14,11 @@ import org.treeplan.protocol.token.Token;
  *
  * <pre>
  * delta:      | an Aggregate | change of the token's blinding |   its checksum follows from the tokens
- * statistics: | statistics | mover flag | check word |            its checksum is zero
- * count:      | mover flag * COUNT_FACTOR |                       it decodes to a possible count
+ * statistics: | statistics | mover flags | check word |           its checksum is zero
+ * count:      | mover flags * COUNT_FACTOR |                      it decodes to a possible count
  * </pre>
+ *
+ * <p>The flags are bit 0 for a mover and bit 32 for a lookahead mover; see {@link SumSize}.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -32,14 +35,15 @@ public final class ReplyLayout {
   }
 
   /** Sets every word that follows the aggregate. */
-  public static void complete(long[] words, long blindingChange, long[] statistics, boolean moved) {
+  public static void complete(
+      long[] words, long blindingChange, long[] statistics, boolean moved, boolean movedLookahead) {
     int start = getStatisticsStart(words);
     int countIndex = words.length - 1;
     words[start - 1] = blindingChange;
     System.arraycopy(statistics, 0, words, start, statistics.length);
-    words[countIndex - 2] = moved ? 1 : 0;
+    words[countIndex - 2] = (moved ? 1 : 0) + (movedLookahead ? 1L << Integer.SIZE : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
-    words[countIndex] = moved ? COUNT_FACTOR : 0;
+    words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
   }
 
   /**
@@ -98,9 +102,15 @@ public final class ReplyLayout {
   }
 
   /** Returns the movers among {@code memberCount} members, or empty if a word is damaged. */
-  public static OptionalInt openMoverCount(long maskedCount, long[] countMasks, int memberCount) {
-    long count = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
-    return count >= 0 && count <= memberCount ? OptionalInt.of((int) count) : OptionalInt.empty();
+  public static Optional<SumSize> openMoverCounts(
+      long maskedCount, long[] countMasks, int memberCount) {
+    long counts = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
+    int moverCount = (int) counts;
+    int lookaheadMoverCount = (int) (counts >> Integer.SIZE);
+    return Integer.compareUnsigned(moverCount, memberCount) <= 0
+            && Integer.compareUnsigned(lookaheadMoverCount, memberCount) <= 0
+        ? Optional.of(new SumSize(0, moverCount, 0, lookaheadMoverCount))
+        : Optional.empty();
   }
 
   private static int getStatisticsStart(long[] words) {

@@ -34,8 +34,17 @@ public record OpeningPolicy(int minMovers) {
   }
 
   public boolean canOpenDelta(SumSize size, int participantCount) {
-    return size.moverCount()
-        >= (size.joinCount() > 0 ? getMinJoinMovers(participantCount) : minMovers);
+    return hidesLookahead(size)
+        && size.moverCount()
+            >= (size.joinCount() > 0 ? getMinJoinMovers(participantCount) : minMovers);
+  }
+
+  /**
+   * A run extends short plans by a public rule, so their share can be subtracted from a sum's
+   * lookahead. Returns whether the remainder is empty or has enough movers of its own.
+   */
+  public boolean hidesLookahead(SumSize size) {
+    return size.lookaheadMoverCount() == 0 || size.lookaheadMoverCount() >= minMovers;
   }
 
   /**

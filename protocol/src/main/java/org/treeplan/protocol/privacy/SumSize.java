@@ -5,14 +5,21 @@ package org.treeplan.protocol.privacy;
  *
  * @param moverCount the members whose delta hides the others'
  * @param joinCount the members that join or revise their plans
+ * @param lookaheadMoverCount the members whose delta in the lookahead does not follow from their
+ *     delta in the delivery day
  */
-public record SumSize(int memberCount, int moverCount, int joinCount) {
+public record SumSize(int memberCount, int moverCount, int joinCount, int lookaheadMoverCount) {
   public static final SumSize EMPTY = new SumSize(0, 0, 0);
+
+  public SumSize(int memberCount, int moverCount, int joinCount) {
+    this(memberCount, moverCount, joinCount, 0);
+  }
 
   public SumSize add(SumSize other) {
     return new SumSize(
         memberCount + other.memberCount,
         moverCount + other.moverCount,
-        joinCount + other.joinCount);
+        joinCount + other.joinCount,
+        lookaheadMoverCount + other.lookaheadMoverCount);
   }
 }

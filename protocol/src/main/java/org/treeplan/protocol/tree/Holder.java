@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -75,17 +74,18 @@ public final class Holder {
       return decline(DropReason.OUT_OF_ROLE);
     }
     RoleTask.CheckList list = own.list();
-    OptionalInt moverCount =
-        ReplyLayout.openMoverCount(task.maskedCount(), task.countMasks(), list.offsets().length);
-    if (moverCount.isEmpty()
+    Optional<SumSize> movers =
+        ReplyLayout.openMoverCounts(task.maskedCount(), task.countMasks(), list.offsets().length);
+    if (movers.isEmpty()
         || Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
       return decline(DropReason.CHECKSUM);
     }
     SumSize size =
         new SumSize(
-            (int) Arrays.stream(list.offsets()).filter(hidingMembers::get).count(),
-            moverCount.getAsInt(),
-            list.joinCount());
+                (int) Arrays.stream(list.offsets()).filter(hidingMembers::get).count(),
+                0,
+                list.joinCount())
+            .add(movers.get());
     long[] words = own.masks().clone();
     long residual = Arrays.stream(own.result().residuals()).sum();
     Set<Integer> cohorts = new HashSet<>(Set.of(task.scope().cohort()));

@@ -22,6 +22,14 @@ class ReplyValidityTest {
   private static Poll createJoinPoll(int epoch) {
     SignedGrant grant = new SignedGrant(new Grant(1, epoch, 0, new byte[0], 0, false), new byte[0]);
     return new Poll(
-        grant, (long) epoch << Integer.SIZE, IterationKind.JOIN, 0, false, Optional.empty(), 0, 0);
+        grant,
+        (long) epoch << Integer.SIZE,
+        IterationKind.JOIN,
+        0,
+        false,
+        Optional.empty(),
+        0,
+        0,
+        1);
   }
 }

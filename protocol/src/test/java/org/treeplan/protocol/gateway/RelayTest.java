@@ -102,7 +102,7 @@ class RelayTest {
     relay.startPoll(
         RecordingNetwork.REPLICA,
         new Message.RelayPoll(
-            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 0, 0),
+            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 0, 0, 1),
             0,
             List.of(createCohort(token)),
             new int[] {HOST},

@@ -104,7 +104,8 @@ class HostedRunTest {
   private void sendPoll(SignedGrant grant, long iteration, int... agents) {
     run.receivePoll(
         new Message.HostPoll(
-            new Poll(grant, iteration, IterationKind.ROLL_CALL, 0, false, Optional.empty(), 0, 0),
+            new Poll(
+                grant, iteration, IterationKind.ROLL_CALL, 0, false, Optional.empty(), 0, 0, 1),
             List.of(
                 new CohortPoll(
                     0, List.of(), new long[0], agents, TokenTable.create(agents.length)))));

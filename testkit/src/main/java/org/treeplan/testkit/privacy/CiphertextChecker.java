@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Command;
@@ -106,9 +107,14 @@ final class CiphertextChecker {
   }
 
   static long computePlanChecksum(Selection selection) {
-    long[] aggregate = new long[Aggregate.getWidth(selection.watts().length)];
-    selection.plans().orElseThrow().addTo(aggregate, selection.planIndex(), 1);
-    return LinearChecksum.compute(aggregate);
+    int slotCount = selection.watts().length;
+    long[] whole = new long[Aggregate.getWidth(slotCount)];
+    selection.plans().orElseThrow().addTo(whole, selection.planIndex(), 1);
+    return LinearChecksum.compute(
+        LongStream.concat(
+                Arrays.stream(selection.countedWatts()).asLongStream(),
+                Arrays.stream(whole, slotCount, whole.length))
+            .toArray());
   }
 
   private void addWord(Sample sample, long word) {

@@ -91,8 +91,8 @@ final class JoinSums implements Observer {
           joiners.add(agent);
           continue;
         }
-        int[] previous = run.resolveToken(agent, polled).watts();
-        int[] chosen = run.resolveToken(agent, sum.tokens().get(row)).watts();
+        int[] previous = run.resolveToken(agent, polled).countedWatts();
+        int[] chosen = run.resolveToken(agent, sum.tokens().get(row)).countedWatts();
         if (!Arrays.equals(previous, chosen)) {
           cover.add(ReplyTruth.subtractWatts(chosen, previous));
         }

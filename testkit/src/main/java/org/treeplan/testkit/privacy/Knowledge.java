@@ -112,6 +112,11 @@ final class Knowledge {
             requireInvariant(
                 movers.size() >= minMovers,
                 () -> subject + "a sum of " + movers.size() + " movers");
+            long lookaheadCount =
+                movers.stream().filter(reply -> reply.isLookaheadMover(run.getRequest())).count();
+            requireInvariant(
+                lookaheadCount == 0 || lookaheadCount >= minMovers,
+                () -> subject + "the lookahead of " + lookaheadCount + " movers");
             requireInvariant(
                 Arrays.stream(sum).noneMatch(covered::get), () -> subject + "overlapping sums");
             requireInvariant(

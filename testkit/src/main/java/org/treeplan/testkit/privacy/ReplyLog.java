@@ -78,6 +78,9 @@ final class ReplyLog {
             polled.team(),
             getWatts(previous),
             getWatts(chosen),
+            chosen
+                .filter(plan -> plan.watts().length > run.getRequest().getDaySlotCount())
+                .isPresent(),
             ReplyTruth.computeChecksum(reply.words(), run.getRequest().getSlotCount()));
     ciphertexts.checkReply(isDryRun, polled.token(), answer, truth);
     chosen.ifPresent(selection -> ciphertexts.checkBlinding(selection, reply.token(), truth));
@@ -117,7 +120,7 @@ final class ReplyLog {
 
   private int[] getWatts(Optional<Selection> selection) {
     return selection
-        .map(Selection::watts)
+        .map(Selection::countedWatts)
         .orElseGet(() -> new int[run.getRequest().getSlotCount()]);
   }
 

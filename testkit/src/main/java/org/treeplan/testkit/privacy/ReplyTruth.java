@@ -1,13 +1,16 @@
 package org.treeplan.testkit.privacy;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * One member's reply, decrypted with that member's secret.
  *
  * @param index its rank among the replies of its run
  * @param previousWatts zeros before the first join
+ * @param isLong whether the chosen plan goes past midnight
  * @param maskedChecksum the {@link #computeChecksum checksum} of the slots as they were sent
  */
 public record ReplyTruth(
@@ -17,6 +20,7 @@ public record ReplyTruth(
     Team team,
     int[] previousWatts,
     int[] chosenWatts,
+    boolean isLong,
     long maskedChecksum) {
   /** A dry run's reply is a {@code MOVE} with a zero delta. */
   public enum Kind {
@@ -71,6 +75,26 @@ public record ReplyTruth(
 
   boolean isMover() {
     return !Arrays.equals(previousWatts, chosenWatts);
+  }
+
+  /**
+   * Returns whether this delta remains after the extension of short plans is subtracted from a sum.
+   */
+  boolean isLookaheadMover(RunRequest request) {
+    int daySlotCount = request.getDaySlotCount();
+    if (chosenWatts.length == daySlotCount
+        || kind == Kind.JOIN
+        || (request.countsUnderPrices() && !isLong)) {
+      return chosenWatts.length > daySlotCount && isLong;
+    }
+    long[] delta = computeDelta();
+    int[] daySlots = request.getHorizon().mapToDaySlots();
+    IntPredicate differsFromMorning = slot -> delta[slot] != delta[daySlots[slot]];
+    IntPredicate isUnexplained =
+        request.countsUnderPrices() && kind == Kind.MOVE
+            ? slot -> delta[slot] != 0
+            : differsFromMorning;
+    return IntStream.range(daySlotCount, delta.length).anyMatch(isUnexplained);
   }
 
   long[] computeDelta() {

@@ -130,7 +130,8 @@ class PrivacyMutationTest {
                               poll.hasRounds(),
                               poll.signal(),
                               0,
-                              0),
+                              0,
+                              1),
                           message.cohorts());
                     })));
   }
@@ -224,7 +225,7 @@ class PrivacyMutationTest {
         (answer, words) -> {
           if (answer.status() == MemberStatus.ACTIVE && isAffected.test(answer.member().agent())) {
             long[] extraMover = new long[words.length];
-            ReplyLayout.complete(extraMover, 0, new long[0], true);
+            ReplyLayout.complete(extraMover, 0, new long[0], true, false);
             Aggregate.add(words, extraMover);
           }
         });

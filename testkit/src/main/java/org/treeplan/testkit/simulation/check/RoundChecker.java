@@ -22,6 +22,7 @@ import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
@@ -92,8 +93,9 @@ public final class RoundChecker implements Observer {
       unfinishedRuns.add(run);
     }
     for (RunTruth run : unfinishedRuns) {
-      state
-          .getRun(run.getId())
+      RunStatus status = state.getRun(run.getId());
+      run.setRequest(status.request());
+      status
           .latestRound()
           .ifPresent(
               round -> {
@@ -142,7 +144,7 @@ public final class RoundChecker implements Observer {
 
   private void checkRound(RunTruth run, Round round) {
     String name = "round " + round.number() + " of run " + run.getId();
-    run.setRequest(state.getRun(run.getId()).request());
+
     long[] sum = new long[round.total().length];
     int[][] watts = new int[simulation.getShape().agentCount()][];
     short[] planIndexes = new short[simulation.getShape().agentCount()];

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.simulation.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -116,9 +117,12 @@ public final class RunTruth {
     content.updates().forEach(tokens::apply);
   }
 
-  /** Takes the request as of round 0, which fixes the shape of the standard profiles. */
-  void setRequest(RunRequest started) {
-    request = started;
+  /** The horizon and the shape of the standard profiles change until round 0. */
+  void setRequest(RunRequest current) {
+    if (current.getSlotCount() != request.getSlotCount()) {
+      Arrays.fill(readers, null);
+    }
+    request = current;
   }
 
   void markFinal() {

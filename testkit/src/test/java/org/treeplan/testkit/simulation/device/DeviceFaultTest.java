@@ -81,7 +81,7 @@ class DeviceFaultTest {
               long[] error = new long[words.length];
               error[0] = 1;
               ReplyLayout.complete(
-                  error, -LinearChecksum.compute(new long[] {1}), new long[0], false);
+                  error, -LinearChecksum.compute(new long[] {1}), new long[0], false, false);
               return (Message)
                   RecordField.replaceField(
                       answer, ".reply.words", Aggregate.sum(List.of(words, error)));

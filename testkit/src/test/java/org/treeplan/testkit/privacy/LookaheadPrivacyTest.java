@@ -1,0 +1,138 @@
+package org.treeplan.testkit.privacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+
+/** Rosters in which only the first homes have plans that go past midnight. */
+class LookaheadPrivacyTest {
+  private static final int AGENT_COUNT = 300;
+  private static final int DAY_SLOT_COUNT = 48;
+  private static final long START_NANOS = 8 * SECOND;
+
+  private final CheckedCluster cluster =
+      new CheckedCluster(
+          1,
+          new ClusterShape(AGENT_COUNT, 8, 0, 3, DAY_SLOT_COUNT, LinkModel.DATA_CENTER)
+              .withEnrolledHomes(AGENT_COUNT));
+  private final PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+
+  @ParameterizedTest
+  @CsvSource({"peak, 40", "peak, 100", "peak, 300", "variance, 60", "price, 60"})
+  void everySumHidesItsLookahead(String cost, int longCount) {
+    long[] prices =
+        LongStream.range(0, DAY_SLOT_COUNT).map(slot -> slot < 4 ? 0 : 100 - slot).toArray();
+    RunRequest request =
+        openRun(cost.equals("price") ? Objective.of(cost, prices) : Objective.of(cost), 0);
+    submitPlans(request, IntStream.range(0, AGENT_COUNT), longCount);
+
+    List<OpenedSum> sums = executeRuns();
+
+    assertThat(sums.stream().filter(sum -> !sum.hasJoin()).flatMap(sum -> sum.movers().stream()))
+        .anyMatch(ReplyTruth::isLong)
+        .anyMatch(reply -> reply.agent() > 100);
+  }
+
+  @Test
+  void aLateLongPlanIsCoveredByOtherLongPlans() {
+    RunRequest request = openRun(Objective.of("peak"), 0);
+    submitPlans(request, IntStream.range(1, AGENT_COUNT), 50);
+    scheduleExport(request, 0, 2 * DAY_SLOT_COUNT);
+
+    executeRuns();
+
+    assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
+  }
+
+  @Test
+  void aLateLongPlanWithoutCoverKeepsNoOtherHomeOut() {
+    RunRequest request = openRun(Objective.of("peak"), 0);
+    submitPlans(request, IntStream.range(50, AGENT_COUNT), 0);
+    PlanSet fixed = new PlanSet(new int[1][2 * DAY_SLOT_COUNT], new long[1], 0);
+    IntStream.range(2, 50)
+        .forEach(agent -> cluster.getSimulation().submitPlans(agent, request.date(), fixed));
+    scheduleExport(request, 0, 2 * DAY_SLOT_COUNT);
+    scheduleExport(request, 1, DAY_SLOT_COUNT);
+
+    assertThat(executeRuns().stream().flatMap(sum -> sum.movers().stream()).map(ReplyTruth::agent))
+        .contains(1)
+        .doesNotContain(0);
+  }
+
+  @Test
+  void aRepeatedFirstJoinHasCoverInTheLookahead() {
+    submitPlans(openRun(Objective.of("peak"), 0), IntStream.range(0, AGENT_COUNT), 80);
+    openRun(Objective.of("peak"), 5 * START_NANOS);
+
+    executeRuns();
+
+    short[] planIndexes = cluster.getLatestRun().getRounds().get(0).planIndexes();
+    assertThat(IntStream.range(0, 80).filter(agent -> planIndexes[agent] > 0).count())
+        .isGreaterThanOrEqualTo(AuditedCluster.MIN_MOVERS);
+  }
+
+  private RunRequest openRun(Objective objective, long delayNanos) {
+    RunRequest request =
+        cluster
+            .createRequest(
+                TreeSettings.create(2, 50, AuditedCluster.MIN_MOVERS, 1),
+                new SearchSettings(objective, 20, false),
+                delayNanos + START_NANOS,
+                delayNanos + 4 * START_NANOS,
+                false)
+            .withLookahead(DAY_SLOT_COUNT / 2, objective);
+    cluster.openRun(request, delayNanos);
+    return request;
+  }
+
+  /** Each home runs a load for two hours, from 18:00 or later. */
+  private void submitPlans(RunRequest request, IntStream agents, int longCount) {
+    agents.forEach(
+        agent -> {
+          int[][] watts = new int[8][agent < longCount ? 2 * DAY_SLOT_COUNT : DAY_SLOT_COUNT];
+          for (int index = 0; index < watts.length; index++) {
+            int start = 36 + index * (agent < longCount ? 4 : 1);
+            Arrays.fill(watts[index], start, start + 4, 2000 + agent);
+          }
+          cluster
+              .getSimulation()
+              .submitPlans(agent, request.date(), new PlanSet(watts, new long[8], 0));
+        });
+  }
+
+  /** Submits one late plan, which lowers the cost. */
+  private void scheduleExport(RunRequest request, int agent, int slotCount) {
+    int[][] watts = {IntStream.range(0, slotCount).map(slot -> -90_000 - slot).toArray()};
+    cluster
+        .getSimulation()
+        .getEvents()
+        .schedule(
+            START_NANOS * 5 / 4,
+            () ->
+                cluster
+                    .getSimulation()
+                    .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0)));
+  }
+
+  private List<OpenedSum> executeRuns() {
+    cluster.getSimulation().startMachines();
+    cluster.awaitFinalRuns();
+    assertThat(cluster.getLatestRun().getRequest().includesLookahead()).isTrue();
+    return audit.verifyOpenableSums();
+  }
+}
