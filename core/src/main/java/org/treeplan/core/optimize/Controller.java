@@ -85,6 +85,11 @@ public final class Controller {
     return policy.getCheckpoint();
   }
 
+  /** Returns by how much the cost of {@code total} is below the initial cost. */
+  public double computeSaving(long[] total) {
+    return progress.computeSaving(total);
+  }
+
   /** Returns whether the bound is above the committed cost. */
   public boolean isCommitInfeasible() {
     return progress.isCommitInfeasible();

@@ -17,6 +17,7 @@ final class CycleSchedule {
   /** After this many iterations, the descent ends with the first that does not lower the peak. */
   private static final int MAX_DESCENT_LENGTH = 18;
 
+  private static final int PROBE_LENGTH = 1;
   private static final int FIRST_CYCLE_LENGTH = 50;
   private static final int MIN_CYCLE_LENGTH = FIRST_CYCLE_LENGTH / 2;
   private static final int CYCLE_GROWTH = 3;
@@ -93,8 +94,7 @@ final class CycleSchedule {
   void resume() {
     jumpShare = 0;
     if (isAtCycleEnd()) {
-      cycleLength = 1;
-      position = 1;
+      scheduleProbe();
     }
   }
 
@@ -113,16 +113,42 @@ final class CycleSchedule {
       position = 0;
     } else if (isDescending()) {
       position += attendance;
-      if ((position >= MAX_DESCENT_LENGTH && progress.getStallCount() > 0)
-          || progress.isWithinGap(DESCENT_GAP, boundWatts)) {
-        tryStartCycle();
-      }
+      return continueDescent(boundWatts);
+    } else if (cycleLength == PROBE_LENGTH
+        && !progress.isConverged()
+        && !progress.isWithinGap(Progress.FINAL_GAP, boundWatts)) {
+      cycleLength = 0;
+      position = 0;
     } else if (isAtCycleEnd()) {
       return progress.isConverged() || isExhausted() || !tryStartCycle();
     } else {
       position++;
     }
     return false;
+  }
+
+  /** Returns whether the search pauses until the expected joins have been opened. */
+  private boolean continueDescent(double boundWatts) {
+    // With the accurate prices of an earlier cycle, a descent gets closer.
+    boolean hasPrices = totalIterationCount > FIRST_CYCLE_LENGTH;
+    boolean isClose =
+        progress.isWithinGap(hasPrices ? Progress.FINAL_GAP : DESCENT_GAP, boundWatts);
+    if (isClose
+        && hasPrices
+        && progress.getDeadline().expectsJoins()
+        && !progress.isAboveCommittedCost()) {
+      scheduleProbe();
+      return true;
+    }
+    if (isClose || (position >= MAX_DESCENT_LENGTH && progress.getStallCount() > 0)) {
+      tryStartCycle();
+    }
+    return false;
+  }
+
+  private void scheduleProbe() {
+    cycleLength = PROBE_LENGTH;
+    position = PROBE_LENGTH;
   }
 
   /**
@@ -157,7 +183,7 @@ final class CycleSchedule {
     boolean isStalled = cycleLength > FIRST_CYCLE_LENGTH && progress.getStallCount() > cycleLength;
     // Bounds the iterations of a day: later resumptions get one short cycle each.
     boolean isOverBudget = totalIterationCount / 2 >= context.settings().maxIterations();
-    return progress.getDeadline().hasWaitingJoins()
+    return progress.getDeadline().expectsJoins()
         || isProven
         || isStalled
         || isOverBudget

@@ -155,6 +155,10 @@ final class Progress {
     return objective.computeCost(total) <= bestCost;
   }
 
+  double computeSaving(long[] total) {
+    return initialCost - objective.computeCost(total);
+  }
+
   /** Returns by how much the search has lowered the cost, and at least 1. */
   double computeSaving() {
     return Math.max(initialCost - Math.min(bestCost, committedCost), 1);
@@ -174,9 +178,13 @@ final class Progress {
     return isGapProven(FINAL_GAP) && bestCost - boundWatts <= excess * Math.abs(boundWatts);
   }
 
+  boolean isAboveCommittedCost() {
+    return bestCost > committedCost;
+  }
+
   /** Late joiners are committed only once the search is back at the committed cost. */
   boolean mayAdmitJoiners() {
-    return bestCost > committedCost && boundWatts <= committedCost;
+    return isAboveCommittedCost() && boundWatts <= committedCost;
   }
 
   /** Returns whether late joiners have raised the bound above the committed cost. */

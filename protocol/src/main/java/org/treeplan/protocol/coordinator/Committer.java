@@ -1,5 +1,6 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ final class Committer {
    */
   private long lastBlinding;
 
+  private long deferredBlinding;
+  private Optional<TokenTable> deferredTokens = Optional.empty();
   private @Nullable Queued queued;
   private @Nullable Runnable onIdle;
   private boolean isInFlight;
@@ -73,10 +76,17 @@ final class Committer {
 
   /** Queues a round, which replaces one that is still queued. */
   void commitRound(long id, RoundProposal round, TokenTable tokens) {
-    TokenTable lastTokens = queued == null ? baseTokens : queued.tokens();
-    queued = new Queued(id, round, round.blinding() == lastBlinding ? lastTokens : tokens.copy());
+    queued = new Queued(id, round, findTokens(round.blinding()).orElseGet(tokens::copy));
     lastBlinding = round.blinding();
     sendQueued();
+  }
+
+  /** Keeps {@code tokens} for a later round with {@code blinding}, unless that is 0. */
+  void deferRound(long blinding, TokenTable tokens) {
+    if (blinding != deferredBlinding) {
+      deferredBlinding = blinding;
+      deferredTokens = blinding == 0 ? Optional.empty() : Optional.of(tokens.copy());
+    }
   }
 
   void closeRun() {
@@ -90,6 +100,13 @@ final class Committer {
   void whenIdle(Runnable action) {
     onIdle = action;
     sendQueued();
+  }
+
+  private Optional<TokenTable> findTokens(long blinding) {
+    if (blinding == lastBlinding) {
+      return Optional.of(queued == null ? baseTokens : queued.tokens());
+    }
+    return deferredTokens.filter(tokens -> blinding == deferredBlinding);
   }
 
   private void sendQueued() {

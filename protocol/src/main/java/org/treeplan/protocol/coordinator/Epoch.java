@@ -174,6 +174,7 @@ final class Epoch {
     }
     approved.forEach(pool -> pool.batches().forEach(batch -> replaceTokens(batch.sum())));
     decision.round().ifPresent(this::commitRound);
+    committer.deferRound(decision.deferredBlinding(), tokens);
     health.recordDecision(task.census(), decision.status(), committer.countCommittedJoins());
     switch (decision.action()) {
       case ITERATE -> {

@@ -66,6 +66,7 @@ public final class Member {
   private @Nullable LoadedPlans latest;
   private boolean isLatestCurrent;
   private boolean withholdsLatest;
+  private boolean wasLatestOpened;
 
   public Member(AgentContext context, AgentIdentity identity, PlanSource source) {
     this.context = context;
@@ -148,6 +149,7 @@ public final class Member {
   private MemberStatus loadPlans(Token token) {
     if (!isLatestCurrent) {
       isLatestCurrent = true;
+      wasLatestOpened = false;
       Token initial = context.getInitialToken();
       if (initial.isJoined()) {
         inheritedWatts =
@@ -188,6 +190,7 @@ public final class Member {
     }
     if (latest != null && latest.digest() == token.digest()) {
       working = latest;
+      wasLatestOpened = true;
       return MemberStatus.ACTIVE;
     }
     if (working == null || working.digest() != token.digest()) {
@@ -227,8 +230,11 @@ public final class Member {
       return Optional.of(createDryRun(poll, token, randomness));
     }
     Plan current = working == null ? null : new Plan(working, key.decryptPlanIndex(token));
-    // A member with a revision goes on moving until joins are opened.
-    boolean joins = kind == IterationKind.JOIN || (current == null && poll.poll().hasRounds());
+    // A slow member can miss the poll that opens the joins, so its relay holds its join until then.
+    // After a rejection, it goes on moving among its earlier plans instead.
+    boolean joins =
+        kind == IterationKind.JOIN
+            || (poll.poll().hasRounds() && (current == null || !wasLatestOpened));
     if (status == MemberStatus.READY
         && joins
         && source.pinVersion(

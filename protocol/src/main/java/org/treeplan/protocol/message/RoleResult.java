@@ -37,11 +37,14 @@ public sealed interface RoleResult {
    *
    * @param approvedPools the pools whose tokens replace the working ones
    * @param round to be committed; before round 0 its total is the sum of the joins
+   * @param deferredBlinding of a round that the root may propose later, or 0. When it changes, that
+   *     round has the working tokens
    * @param order present with {@link Action#ITERATE}
    */
   record Decision(
       int[] approvedPools,
       Optional<RoundProposal> round,
+      long deferredBlinding,
       Action action,
       Optional<Order> order,
       SearchStatus status)

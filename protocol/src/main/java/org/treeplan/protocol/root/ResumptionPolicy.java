@@ -125,6 +125,7 @@ final class ResumptionPolicy {
   private boolean isAffordable(RoleTask.Decide task, Search search) {
     double availableShare = 1 - 0.5 * Math.min(1, (double) task.millisUntilFinal() / windowMillis);
     return search.isConverged()
+        && !search.isDeferred()
         && (finalizesWhenConverged
             || search.getIterationCount() < availableShare * DAILY_ITERATION_COUNT);
   }

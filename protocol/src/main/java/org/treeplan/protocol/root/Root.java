@@ -67,10 +67,12 @@ public final class Root {
   private final StartPolicy start;
   private final ResumptionPolicy resumption;
   private final CertificationPolicy certification = new CertificationPolicy();
+  private final ReservePolicy reserve;
   private final IterationClock clock = new IterationClock();
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
+  private boolean expectsJoins;
   private boolean idlesAfterLoading;
   private long pauseNanos;
 
@@ -78,6 +80,7 @@ public final class Root {
     this.spec = spec;
     start = new StartPolicy(spec);
     resumption = new ResumptionPolicy(spec);
+    reserve = new ReservePolicy(spec);
     search = new Search(spec, baseline);
   }
 
@@ -98,8 +101,7 @@ public final class Root {
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).orElse(List.of());
     clock.recordDecision(task.millisUntilFinal(), state == State.SEARCHING);
-    search.setDeadline(
-        new Deadline(clock.estimateRemainingCount(), resumption.hasPendingJoins(task)));
+    updateDeadline(task);
     Optional<RoundProposal> round = applyOutcome(task, outcome, approved);
     State next;
     if (hasRounds) {
@@ -118,6 +120,7 @@ public final class Root {
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
         round,
+        search.getDeferredBlinding(),
         switch (state) {
           case LOADING -> RoleResult.Action.RELOAD;
           case FINISHED -> RoleResult.Action.FINALIZE;
@@ -126,8 +129,20 @@ public final class Root {
         createOrder(task),
         new RoleResult.SearchStatus(
             search.getIterationCount(),
-            state == State.IDLE || state == State.FINISHED,
+            (state == State.IDLE && !search.isDeferred()) || state == State.FINISHED,
             resumption.hasRejectedJoins()));
+  }
+
+  private void updateDeadline(RoleTask.Decide task) {
+    if (hasRounds) {
+      reserve.recordIteration(task, state == State.ADMITTING);
+    }
+    boolean wasPaused = expectsJoins && search.isConverged();
+    expectsJoins = reserve.keepsReserve() || resumption.hasPendingJoins(task);
+    search.setDeadline(new Deadline(clock.estimateRemainingCount(), expectsJoins));
+    if (wasPaused && !expectsJoins) {
+      search.resume();
+    }
   }
 
   private Optional<RoundProposal> applyOutcome(
@@ -161,7 +176,7 @@ public final class Root {
     if (task.census().returnedCount() > 0) {
       search.recordReturn();
     }
-    return hasRounds ? search.proposeRound() : Optional.empty();
+    return hasRounds ? search.proposeRound(reserve.keepsReserve()) : Optional.empty();
   }
 
   private State selectSearchState(RoleTask.Decide task) {
@@ -175,7 +190,7 @@ public final class Root {
         return State.ADMITTING;
       }
     }
-    if (search.isConverged() && search.hasUncommittedJoins()) {
+    if (search.isConverged() && search.hasUncommittedJoins() && !search.isDeferred()) {
       if (search.excludesJoins() || !resumption.claimRepetition(task, search)) {
         resumption.recordRejection(task);
         return State.LOADING;
@@ -185,11 +200,14 @@ public final class Root {
     if (resumption.shouldResume(task, search)) {
       search.resume();
     }
-    if (resumption.shouldAdmit(task, search)) {
+    if (reserve.needsLastJoin() || resumption.shouldAdmit(task, search)) {
       return State.ADMITTING;
     }
     if (!search.isConverged() && task.census().joinedCount() > 0) {
       return State.SEARCHING;
+    }
+    if (search.isDeferred()) {
+      return State.IDLE;
     }
     if (task.census().activeCount() > 0 && certification.claimAttempt(task.millisUntilFinal())) {
       return State.CERTIFYING;
@@ -241,7 +259,9 @@ public final class Root {
           createOrder(
               IterationKind.JOIN,
               search.createSignal(),
-              search.isInherited() || search.isConverged() ? fullWaitNanos : waitNanos);
+              search.isInherited() || (search.isConverged() && !search.isDeferred())
+                  ? fullWaitNanos
+                  : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };

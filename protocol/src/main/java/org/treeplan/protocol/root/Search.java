@@ -57,6 +57,11 @@ final class Search {
   private boolean hasUncommittedJoins;
   private boolean isMarkedConverged;
 
+  private final Reserve reserve = new Reserve();
+
+  /** Whether the working total could be committed, but the reserve holds it back. */
+  private boolean isDeferred;
+
   Search(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
     RoundProposal committed = baseline.round();
@@ -111,6 +116,14 @@ final class Search {
 
   boolean hasUncommittedJoins() {
     return hasUncommittedJoins;
+  }
+
+  boolean isDeferred() {
+    return isDeferred;
+  }
+
+  long getDeferredBlinding() {
+    return reserve.getDeferredBlinding();
   }
 
   boolean hasUncommittedMoves() {
@@ -203,6 +216,11 @@ final class Search {
     if (threshold.isEmpty() || threshold.get().recordOutcome(outcome)) {
       controller.update(outcome);
     }
+    LOG.debug(
+        "Iteration {} has a peak of {} W; the last round has {} W",
+        iterationCount,
+        Aggregate.getPeakWatts(total),
+        Aggregate.getPeakWatts(proposed.total()));
     signal = null;
     return isComplete;
   }
@@ -212,7 +230,7 @@ final class Search {
    * otherwise that round's total with a changed bound. An amendment's first joins may raise the
    * cost, once the search has converged.
    */
-  Optional<RoundProposal> proposeRound() {
+  Optional<RoundProposal> proposeRound(boolean keepsReserve) {
     Objective objective = request.search().objective();
     boolean mayRaiseCost = isInherited() && hasUncommittedJoins && isConverged();
     boolean advances =
@@ -220,7 +238,22 @@ final class Search {
             && (mayRaiseCost
                 || objective.computeCost(total).compareTo(objective.computeCost(proposed.total()))
                     <= 0);
-    long[] roundTotal = advances ? total.clone() : proposed.total();
+    double saving = computeSaving(total);
+    isDeferred =
+        advances
+            && keepsReserve
+            && !(hasUncommittedJoins
+                && Reserve.isNegligible(saving, computeSaving(proposed.total())));
+    if (isDeferred) {
+      Optional<RoundProposal> earlier = reserve.deferRound(createWorkingRound(), saving);
+      if (earlier.isPresent()) {
+        return recordProposal(earlier.get(), Optional.empty());
+      }
+      advances = false;
+    } else if (advances) {
+      reserve.discardRound();
+    }
+    RoundProposal round = advances ? createWorkingRound() : proposed;
     hasUncommittedJoins &= !advances;
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
@@ -228,18 +261,32 @@ final class Search {
             proof ->
                 !hasUncommittedJoins
                     && proof.lowerBoundWatts()
-                        <= Aggregate.getPeakWatts(copyUnfrozenSlots(spec, roundTotal)));
+                        <= Aggregate.getPeakWatts(copyUnfrozenSlots(spec, round.total())));
     if (!advances && certificate.equals(proposed.certificate())) {
       return Optional.empty();
     }
+    return recordProposal(round, certificate);
+  }
+
+  private double computeSaving(long[] aggregate) {
+    return controller.computeSaving(copyUnfrozenSlots(spec, aggregate));
+  }
+
+  private RoundProposal createWorkingRound() {
+    return new RoundProposal(
+        total.clone(),
+        blinding,
+        iterationCount,
+        Optional.empty(),
+        CHECKPOINT.encode(controller.getCheckpoint()));
+  }
+
+  private Optional<RoundProposal> recordProposal(
+      RoundProposal round, Optional<Certificate> certificate) {
     initialTotal = Optional.empty();
     proposed =
         new RoundProposal(
-            roundTotal,
-            advances ? blinding : proposed.blinding(),
-            iterationCount,
-            certificate,
-            advances ? CHECKPOINT.encode(controller.getCheckpoint()) : proposed.checkpoint());
+            round.total(), round.blinding(), iterationCount, certificate, round.checkpoint());
     return Optional.of(proposed);
   }
 

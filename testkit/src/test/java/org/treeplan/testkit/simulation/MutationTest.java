@@ -56,6 +56,7 @@ class MutationTest {
                       new RoleResult.Decision(
                           decision.approvedPools(),
                           Optional.of(wrong),
+                          decision.deferredBlinding(),
                           decision.action(),
                           decision.order(),
                           decision.status()),

@@ -20,12 +20,12 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Follows polls and role requests, to tell in which role an agent sends a message. */
 final class DeviceOutputs implements Observer {
-  private record PollId(long run, long iteration, int agent) {}
+  private record PollId(long run, long iteration) {}
 
   private record RequestId(long run, long id) {}
 
   private final CheckedCluster cluster;
-  private final Map<PollId, Token> polledTokens = new HashMap<>();
+  private final Map<PollId, Map<Integer, Token>> polledTokens = new HashMap<>();
   private final Set<RequestId> collectRequests = new HashSet<>();
 
   DeviceOutputs(CheckedCluster cluster) {
@@ -51,9 +51,11 @@ final class DeviceOutputs implements Observer {
     if (message instanceof Message.HostPoll poll && poll.poll().kind() != IterationKind.DRY_RUN) {
       for (CohortPoll cohort : poll.cohorts()) {
         for (int row = 0; row < cohort.agents().length; row++) {
-          polledTokens.put(
-              new PollId(poll.poll().getRun(), poll.poll().iteration(), cohort.agents()[row]),
-              cohort.tokens().get(row));
+          polledTokens
+              .computeIfAbsent(
+                  new PollId(poll.poll().getRun(), poll.poll().iteration()),
+                  unused -> new HashMap<>())
+              .put(cohort.agents()[row], cohort.tokens().get(row));
         }
       }
     } else if (message instanceof Message.Forwarded forwarded
@@ -101,7 +103,10 @@ final class DeviceOutputs implements Observer {
     int agent = answer.member().agent();
     RunTruth run = cluster.getRounds().getRun(answer.run());
     long[] delta = new long[run.getRequest().getSlotCount()];
-    Token polled = polledTokens.get(new PollId(answer.run(), answer.iteration(), agent));
+    Token polled =
+        polledTokens
+            .getOrDefault(new PollId(answer.run(), answer.iteration()), Map.of())
+            .get(agent);
     if (polled != null && answer.reply().isPresent()) {
       int[] next = run.resolveToken(agent, answer.reply().get().token()).watts();
       int[] previous =

@@ -1,0 +1,41 @@
+package org.treeplan.protocol.root;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.treeplan.protocol.message.Census;
+
+/**
+ * Tells whether new plans keep arriving, at any rate. A stream has ended when its last fifth has
+ * taken longer than the rest, which a steady stream of 50 arrivals does about once in 200,000
+ * times.
+ */
+final class ArrivalMonitor {
+  private static final int SAMPLE_COUNT = 50;
+  private static final int TAIL_DIVISOR = 5;
+
+  /** Times are in milliseconds from the run's start. */
+  private final List<Long> arrivalMillis = new ArrayList<>();
+
+  private long nowMillis;
+  private int waitingCount;
+
+  /** Spreads the plans that are new in {@code census} evenly over the time since the last one. */
+  void recordCensus(Census census, long censusMillis) {
+    int newCount = census.waitingCount() - waitingCount;
+    for (int rank = Math.min(newCount, SAMPLE_COUNT) - 1; rank >= 0; rank--) {
+      arrivalMillis.add(censusMillis - (censusMillis - nowMillis) * rank / newCount);
+    }
+    arrivalMillis.subList(0, Math.max(0, arrivalMillis.size() - SAMPLE_COUNT)).clear();
+    waitingCount = Math.max(0, census.waitingCount() - census.openedJoinCount());
+    nowMillis = censusMillis;
+  }
+
+  boolean expectsArrivals() {
+    int count = arrivalMillis.size();
+    if (count < TAIL_DIVISOR) {
+      return false;
+    }
+    long tailMillis = arrivalMillis.get(count - count / TAIL_DIVISOR);
+    return nowMillis - tailMillis < tailMillis - arrivalMillis.get(0);
+  }
+}
