@@ -49,6 +49,7 @@ final class Attendance {
   private final BitSet absentAgents = new BitSet();
 
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
+  private final RejectedJoins rejectedJoins = new RejectedJoins();
   private final Accusations accusations = new Accusations();
   private final Map<Integer, Integer> disputedHoldersByMember = new HashMap<>();
 
@@ -67,7 +68,8 @@ final class Attendance {
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
     boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
-    if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
+    if ((isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent)))
+        || (kind == IterationKind.JOIN && rejectedJoins.containsAgent(agent))) {
       return false;
     }
     pollingGateways[agent] = gateway;
@@ -93,12 +95,20 @@ final class Attendance {
         recordAnswer(agent, group);
       }
     }
-    Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
+    for (int agent : reply.requestingAgents()) {
+      settledAgents.clear(agent);
+      rejectedJoins.recordChange(agent);
+    }
   }
 
   /** Records that the root has accepted a join or a revision of {@code agent}. */
   void recordJoin(int agent) {
     statuses[agent] = isFaulty(agent) ? MemberStatus.FAULTY : MemberStatus.ACTIVE;
+  }
+
+  /** Records that the root has given up the joins that {@code committed} lacks. */
+  void recordRollback(TokenTable working, TokenTable committed) {
+    rejectedJoins.recordRollback(working, committed, run.getMillisUntilClose());
   }
 
   /** Makes the next roll call poll everyone, since a rollback may have changed any status. */
@@ -186,10 +196,12 @@ final class Attendance {
       int openedJoinCount,
       boolean canRetryJoin) {
     long nowNanos = run.scheduler.getNanoTime();
+    rejectedJoins.removeDue(run.getMillisUntilClose());
     int presentCount = 0;
     int activeCount = 0;
     int waitingCount = 0;
     int returnedCount = 0;
+    int rejectedCount = 0;
     int hidingWaitingCount = 0;
     int hidingActiveCount = 0;
     for (int agent = 0; agent < statuses.length; agent++) {
@@ -204,7 +216,9 @@ final class Attendance {
       int hidingCount = run.rosterPolicy.hidesOthers(agent) ? 1 : 0;
       if (isReachable && (status == MemberStatus.READY || status == MemberStatus.JOIN_SENT)) {
         waitingCount++;
-        hidingWaitingCount += hidingCount;
+        boolean isRejected = rejectedJoins.containsAgent(agent);
+        rejectedCount += isRejected ? 1 : 0;
+        hidingWaitingCount += isRejected ? 0 : hidingCount;
       }
       if (tokens.isJoined(agent) && isActive) {
         activeCount++;
@@ -224,6 +238,7 @@ final class Attendance {
         tokens.countJoined(),
         activeCount,
         waitingCount,
+        rejectedCount,
         returnedCount,
         lateReplyCount,
         openedJoinCount,

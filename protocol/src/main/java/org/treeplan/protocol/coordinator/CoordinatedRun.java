@@ -141,4 +141,8 @@ final class CoordinatedRun {
                   }
                 });
   }
+
+  long getMillisUntilClose() {
+    return spec.getCloseAtMillis() - environment.wallClockMillis().getAsLong();
+  }
 }

@@ -120,7 +120,7 @@ final class Epoch {
             census,
             sums,
             run.spec.getStartAtMillis() - nowMillis,
-            run.spec.getCloseAtMillis() - nowMillis);
+            run.getMillisUntilClose());
     boolean isSearching = hasRounds && sums.isPresent();
     long sentNanos = scheduler.getNanoTime();
     pendingDecision =
@@ -211,7 +211,10 @@ final class Epoch {
     run.callLedger(
         scheduler,
         ledger -> ledger.read(state -> state.getHead(run.spec.key())),
-        this::load,
+        head -> {
+          run.attendance.recordRollback(tokens, head.tokens());
+          load(head);
+        },
         this::handleRefusal);
   }
 

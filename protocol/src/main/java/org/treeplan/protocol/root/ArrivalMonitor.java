@@ -17,16 +17,16 @@ final class ArrivalMonitor {
   private final List<Long> arrivalMillis = new ArrayList<>();
 
   private long nowMillis;
-  private int waitingCount;
+  private int pendingCount;
 
   /** Spreads the plans that are new in {@code census} evenly over the time since the last one. */
   void recordCensus(Census census, long censusMillis) {
-    int newCount = census.waitingCount() - waitingCount;
+    int newCount = census.countPendingJoins() - pendingCount;
     for (int rank = Math.min(newCount, SAMPLE_COUNT) - 1; rank >= 0; rank--) {
       arrivalMillis.add(censusMillis - (censusMillis - nowMillis) * rank / newCount);
     }
     arrivalMillis.subList(0, Math.max(0, arrivalMillis.size() - SAMPLE_COUNT)).clear();
-    waitingCount = Math.max(0, census.waitingCount() - census.openedJoinCount());
+    pendingCount = Math.max(0, census.countPendingJoins() - census.openedJoinCount());
     nowMillis = censusMillis;
   }
 

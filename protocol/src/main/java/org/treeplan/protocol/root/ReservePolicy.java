@@ -28,7 +28,7 @@ final class ReservePolicy {
     Census census = task.census();
     arrivals.recordCensus(census, Math.max(0, -task.millisUntilStart()));
     expectsArrivals = arrivals.expectsArrivals() && task.millisUntilFinal() > releaseMillis;
-    boolean awaitsJoin = wasJoin ? census.canRetryJoin() : census.waitingCount() > 0;
+    boolean awaitsJoin = wasJoin ? census.canRetryJoin() : census.countPendingJoins() > 0;
     keepsReserve = expectsArrivals || (keepsReserve && awaitsJoin);
   }
 

@@ -17,9 +17,6 @@ final class ResumptionPolicy {
   /** Lets the search absorb one sum of joins before the next. */
   private static final long JOIN_INTERVAL_MILLIS = 2_000;
 
-  /** With less time left, the search could not admit the joins that it has rejected before. */
-  private static final long MIN_RETRY_MILLIS = 5_000;
-
   /** After this many sums that could not be opened, a run no longer waits for their joins. */
   private static final int MAX_FAILED_ATTEMPTS = 5;
 
@@ -35,10 +32,6 @@ final class ResumptionPolicy {
   /** Times are in milliseconds until the final entry, so they fall. */
   private long nextJoinMillis = Long.MAX_VALUE;
 
-  private long retryMillis = Long.MAX_VALUE;
-  private int attemptedCount;
-  private int previousAttemptedCount;
-  private int rejectedCount;
   private int repetitionCount;
   private int failedAttemptCount;
 
@@ -59,26 +52,23 @@ final class ResumptionPolicy {
   }
 
   boolean shouldAdmit(RoleTask.Decide task, Search search) {
-    if (!search.hasUncommittedJoins()) {
-      attemptedCount = 0;
-    }
-    int pendingCount = countPendingJoins(task);
+
+    int pendingCount = task.census().countPendingJoins();
     return task.millisUntilFinal() <= nextJoinMillis
         && (pendingCount >= significantCount || (pendingCount > 0 && isAffordable(task, search)));
   }
 
   boolean hasPendingJoins(RoleTask.Decide task) {
-    return countPendingJoins(task) > 0 && failedAttemptCount < MAX_FAILED_ATTEMPTS;
+    return task.census().countPendingJoins() > 0 && failedAttemptCount < MAX_FAILED_ATTEMPTS;
   }
 
-  boolean hasRejectedJoins() {
-    return rejectedCount > 0 || failedAttemptCount >= MAX_FAILED_ATTEMPTS;
+  boolean hasRejectedJoins(RoleTask.Decide task) {
+    return task.census().rejectedCount() > 0 || failedAttemptCount >= MAX_FAILED_ATTEMPTS;
   }
 
   void recordJoinAttempt(RoleTask.Decide task, boolean wasOpened) {
     if (wasOpened) {
-      attemptedCount += task.census().openedJoinCount();
-      rejectedCount = 0;
+
       repetitionCount = 0;
       failedAttemptCount = 0;
       nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
@@ -102,23 +92,6 @@ final class ResumptionPolicy {
     return !hasPendingJoins(task)
         && isAffordable(task, search)
         && repetitionCount++ < MAX_REPETITIONS;
-  }
-
-  /** Postpones the waiting joins by half of the remaining time, unless others arrive. */
-  void recordRejection(RoleTask.Decide task) {
-    // Joins that no sum can hold must not cause the others to be opened again and again.
-    boolean isRepeated = attemptedCount <= previousAttemptedCount;
-    previousAttemptedCount = attemptedCount;
-    rejectedCount = attemptedCount + (isRepeated ? task.census().waitingCount() : 0);
-    retryMillis =
-        task.millisUntilFinal() / 2 > MIN_RETRY_MILLIS
-            ? task.millisUntilFinal() / 2
-            : Long.MIN_VALUE;
-  }
-
-  private int countPendingJoins(RoleTask.Decide task) {
-    return task.census().waitingCount()
-        - (task.millisUntilFinal() > retryMillis ? rejectedCount : 0);
   }
 
   /** Half of the iterations are available at the start, and the rest accrue over the window. */

@@ -130,7 +130,7 @@ public final class Root {
         new RoleResult.SearchStatus(
             search.getIterationCount(),
             (state == State.IDLE && !search.isDeferred()) || state == State.FINISHED,
-            resumption.hasRejectedJoins()));
+            resumption.hasRejectedJoins(task)));
   }
 
   private void updateDeadline(RoleTask.Decide task) {
@@ -192,7 +192,7 @@ public final class Root {
     }
     if (search.isConverged() && search.hasUncommittedJoins() && !search.isDeferred()) {
       if (search.excludesJoins() || !resumption.claimRepetition(task, search)) {
-        resumption.recordRejection(task);
+
         return State.LOADING;
       }
       search.resume();

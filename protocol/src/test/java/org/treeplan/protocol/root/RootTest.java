@@ -23,10 +23,10 @@ import org.treeplan.protocol.tree.Collector;
 class RootTest {
   private static final int AGENT_COUNT = TestSpecs.AGENT_COUNT;
   private static final long MILLIS_UNTIL_FINAL = 500_000;
-  private static final Census ABSENT = new Census(0, 0, 0, 0, 0, 0, 0, false);
-  private static final Census READY = new Census(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, false);
+  private static final Census ABSENT = new Census(0, 0, 0, 0, 0, 0, 0, 0, false);
+  private static final Census READY = new Census(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false);
   private static final Census JOINED =
-      new Census(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, false);
+      new Census(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 

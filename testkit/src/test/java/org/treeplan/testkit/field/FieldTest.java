@@ -16,7 +16,7 @@ class FieldTest {
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
     Map<String, Number> figures = new SimulatedField(3, plans).execute();
     assertThat(figures.get("slow").intValue()).isGreaterThan(100);
-    assertThat(figures).containsEntry("unjoined", 0L);
+    assertThat(figures).containsEntry("unjoined", 0L).containsEntry("unrevised", 0L);
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);
   }

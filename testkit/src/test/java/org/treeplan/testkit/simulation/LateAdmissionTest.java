@@ -47,13 +47,7 @@ class LateAdmissionTest {
 
   @Test
   void reportsAndRetriesABatchThatRaisesTheCost() {
-    int[] watts = new int[request.getSlotCount()];
-    Arrays.fill(watts, 5000);
-    PlanSet plans = new PlanSet(new int[][] {watts}, new long[1], 0);
-    startRun(
-        () ->
-            IntStream.range(0, LATE_COUNT)
-                .forEach(agent -> simulation.submitPlans(agent, request.date(), plans)));
+    startRun(this::submitExcessivePlans);
 
     Set<Long> joinIterations = new HashSet<>();
     simulation.addObserver(
@@ -74,6 +68,30 @@ class LateAdmissionTest {
     assertThat(afterRejection.health().hasRejectedJoins()).isTrue();
     assertThat(joinIterations).as("round 0, the rejected join and a retry").hasSizeGreaterThan(2);
     assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
+  }
+
+  @Test
+  void admitsAHomeThatArrivesAfterARejectedBatch() {
+    simulation.getAgentFaults().crashAgent(LATE_COUNT, 45 * SECOND);
+    startRun(this::submitExcessivePlans);
+    PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
+    simulation
+        .getEvents()
+        .schedule(
+            40 * SECOND, () -> simulation.submitPlans(LATE_COUNT, request.date(), withoutLoad));
+
+    cluster.awaitFinalRuns();
+
+    cluster.checkFinalState();
+    assertThat(getStatus().joinedCount()).isEqualTo(AGENT_COUNT - LATE_COUNT);
+  }
+
+  private void submitExcessivePlans() {
+    int[] watts = new int[request.getSlotCount()];
+    Arrays.fill(watts, 5000);
+    PlanSet plans = new PlanSet(new int[][] {watts}, new long[1], 0);
+    IntStream.range(0, LATE_COUNT)
+        .forEach(agent -> simulation.submitPlans(agent, request.date(), plans));
   }
 
   private void startRun(Runnable submitLatePlans) {

@@ -1,0 +1,41 @@
+package org.treeplan.protocol.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.protocol.message.Census;
+
+class ArrivalMonitorTest {
+  private final ArrivalMonitor monitor = new ArrivalMonitor();
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 5_000})
+  void followsARandomStreamAtAnyRate(int meanIntervalMillis) {
+    SplittableRandom random = new SplittableRandom(1);
+    long nowMillis = 0;
+    for (int count = 1; count <= 800; count++) {
+      nowMillis += (long) (meanIntervalMillis * random.nextExponential());
+      recordWaitingCount(count - 1, nowMillis);
+      assertThat(monitor.expectsArrivals() || count < 30).isTrue();
+      recordWaitingCount(count, nowMillis);
+    }
+
+    recordWaitingCount(800, nowMillis + 50L * meanIntervalMillis);
+
+    assertThat(monitor.expectsArrivals()).isFalse();
+  }
+
+  @Test
+  void expectsNothingAfterASingleLateHome() {
+    recordWaitingCount(1, 100_000);
+
+    assertThat(monitor.expectsArrivals()).isFalse();
+  }
+
+  private void recordWaitingCount(int waitingCount, long nowMillis) {
+    monitor.recordCensus(new Census(0, 0, 0, waitingCount, 0, 0, 0, 0, false), nowMillis);
+  }
+}
