@@ -79,7 +79,8 @@ final class AnnealingPolicy implements SignalPolicy {
             checkpoint);
     comfort = new ComfortPhase(checkpoint.map(Checkpoint::progress));
     // A separable cost cannot overshoot; damping would leave fewer than minMovers unmoved.
-    double smoothCostDamping = objective.isSeparable() ? MIN_DAMPING : 1;
+    double smoothCostDamping =
+        objective.isSeparable() && context.grid().isEmpty() ? MIN_DAMPING : 1;
     damping =
         checkpoint
             .map(Checkpoint::damping)
@@ -133,7 +134,7 @@ final class AnnealingPolicy implements SignalPolicy {
     }
     return (progress.getStallCount() >= MAX_STALL_COUNT && !progress.mayAdmitJoiners())
         || (progress.isExcessProven(FINAL_EXCESS)
-            && (!hasComfort || (comfort.isComplete() && progress.isBest(outcome.total()))));
+            && (!hasComfort || (comfort.isComplete() && progress.isBest(outcome.zoneTotals()))));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.treeplan.core.optimize;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The decisions of a collector. Stateless and thread-safe. */
@@ -23,8 +25,8 @@ public final class Approver {
    * @param randomSeed differs between iterations
    */
   public MemberSignal createMemberSignal(
-      Signal signal, long[] subtreeDelta, int cohort, long randomSeed) {
-    return strategy.createMemberSignal(signal, subtreeDelta, cohort, randomSeed);
+      Signal signal, ZoneSignal zone, long[] subtreeDelta, int cohort, long randomSeed) {
+    return strategy.createMemberSignal(signal, zone, subtreeDelta, cohort, randomSeed);
   }
 
   /**
@@ -35,9 +37,25 @@ public final class Approver {
    * classic run, every collector returns its best subset as one group.
    *
    * @param deltas in ascending order of cohort
+   * @param zones the zone of each delta. No group spans two zones
    * @param rosterShare the share of the roster in this collector's subtree; 1 at the root
    */
-  public List<int[]> approve(Signal signal, List<long[]> deltas, double rosterShare) {
-    return strategy.approve(signal, deltas, rosterShare);
+  public List<int[]> approve(
+      Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare) {
+    return strategy.approve(signal, penalty, deltas, zones, rosterShare).stream()
+        .flatMap(group -> splitByZone(group, zones).stream())
+        .toList();
+  }
+
+  /** Splits ascending {@code indexes} into {@code zones} into one group per zone. */
+  public static List<int[]> splitByZone(int[] indexes, int[] zones) {
+    List<int[]> groups = new ArrayList<>();
+    for (int start = 0, end = 1; end <= indexes.length; end++) {
+      if (end == indexes.length || zones[indexes[end]] != zones[indexes[start]]) {
+        groups.add(Arrays.copyOfRange(indexes, start, end));
+        start = end;
+      }
+    }
+    return groups;
   }
 }

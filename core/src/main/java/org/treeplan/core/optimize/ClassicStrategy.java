@@ -29,7 +29,7 @@ record ClassicStrategy(Objective objective, boolean reshuffles) implements Searc
 
   @Override
   public MemberSignal createMemberSignal(
-      Signal signal, long[] subtreeDelta, int cohort, long randomSeed) {
+      Signal signal, ZoneSignal zone, long[] subtreeDelta, int cohort, long randomSeed) {
     return new MemberSignal(
         new int[0],
         0,
@@ -42,7 +42,8 @@ record ClassicStrategy(Objective objective, boolean reshuffles) implements Searc
   }
 
   @Override
-  public List<int[]> approve(Signal signal, List<long[]> deltas, double rosterShare) {
+  public List<int[]> approve(
+      Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare) {
     int[] subset =
         ExactSubsetSearch.findSubset(ApproximateCost.of(objective), signal.total(), deltas);
     return subset.length == 0 ? List.of() : List.of(subset);

@@ -1,8 +1,11 @@
 package org.treeplan.core.optimize;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.plan.Aggregate;
 
 /**
  * The root's part of the search: it sets each iteration's signal and decides when to stop. Every
@@ -17,28 +20,59 @@ public final class Controller {
       double damping,
       int maxMoverCount,
       Optional<LimitPenalty> limitPenalty,
-      Optional<CyclePolicy.State> cycles) {}
+      Optional<CyclePolicy.State> cycles,
+      List<NodePricer.State> nodes) {
+    /** Creates the part that a {@link SignalPolicy} owns. */
+    Checkpoint(
+        PriceEstimator.State prices,
+        Progress.State progress,
+        double[] averagePrices,
+        double damping,
+        int maxMoverCount,
+        Optional<LimitPenalty> limitPenalty,
+        Optional<CyclePolicy.State> cycles) {
+      this(
+          prices, progress, averagePrices, damping, maxMoverCount, limitPenalty, cycles, List.of());
+    }
+
+    Checkpoint withNodes(List<NodePricer.State> states) {
+      return new Checkpoint(
+          prices, progress, averagePrices, damping, maxMoverCount, limitPenalty, cycles, states);
+    }
+  }
+
+  private record Sent(Signal signal, GridPricer.Prices grid, boolean repeatsBestBound) {}
 
   private final int maxIterations;
   private final Progress progress;
   private final SignalPolicy policy;
-  private @Nullable Signal signal;
+  private final GridPricer gridPricer;
+  private @Nullable Sent sent;
 
+  /** Here and below, a total is given per zone of {@code grid}. */
   public Controller(
       SearchSettings settings,
+      Grid grid,
       Effort effort,
       int cohortCount,
       int minMovers,
-      long[] total,
+      List<long[]> zoneTotals,
       Optional<Checkpoint> checkpoint) {
     maxIterations = settings.maxIterations();
-    progress = new Progress(settings.objective(), total, checkpoint.map(Checkpoint::progress));
+    progress =
+        new Progress(settings.objective(), grid, zoneTotals, checkpoint.map(Checkpoint::progress));
+    gridPricer =
+        new GridPricer(
+            grid,
+            settings.objective().weights().agentCount(),
+            Aggregate.getSlotCount(zoneTotals.get(0)),
+            checkpoint.map(Checkpoint::nodes).orElse(List.of()));
     policy =
         SearchStrategy.create(settings)
             .createPolicy(
-                new SearchContext(settings, effort, cohortCount, minMovers),
+                new SearchContext(settings, grid, effort, cohortCount, minMovers),
                 progress,
-                total,
+                Aggregate.sum(zoneTotals),
                 checkpoint);
   }
 
@@ -51,17 +85,33 @@ public final class Controller {
   }
 
   /** After convergence, returns the signal for an iteration whose purpose is the certificate. */
-  public Signal createSignal(long[] total, long[] committedTotal) {
-    progress.setCommittedTotal(committedTotal);
-    signal = policy.createSignal(total.clone());
+  public Signal createSignal(List<long[]> zoneTotals, List<long[]> committedZoneTotals) {
+    progress.setCommittedTotals(committedZoneTotals);
+    Signal signal = policy.createSignal(Aggregate.sum(zoneTotals));
+    boolean repeats = policy.repeatsBestBound();
+    sent = new Sent(signal, gridPricer.computePrices(signal, zoneTotals, repeats), repeats);
     return signal;
+  }
+
+  /** Returns what each zone adds to the latest signal. */
+  public List<ZoneSignal> getZoneSignals() {
+    return getSent().grid().zoneSignals();
+  }
+
+  /** Returns the penalty with which the answers to the latest signal are approved. */
+  public GridPenalty getGridPenalty() {
+    return getSent().grid().penalty();
+  }
+
+  private Sent getSent() {
+    return Objects.requireNonNull(sent, "createSignal has not been called");
   }
 
   /** Returns the bound of one iteration. It holds if every regret answers the latest signal. */
   public Optional<Certificate> computeCertificate(IterationOutcome outcome) {
-    return Optional.ofNullable(signal)
-        .filter(sent -> sent.boundWeights().length > 0 && outcome.replyCount() > 0)
-        .map(sent -> Certifier.computeCertificate(sent, outcome));
+    return Optional.ofNullable(sent)
+        .filter(last -> last.signal().boundWeights().length > 0 && outcome.replyCount() > 0)
+        .map(last -> Certifier.computeCertificate(last.signal(), last.grid().slackTerm(), outcome));
   }
 
   public void setDeadline(Deadline deadline) {
@@ -69,10 +119,14 @@ public final class Controller {
   }
 
   public void update(IterationOutcome outcome) {
-    Signal sent = Objects.requireNonNull(signal, "update was called before createSignal");
+    Sent last = getSent();
     Optional<Certificate> certificate = computeCertificate(outcome);
     progress.recordIteration(outcome, certificate);
-    boolean isFinished = policy.update(sent, outcome, certificate);
+    boolean isFinished = policy.update(last.signal(), outcome, certificate);
+    if (!last.repeatsBestBound() && policy.hasBestBound(last.signal())) {
+      gridPricer.retainBoundPrices();
+    }
+    gridPricer.update(last.grid(), outcome);
     progress.setConverged(isFinished || progress.getIteration() >= maxIterations);
   }
 
@@ -82,7 +136,7 @@ public final class Controller {
   }
 
   public Checkpoint getCheckpoint() {
-    return policy.getCheckpoint();
+    return policy.getCheckpoint().withNodes(gridPricer.getState());
   }
 
   /** Returns by how much the cost of {@code total} is below the initial cost. */

@@ -115,7 +115,7 @@ final class CyclePolicy implements SignalPolicy {
         gains.amplitudeGain() / prices.smoothing(),
         context.settings().comfortPhase() ? computeLocalCostPrice(gains, total) : 0,
         // The prices at the end of a cycle level single slots, and give a weaker bound.
-        schedule.isAtCycleEnd() ? bestWeights : estimator.computeBoundWeights(),
+        repeatsBestBound() ? bestWeights : estimator.computeBoundWeights(),
         Optional.empty(),
         gains.choiceNoise(),
         APPROVAL_SMOOTHING_PER_GAIN);
@@ -165,6 +165,16 @@ final class CyclePolicy implements SignalPolicy {
                 bestWeights,
                 bestBoundWatts,
                 initialLocalCost)));
+  }
+
+  @Override
+  public boolean repeatsBestBound() {
+    return schedule.isAtCycleEnd();
+  }
+
+  @Override
+  public boolean hasBestBound(Signal sent) {
+    return Arrays.equals(sent.boundWeights(), bestWeights);
   }
 
   @Override

@@ -81,7 +81,7 @@ final class PriceStrategy implements SearchStrategy {
 
   @Override
   public MemberSignal createMemberSignal(
-      Signal signal, long[] subtreeDelta, int cohort, long randomSeed) {
+      Signal signal, ZoneSignal zone, long[] subtreeDelta, int cohort, long randomSeed) {
     long[] total = signal.total();
     SplittableRandom random =
         new SplittableRandom(
@@ -95,15 +95,18 @@ final class PriceStrategy implements SearchStrategy {
                     + SUBTREE_GAIN * subtreeDelta[slot]
                     + noiseRange * (random.nextDouble() - 0.5));
     double[] prices = computePrices(getSurrogate(signal), forecast, signal.smoothing());
+
+    zone.addPricesTo(prices);
     DoubleSummaryStatistics magnitudes = Arrays.stream(prices).map(Math::abs).summaryStatistics();
     double scale = magnitudes.getMax() > 0 ? MAX_PRICE / magnitudes.getMax() : 1;
-    double damping = scale * signal.damping() * magnitudes.getAverage();
+
+    double damping = scale * signal.damping() * magnitudes.getAverage() * zone.dampingFactor();
     return new MemberSignal(
         Arrays.stream(prices).mapToInt(price -> (int) Math.round(scale * price)).toArray(),
         (float) damping,
         (float) (damping * signal.amplitudeGain()),
         (float) (scale * signal.localCostPrice()),
-        signal.boundWeights(),
+        zone.addBoundWeights(signal.boundWeights()),
         (float) (scale * cost.getScale(prices.length)),
         Arrays.copyOfRange(
             total,
@@ -113,9 +116,10 @@ final class PriceStrategy implements SearchStrategy {
   }
 
   @Override
-  public List<int[]> approve(Signal signal, List<long[]> deltas, double rosterShare) {
+  public List<int[]> approve(
+      Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare) {
     if (rosterShare >= 1) {
-      return new SubsetSearch(getSurrogate(signal), cost.weights(), signal, deltas)
+      return new SubsetSearch(getSurrogate(signal), cost.weights(), signal, penalty, deltas, zones)
           .findSubset().stream().mapToObj(index -> new int[] {index}).toList();
     }
     int maxGroupCount =

@@ -1,9 +1,12 @@
 package org.treeplan.core.optimize;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.plan.Aggregate;
 
 /** Tracks the iteration count, best cost and best certificate since the last resumption. */
 final class Progress {
@@ -31,9 +34,11 @@ final class Progress {
       int maxCoveredCount,
       double localCostPrice,
       double initialCost,
-      boolean converged) {}
+      boolean converged,
+      long bestViolationWatts) {}
 
   private final ApproximateCost objective;
+  private final Grid grid;
   private final double initialCost;
   private double committedCost;
   private int iteration;
@@ -45,13 +50,20 @@ final class Progress {
   private boolean converged;
   private Deadline deadline = Deadline.NONE;
 
-  Progress(Objective objective, long[] total, Optional<State> saved) {
+  /** The violation of the grid's limits, which ranks before {@link #bestCost}. */
+  private long bestViolationWatts;
+
+  private long committedViolationWatts;
+
+  Progress(Objective objective, Grid grid, List<long[]> zoneTotals, Optional<State> saved) {
     this.objective = ApproximateCost.of(objective);
-    committedCost = this.objective.computeCost(total);
+    this.grid = grid;
+    setCommittedTotals(zoneTotals);
     initialCost = saved.map(State::initialCost).orElse(committedCost);
     iteration = saved.map(State::iteration).orElse(0);
     stallCount = saved.map(State::stallCount).orElse(0);
     bestCost = saved.map(State::bestCost).orElse(Double.MAX_VALUE);
+    bestViolationWatts = saved.map(State::bestViolationWatts).orElse(Long.MAX_VALUE);
     certificate = saved.flatMap(State::certificate);
     maxCoveredCount = saved.map(State::maxCoveredCount).orElse(0);
     converged = saved.map(State::converged).orElse(false);
@@ -67,7 +79,8 @@ final class Progress {
         maxCoveredCount,
         localCostPrice,
         initialCost,
-        converged);
+        converged,
+        bestViolationWatts);
   }
 
   int getIteration() {
@@ -103,25 +116,29 @@ final class Progress {
     this.deadline = deadline;
   }
 
-  void setCommittedTotal(long[] total) {
-    committedCost = objective.computeCost(total);
+  void setCommittedTotals(List<long[]> zoneTotals) {
+    committedCost = objective.computeCost(Aggregate.sum(zoneTotals));
+    committedViolationWatts = grid.computeViolationWatts(zoneTotals, 0);
   }
 
   /** Like {@code restartAt(0)}, but the best cost stays valid until {@link #discardBestCost}. */
   void restartKeepingBestCost() {
     double savedCost = bestCost;
+    long savedViolationWatts = bestViolationWatts;
     restartAt(0);
     bestCost = savedCost;
+    bestViolationWatts = savedViolationWatts;
   }
 
   void discardBestCost() {
+    bestViolationWatts = Long.MAX_VALUE;
     bestCost = Double.MAX_VALUE;
   }
 
   void restartAt(int firstIteration) {
     iteration = firstIteration;
     stallCount = 0;
-    bestCost = Double.MAX_VALUE;
+    discardBestCost();
     certificate = Optional.empty();
     maxCoveredCount = 0;
     converged = false;
@@ -129,6 +146,13 @@ final class Progress {
 
   void recordIteration(IterationOutcome outcome, Optional<Certificate> latest) {
     double cost = objective.computeCost(outcome.total());
+    long violationWatts = grid.computeViolationWatts(outcome.zoneTotals(), 0);
+    if (violationWatts < bestViolationWatts) {
+      bestViolationWatts = violationWatts;
+      bestCost = Double.MAX_VALUE;
+    } else if (violationWatts > bestViolationWatts) {
+      cost = Double.MAX_VALUE;
+    }
     iteration++;
     stallCount = bestCost - cost > MIN_RELATIVE_IMPROVEMENT * Math.abs(cost) ? 0 : stallCount + 1;
     bestCost = Math.min(bestCost, cost);
@@ -151,8 +175,9 @@ final class Progress {
             .orElse(Double.NaN);
   }
 
-  boolean isBest(long[] total) {
-    return objective.computeCost(total) <= bestCost;
+  boolean isBest(List<long[]> zoneTotals) {
+    return grid.computeViolationWatts(zoneTotals, 0) <= bestViolationWatts
+        && objective.computeCost(Aggregate.sum(zoneTotals)) <= bestCost;
   }
 
   double computeSaving(long[] total) {
@@ -166,7 +191,8 @@ final class Progress {
 
   /** A gap is a share of the reducible peak, which is the initial peak minus the bound. */
   boolean isWithinGap(double gap, double lowerBoundWatts) {
-    return bestCost - lowerBoundWatts <= gap * Math.max(initialCost - lowerBoundWatts, 0);
+    return bestViolationWatts == 0
+        && bestCost - lowerBoundWatts <= gap * Math.max(initialCost - lowerBoundWatts, 0);
   }
 
   boolean isGapProven(double gap) {
@@ -179,16 +205,18 @@ final class Progress {
   }
 
   boolean isAboveCommittedCost() {
-    return bestCost > committedCost;
+    return bestViolationWatts == committedViolationWatts
+        ? bestCost > committedCost
+        : bestViolationWatts > committedViolationWatts;
   }
 
   /** Late joiners are committed only once the search is back at the committed cost. */
   boolean mayAdmitJoiners() {
-    return isAboveCommittedCost() && boundWatts <= committedCost;
+    return committedViolationWatts == 0 && isAboveCommittedCost() && boundWatts <= committedCost;
   }
 
   /** Returns whether late joiners have raised the bound above the committed cost. */
   boolean isCommitInfeasible() {
-    return boundWatts > committedCost;
+    return committedViolationWatts == 0 && boundWatts > committedCost;
   }
 }

@@ -1,4 +1,7 @@
 package org.treeplan.core.optimize;
 
+import org.treeplan.core.grid.Grid;
+
 /** The constants of one run's search at the root. */
-record SearchContext(SearchSettings settings, Effort effort, int cohortCount, int minMovers) {}
+record SearchContext(
+    SearchSettings settings, Grid grid, Effort effort, int cohortCount, int minMovers) {}

@@ -26,9 +26,11 @@ interface SearchStrategy {
 
   Signal createPublicSignal(Signal signal);
 
-  MemberSignal createMemberSignal(Signal signal, long[] subtreeDelta, int cohort, long randomSeed);
+  MemberSignal createMemberSignal(
+      Signal signal, ZoneSignal zone, long[] subtreeDelta, int cohort, long randomSeed);
 
-  List<int[]> approve(Signal signal, List<long[]> deltas, double rosterShare);
+  List<int[]> approve(
+      Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare);
 
   MemberChooser.UnboundChooser createChooser();
 }

@@ -18,6 +18,16 @@ interface SignalPolicy {
   /** Restarts the {@link Progress} because agents have joined or returned. */
   void resume();
 
+  /** Returns whether the next signal repeats the weights of the best bound. */
+  default boolean repeatsBestBound() {
+    return false;
+  }
+
+  /** Returns whether {@code sent}, the signal of the last update, has given the best bound. */
+  default boolean hasBestBound(Signal sent) {
+    return false;
+  }
+
   default boolean needsReshuffle() {
     return false;
   }

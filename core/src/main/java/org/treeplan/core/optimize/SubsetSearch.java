@@ -28,6 +28,8 @@ final class SubsetSearch {
   private final double[][] changes;
 
   private final List<long[]> deltas;
+  private final int[] zones;
+  private final GridPenalty.Evaluator grid;
   private final Weights weights;
   private final double localCostPrice;
   private final double localTermPrice;
@@ -36,14 +38,22 @@ final class SubsetSearch {
   private final BitSet selected = new BitSet();
   private double value;
 
-  SubsetSearch(CostFunction function, Weights weights, Signal signal, List<long[]> deltas) {
+  SubsetSearch(
+      CostFunction function,
+      Weights weights,
+      Signal signal,
+      GridPenalty penalty,
+      List<long[]> deltas,
+      int[] zones) {
     this.function = function;
     double offeredGain =
-        -deltas.stream()
+        -IntStream.range(0, zones.length)
             .mapToDouble(
-                delta ->
-                    Certifier.computeWeightedWatts(signal.boundWeights(), delta)
-                        + signal.localCostPrice() * Aggregate.getLocalCost(delta))
+                index ->
+                    Certifier.computeWeightedWatts(signal.boundWeights(), deltas.get(index))
+                        + Certifier.computeWeightedWatts(
+                            penalty.getBoundWeights(zones[index]), deltas.get(index))
+                        + signal.localCostPrice() * Aggregate.getLocalCost(deltas.get(index)))
             .sum();
     smoothing =
         signal.approvalSmoothing() + signal.approvalSmoothingPerGain() * Math.max(offeredGain, 0);
@@ -58,12 +68,14 @@ final class SubsetSearch {
     prices = new double[slotCount];
     changes = deltas.stream().map(Vectors::convertWatts).toArray(double[][]::new);
     this.deltas = deltas;
+    this.zones = zones;
     this.weights = weights;
     localCostPrice = signal.localCostPrice();
     localTermPrice = function.getScale(slotCount, weights.unitWatts());
     localCost = Aggregate.getLocalCost(signal.total());
     squaredLocalCost = Aggregate.getSquaredLocalCost(signal.total());
     value = function.computeSurrogate(point, smoothing, prices);
+    grid = penalty.new Evaluator(ZoneSignal.computePriceUnit(prices));
   }
 
   BitSet findSubset() {
@@ -133,10 +145,14 @@ final class SubsetSearch {
             + localTermPrice
                 * (weights.computeLocalTerms(trialCost, trialSquaredCost)
                     - weights.computeLocalTerms(localCost, squaredLocalCost));
-    return value - function.computeSurrogate(trialPoint, smoothing, prices) - localCostChange;
+    return value
+        - function.computeSurrogate(trialPoint, smoothing, prices)
+        - localCostChange
+        - grid.computeRise(zones, changes, indexes);
   }
 
   private void flipIndex(int index) {
+    grid.addChange(zones[index], changes[index]);
     Vectors.addScaled(point, 1, changes[index]);
     Vectors.addScaled(changes[index], -2, changes[index]);
     localCost += getFlipSign(index) * Aggregate.getLocalCost(deltas.get(index));

@@ -24,6 +24,16 @@ final class Vectors {
     return result;
   }
 
+  /** Like {@link #toFloats}, but returns an empty array if all values are 0. */
+  static float[] compactVector(double[] values) {
+    return Arrays.stream(values).allMatch(value -> value == 0) ? new float[0] : toFloats(values);
+  }
+
+  /** Reverses {@link #compactVector}. */
+  static double[] expandVector(float[] values, int slotCount) {
+    return createVector(slotCount, slot -> values.length == 0 ? 0 : values[slot]);
+  }
+
   static double[] createVector(int slotCount, IntToDoubleFunction generator) {
     double[] result = new double[slotCount];
     Arrays.setAll(result, generator);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
 
 class ControllerTest {
   private static final int AGENT_COUNT = 1000;
@@ -15,10 +16,11 @@ class ControllerTest {
   private Controller controller =
       new Controller(
           new SearchSettings(Objective.of("peak"), 30, false),
+          Grid.NONE,
           Effort.QUICK,
           2,
           32,
-          createTotal(2 * PEAK_WATTS),
+          List.of(createTotal(2 * PEAK_WATTS)),
           Optional.empty());
 
   @Test
@@ -86,10 +88,11 @@ class ControllerTest {
     controller =
         new Controller(
             SearchSettings.create(Objective.of("peak")),
+            Grid.NONE,
             Effort.QUICK,
             2,
             32,
-            createTotal(2 * PEAK_WATTS),
+            List.of(createTotal(2 * PEAK_WATTS)),
             Optional.empty());
     committedTotal = createTotal(committedPeakWatts);
     int count = 0;
@@ -103,10 +106,13 @@ class ControllerTest {
     long[] total = createTotal(peakWatts);
     for (int i = 0; i < count; i++) {
       int weightSum =
-          Arrays.stream(controller.createSignal(total, committedTotal).boundWeights()).sum();
+          Arrays.stream(
+                  controller.createSignal(List.of(total), List.of(committedTotal)).boundWeights())
+              .sum();
       long[] statistics = {Certifier.encodeRegret(regretWatts * weightSum)};
       controller.update(
-          new IterationOutcome(total, List.of(), 0, replyCount, 0, statistics, AGENT_COUNT));
+          new IterationOutcome(
+              List.of(total), List.of(), new int[0], 0, replyCount, 0, statistics, AGENT_COUNT));
     }
   }
 

@@ -10,6 +10,7 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
  * A host's knowledge of who may do what in one run: the newest granted epoch, and the topology that
@@ -19,6 +20,7 @@ public final class RunAuthority {
 
   private final byte[] seedCommitment;
   private final RosterPolicy policy;
+  private final ZoneIndex zones;
   private final Cryptography cryptography;
   private final LruCache<Integer, Topology> topologies = new LruCache<>(2);
   private @Nullable Grant grant;
@@ -29,6 +31,7 @@ public final class RunAuthority {
     this.spec = spec;
     this.seedCommitment = seedCommitment;
     this.policy = policy;
+    zones = spec.createZoneIndex();
     this.cryptography = cryptography;
   }
 
@@ -59,10 +62,15 @@ public final class RunAuthority {
     return Scope.getEpoch(iteration) == getGrant().epoch();
   }
 
+  public int getZone(int agent) {
+    return zones.getZone(agent);
+  }
+
   public Topology getTopology(int layout) {
     return topologies.computeIfAbsent(
         layout,
-        unused -> new Topology(getGrant().createPlacement(policy), policy.settings(), layout));
+        unused ->
+            new Topology(getGrant().createPlacement(policy), zones, policy.settings(), layout));
   }
 
   /** Returns whether {@code agent} may take a role in a cohort. The root collects for cohort 0. */

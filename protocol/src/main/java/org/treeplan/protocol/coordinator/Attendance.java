@@ -2,7 +2,9 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -53,10 +55,11 @@ final class Attendance {
   private final Accusations accusations = new Accusations();
   private final Map<Integer, Integer> disputedHoldersByMember = new HashMap<>();
 
-  private JoinCover.Participants coverParticipants = new JoinCover.Participants(0, 0);
+  private List<JoinCover.Participants> coverParticipants;
 
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
+    coverParticipants = Collections.nCopies(run.zones.getZoneCount(), JoinCover.Participants.NONE);
     statuses = new MemberStatus[agentCount];
     Arrays.fill(statuses, MemberStatus.UNKNOWN);
     announcements = new Message.Announcement[agentCount];
@@ -202,8 +205,9 @@ final class Attendance {
     int waitingCount = 0;
     int returnedCount = 0;
     int rejectedCount = 0;
-    int hidingWaitingCount = 0;
-    int hidingActiveCount = 0;
+    int[] hidingWaitingCounts = new int[run.zones.getZoneCount()];
+    int[] hidingActiveCounts = new int[hidingWaitingCounts.length];
+    BitSet waitingZones = new BitSet();
     for (int agent = 0; agent < statuses.length; agent++) {
       MemberStatus status = statuses[agent];
       boolean isReachable = isReachable(agent, nowNanos);
@@ -213,16 +217,20 @@ final class Attendance {
                   || status == MemberStatus.READY
                   || status == MemberStatus.UNKNOWN);
       presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
+      int zone = run.zones.getZone(agent);
       int hidingCount = run.rosterPolicy.hidesOthers(agent) ? 1 : 0;
       if (isReachable && (status == MemberStatus.READY || status == MemberStatus.JOIN_SENT)) {
         waitingCount++;
         boolean isRejected = rejectedJoins.containsAgent(agent);
         rejectedCount += isRejected ? 1 : 0;
-        hidingWaitingCount += isRejected ? 0 : hidingCount;
+        if (!isRejected) {
+          hidingWaitingCounts[zone] += hidingCount;
+          waitingZones.set(zone);
+        }
       }
       if (tokens.isJoined(agent) && isActive) {
         activeCount++;
-        hidingActiveCount += hidingCount;
+        hidingActiveCounts[zone] += hidingCount;
         if (absentAgents.get(agent) && settledAgents.get(agent)) {
           absentAgents.clear(agent);
           returnedCount++;
@@ -232,7 +240,15 @@ final class Attendance {
         settledAgents.set(agent, isReachable && settledAgents.get(agent));
       }
     }
-    coverParticipants = new JoinCover.Participants(hidingWaitingCount, hidingActiveCount);
+    coverParticipants =
+        IntStream.range(0, hidingWaitingCounts.length)
+            .mapToObj(
+                zone ->
+                    new JoinCover.Participants(
+                        hidingWaitingCounts[zone],
+                        hidingActiveCounts[zone],
+                        waitingZones.get(zone)))
+            .toList();
     return new Census(
         presentCount,
         tokens.countJoined(),
@@ -246,7 +262,7 @@ final class Attendance {
   }
 
   /** Returns the counts as of the latest census. */
-  JoinCover.Participants getCoverParticipants() {
+  List<JoinCover.Participants> getCoverParticipants() {
     return coverParticipants;
   }
 

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
@@ -23,6 +25,7 @@ import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.FailureDetector;
 import org.treeplan.protocol.timing.RootLease;
 import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.protocol.topology.ZoneIndex;
 
 /** What the coordinator of one run keeps across epochs. Another replica can rebuild all of it. */
 final class CoordinatedRun {
@@ -42,9 +45,16 @@ final class CoordinatedRun {
   final RosterPolicy rosterPolicy;
   final OpeningPolicy openingPolicy;
   final Attendance attendance;
-  final JoinCover joinCover;
+  final ZoneIndex zones;
+
+  /** Per zone. */
+  final List<JoinCover> joinCovers;
+
+  /** Per zone. */
+  final List<LookaheadGate> lookaheadGates;
+
   final LookaheadPolicy lookaheadPolicy;
-  final LookaheadGate lookaheadGate;
+
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
 
@@ -67,10 +77,15 @@ final class CoordinatedRun {
     rosterPolicy = new RosterPolicy(roster, spec.request().tree());
     openingPolicy = spec.request().tree().toOpeningPolicy();
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
+    zones = spec.createZoneIndex();
     attendance = new Attendance(this, hosts.length);
-    joinCover = new JoinCover(openingPolicy);
-    lookaheadGate = new LookaheadGate(openingPolicy);
-    lookaheadPolicy = new LookaheadPolicy(spec.request(), rosterPolicy);
+    joinCovers =
+        Stream.generate(() -> new JoinCover(openingPolicy)).limit(zones.getZoneCount()).toList();
+    lookaheadGates =
+        Stream.generate(() -> new LookaheadGate(openingPolicy))
+            .limit(zones.getZoneCount())
+            .toList();
+    lookaheadPolicy = new LookaheadPolicy(spec.request(), rosterPolicy, zones);
     for (Step step : Step.values()) {
       detectors.put(step, new FailureDetector(scheduler::getNanoTime));
     }

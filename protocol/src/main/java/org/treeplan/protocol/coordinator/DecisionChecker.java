@@ -53,6 +53,7 @@ final class DecisionChecker {
         };
     RunRequest request = spec.request();
     return isDue
+        && hasValidZoneSignals(spec, order)
         && isInRange(order.waitNanos(), Timeouts.MAX_LATENCY_NANOS)
         && isInRange(order.delayNanos(), Timeouts.IDLE_INTERVAL_NANOS)
         && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())
@@ -60,6 +61,13 @@ final class DecisionChecker {
             .signal()
             .map(signal -> hasExpectedLengths(signal, request) && signal.cohortsPerForecast() > 0)
             .orElse(!hasRounds);
+  }
+
+  private static boolean hasValidZoneSignals(RunSpec spec, Order order) {
+    int slotCount = order.signal().map(signal -> signal.forecast().length).orElse(0);
+    return order.zoneSignals().isEmpty()
+        || (order.zoneSignals().size() == spec.getGrid().getZoneCount()
+            && order.zoneSignals().stream().allMatch(zone -> zone.hasSlotCount(slotCount)));
   }
 
   private static boolean hasExpectedLengths(Signal signal, RunRequest request) {

@@ -252,9 +252,8 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
-            order.kind() == IterationKind.JOIN ? joinGate.computeCoverShare(hasRounds) : 0,
             order.minGainWatts(),
-            run.lookaheadGate.getFactor(order.kind()));
+            joinGate.createCovers(order.kind(), hasRounds));
     IterationContext context =
         new IterationContext(
             run,
@@ -263,6 +262,7 @@ final class Epoch {
             layout,
             tokens,
             poll,
+            order.zoneSignals(),
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
             scheduler.getNanoTime());
     iteration =
@@ -270,7 +270,9 @@ final class Epoch {
             context,
             new ReportTree(context, order.signal(), root),
             joinGate,
-            hasRounds ? run.attendance.getCoverParticipants().countAll() : 0,
+            run.attendance.getCoverParticipants().stream()
+                .mapToInt(participants -> hasRounds ? participants.countAll() : 0)
+                .toArray(),
             () -> finishIteration(scheduler.getNanoTime() - context.startNanos()));
     iteration.start();
   }

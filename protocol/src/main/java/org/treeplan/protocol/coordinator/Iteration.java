@@ -28,7 +28,7 @@ final class Iteration {
   private final CohortTree tree;
   private final ReportTree reports;
   private final JoinGate joinGate;
-  private final int participantCount;
+  private final int[] participantCounts;
   private final boolean awaitsSubtrees;
   private final Runnable onFinished;
   private final Map<Integer, Pool> releasedPools = new HashMap<>();
@@ -39,12 +39,12 @@ final class Iteration {
       IterationContext context,
       ReportTree reports,
       JoinGate joinGate,
-      int participantCount,
+      int[] participantCounts,
       Runnable onFinished) {
     this.context = context;
     this.reports = reports;
     this.joinGate = joinGate;
-    this.participantCount = participantCount;
+    this.participantCounts = participantCounts;
     this.onFinished = onFinished;
     run = context.run();
     tree = context.layout().getTree();
@@ -131,20 +131,33 @@ final class Iteration {
       joinGate.requestOpening(
           context,
           batches,
-          participantCount,
-          () -> releaseMasks(height, planPool(batches, 0).stream().toList()),
+          participantCounts,
+          pools ->
+              releaseMasks(
+                  height, pools.stream().flatMap(pool -> planPool(pool, 0).stream()).toList()),
           () -> finishWave(height));
       return;
     }
-    List<List<Batch>> pools =
-        run.openingPolicy.formPools(
-            batches, batch -> batch.size().moverCount(), tree.getCohortCount());
-    run.lookaheadGate.recordMoves(context.poll(), Batch.sumSizes(batches));
+
     releaseMasks(
         height,
-        run.lookaheadGate.mergePools(pools).stream()
+        context
+            .layout()
+            .getZoneCohorts()
+            .groupByZone(batches, batch -> batch.sum().cohort())
+            .entrySet()
+            .stream()
+            .flatMap(zone -> formPools(zone.getKey(), zone.getValue()).stream())
             .flatMap(pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
             .toList());
+  }
+
+  private List<List<Batch>> formPools(int zone, List<Batch> batches) {
+    LookaheadGate gate = run.lookaheadGates.get(zone);
+    gate.recordMoves(context.poll().getCover(zone), Batch.sumSizes(batches));
+    return gate.mergePools(
+        run.openingPolicy.formPools(
+            batches, batch -> batch.size().moverCount(), tree.getCohortCount()));
   }
 
   private int findNode(int cohort) {
@@ -161,7 +174,7 @@ final class Iteration {
     if (getKind() == IterationKind.JOIN) {
       run.replyValidity.recordJoinRelease(context.poll().iteration());
     }
-    new ReleaseStep(context, participantCount)
+    new ReleaseStep(context, participantCounts)
         .start(
             plannedPools,
             pools -> {

@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleResult;
@@ -26,6 +27,7 @@ record IterationContext(
     Layout layout,
     TokenTable tokens,
     Poll poll,
+    List<ZoneSignal> zoneSignals,
     Message.RelayRules rules,
     long startNanos) {
   /**
@@ -34,6 +36,12 @@ record IterationContext(
   long getWaitNanos() {
     long remainingNanos = rules.waitNanos() * 3 / 2 - (scheduler.getNanoTime() - startNanos);
     return Math.max(0, Math.min(rules.waitNanos(), remainingNanos));
+  }
+
+  ZoneSignal getZoneSignal(int cohort) {
+    return zoneSignals.isEmpty()
+        ? ZoneSignal.NONE
+        : zoneSignals.get(layout.getZoneCohorts().getZone(cohort));
   }
 
   Scope createScope(int cohort) {

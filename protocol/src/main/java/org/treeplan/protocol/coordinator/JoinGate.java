@@ -1,10 +1,16 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.SumSize;
+import org.treeplan.protocol.topology.ZoneCohorts;
 
 /**
  * Decides, for the iterations of one epoch, how joins are covered and whether their sum is opened.
@@ -13,11 +19,17 @@ final class JoinGate {
   /** Round 0 is attempted this often before it leaves out the cohorts that have failed. */
   private static final int MAX_FIRST_ATTEMPTS = 3;
 
+  /**
+   * How often the joins of all zones wait for more cover in one, so that one search admits them.
+   */
+  private static final int MAX_DEFERRALS = 3;
+
   private final CoordinatedRun run;
   private final Committer committer;
   private final Consumer<Boolean> changeHorizon;
   private boolean mayHaveBeenOpened;
   private int firstAttemptCount;
+  private int deferralCount;
   private boolean canRetry;
 
   JoinGate(
@@ -31,13 +43,35 @@ final class JoinGate {
     this.mayHaveBeenOpened = mayHaveBeenOpened;
   }
 
-  double computeCoverShare(boolean hasRounds) {
-    JoinCover.Participants participants = run.attendance.getCoverParticipants();
-    return hasRounds
+  /** Returns the {@link Poll#covers} of the next iteration. */
+  List<ZoneCover> createCovers(IterationKind kind, boolean hasRounds) {
+    boolean isJoin = kind == IterationKind.JOIN;
+    BitSet shortZones =
+        isJoin && !hasRounds && run.spec.request().includesLookahead()
+            ? run.lookaheadPolicy.findShortZones()
+            : new BitSet();
+    List<ZoneCover> covers =
+        IntStream.range(0, run.zones.getZoneCount())
+            .mapToObj(
+                zone ->
+                    new ZoneCover(
+                        isJoin ? computeCoverShare(zone, hasRounds) : 0,
+                        shortZones.get(zone) ? 0 : run.lookaheadGates.get(zone).getFactor(kind)))
+            .toList();
+    return covers.stream().allMatch(ZoneCover.NONE::equals) ? List.of() : covers;
+  }
+
+  private double computeCoverShare(int zone, boolean hasRounds) {
+    JoinCover.Participants participants = run.attendance.getCoverParticipants().get(zone);
+    JoinCover cover = run.joinCovers.get(zone);
+    if (!hasRounds) {
+      return cover.computeFirstShare(mayHaveBeenOpened, participants.joinerCount());
+    }
+    return participants.hasWaitingMembers()
         ? Math.max(
-            run.joinCover.computeLateShare(participants),
-            run.lookaheadGate.computeMinCoverShare(participants.activeCount()))
-        : run.joinCover.computeFirstShare(mayHaveBeenOpened, participants.joinerCount());
+            cover.computeLateShare(participants),
+            run.lookaheadGates.get(zone).computeMinCoverShare(participants.activeCount()))
+        : 0;
   }
 
   /** Returns whether the last join was held back only for lack of cover, and more is possible. */
@@ -45,11 +79,12 @@ final class JoinGate {
     return canRetry;
   }
 
+  /** Passes {@code onPermitted} the batches of each zone whose joins may be opened. */
   void requestOpening(
       IterationContext context,
       List<Batch> batches,
-      int participantCount,
-      Runnable onPermitted,
+      int[] participantCounts,
+      Consumer<List<List<Batch>>> onPermitted,
       Runnable onRefused) {
     Poll poll = context.poll();
     SumSize size = Batch.sumSizes(batches);
@@ -67,20 +102,48 @@ final class JoinGate {
       changeHorizon.accept(!includesLookahead);
       return;
     }
-    boolean hidesLookahead = run.lookaheadGate.recordJoins(poll, size);
-    boolean hasEnoughMovers =
-        hidesLookahead && run.openingPolicy.canOpenDelta(size, participantCount);
-    canRetry =
-        (poll.hasRounds() || mayHaveBeenOpened)
-            && run.joinCover.recordAttempt(poll.coverShare(), size.moverCount(), participantCount);
-    canRetry |= !hidesLookahead && poll.lookaheadFactor() > 0;
-    if (!hasEnoughMovers) {
+    List<List<Batch>> pools = selectPools(context, batches, participantCounts);
+    if (pools.isEmpty()) {
       onRefused.run();
     } else if (poll.hasRounds() || mayHaveBeenOpened) {
-      onPermitted.run();
+      onPermitted.accept(pools);
     } else {
       mayHaveBeenOpened = true;
-      committer.recordJoinOpening(onPermitted);
+      committer.recordJoinOpening(() -> onPermitted.accept(pools));
     }
+  }
+
+  private List<List<Batch>> selectPools(
+      IterationContext context, List<Batch> batches, int[] participantCounts) {
+    Poll poll = context.poll();
+    ZoneCohorts cohorts = context.layout().getZoneCohorts();
+    List<List<Batch>> pools = new ArrayList<>();
+    cohorts
+        .groupByZone(batches, batch -> batch.sum().cohort())
+        .forEach(
+            (zone, pool) -> {
+              SumSize size = Batch.sumSizes(pool);
+              if (size.joinCount() > 0 && recordJoins(poll, zone, size, participantCounts[zone])) {
+                pools.add(pool);
+              }
+            });
+    if (pools.isEmpty() || (canRetry && deferralCount++ < MAX_DEFERRALS)) {
+      return List.of();
+    }
+    deferralCount = 0;
+    return pools;
+  }
+
+  /** Adapts the cover of {@code zone}, and returns whether its joins may be opened. */
+  private boolean recordJoins(Poll poll, int zone, SumSize size, int participantCount) {
+    ZoneCover cover = poll.getCover(zone);
+    boolean hidesLookahead = run.lookaheadGates.get(zone).recordJoins(poll, cover, size);
+    canRetry |=
+        (poll.hasRounds() || mayHaveBeenOpened)
+            && run.joinCovers
+                .get(zone)
+                .recordAttempt(cover.share(), size.moverCount(), participantCount);
+    canRetry |= !hidesLookahead && cover.lookaheadFactor() > 0;
+    return hidesLookahead && run.openingPolicy.canOpenDelta(size, participantCount);
   }
 }

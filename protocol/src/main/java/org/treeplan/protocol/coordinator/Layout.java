@@ -14,6 +14,7 @@ import org.treeplan.protocol.topology.CohortTree;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.RoleDraw;
 import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.topology.ZoneCohorts;
 
 /** One draw of the cohorts, and the agents that currently have its roles. */
 final class Layout {
@@ -44,17 +45,24 @@ final class Layout {
   private final List<List<Seat>> seats;
   private final int[] seatCountsByAgent;
   private final int[] replacementCounts;
+  private final int minCohortSize;
   private int openingCount;
 
   Layout(CoordinatedRun run, RoleDraw placement, Message.LayoutState state) {
     this.run = run;
     number = state.number();
     openingCount = state.openingCount();
-    topology = new Topology(placement, run.spec.request().tree(), number);
+    topology = new Topology(placement, run.zones, run.spec.request().tree(), number);
     members =
         IntStream.range(0, getTree().getCohortCount())
             .mapToObj(topology::getMembers)
             .toArray(int[][]::new);
+    ZoneCohorts cohorts = topology.getZoneCohorts();
+    minCohortSize =
+        IntStream.range(0, run.zones.getZoneCount())
+            .map(zone -> members[cohorts.getCohort(zone, 0)].length)
+            .min()
+            .orElseThrow();
     offsets = new int[placement.roster().getSize()];
     for (int[] agents : members) {
       IntStream.range(0, agents.length).forEach(offset -> offsets[agents[offset]] = offset);
@@ -86,6 +94,10 @@ final class Layout {
     return topology.getTree();
   }
 
+  ZoneCohorts getZoneCohorts() {
+    return topology.getZoneCohorts();
+  }
+
   int[] getMembers(int cohort) {
     return members[cohort];
   }
@@ -103,7 +115,7 @@ final class Layout {
   }
 
   boolean needsRedraw() {
-    return run.openingPolicy.needsRedraw(openingCount, members[0].length);
+    return run.openingPolicy.needsRedraw(openingCount, minCohortSize);
   }
 
   /**

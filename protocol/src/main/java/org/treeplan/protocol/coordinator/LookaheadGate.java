@@ -5,11 +5,12 @@ import java.util.Comparator;
 import java.util.List;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.SumSize;
 
 /**
- * Keeps a run live under {@link OpeningPolicy#hidesLookahead}. If too few members change the
+ * Keeps one zone live under {@link OpeningPolicy#hidesLookahead}. If too few members change the
  * lookahead, the next move forbids such changes, and the next join asks for more of them. See
  * journal/0230-lookahead-movers.md.
  */
@@ -25,7 +26,7 @@ final class LookaheadGate {
     this.policy = policy;
   }
 
-  /** Returns the next {@link Poll#lookaheadFactor}. */
+  /** Returns the next {@link ZoneCover#lookaheadFactor}. */
   double getFactor(IterationKind kind) {
     if (kind == IterationKind.JOIN) {
       return joinFactor;
@@ -33,22 +34,25 @@ final class LookaheadGate {
     return wasMoveWithheld ? 0 : 1;
   }
 
-  /** Records the {@code size} of all replies to {@code poll}. */
-  void recordMoves(Poll poll, SumSize size) {
-    wasMoveWithheld = poll.lookaheadFactor() > 0 && !policy.hidesLookahead(size);
+  /** Records the {@code size} of all replies to a poll with {@code cover}. */
+  void recordMoves(ZoneCover cover, SumSize size) {
+    wasMoveWithheld = cover.lookaheadFactor() > 0 && !policy.hidesLookahead(size);
   }
 
   /**
    * Returns whether a sum of joins hides its lookahead. If not, the next attempt has more cover or,
    * once all members have been asked, omits the joins that need it.
    */
-  boolean recordJoins(Poll poll, SumSize size) {
+  boolean recordJoins(Poll poll, ZoneCover cover, SumSize size) {
     // The default plans of a repeated round 0 cancel against the earlier sum, except for absent
     // members.
-    boolean needsMovers = !poll.hasRounds() && poll.grant().grant().includesLookahead();
+    boolean needsMovers =
+        !poll.hasRounds()
+            && poll.grant().grant().includesLookahead()
+            && cover.lookaheadFactor() > 0;
     boolean isHidden =
         policy.hidesLookahead(size) && !(needsMovers && size.lookaheadMoverCount() == 0);
-    double share = poll.coverShare() * joinFactor;
+    double share = cover.share() * joinFactor;
     if (isHidden || joinFactor == 0) {
       joinFactor = 1;
     } else if (share > 0 && share < 1) {

@@ -7,19 +7,22 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
  * Decides before round 0 whether a run includes its lookahead. That takes {@code min_movers} joins
- * with longer plans: all other plans repeat their morning, so the total's lookahead minus its
- * morning is a sum over the longer plans only.
+ * with longer plans in one zone: all other plans repeat their morning, so the total's lookahead
+ * minus its morning is a sum over the longer plans only.
  */
 final class LookaheadPolicy {
   private final boolean isOffered;
   private final RosterPolicy rosterPolicy;
+  private final ZoneIndex zones;
   private final BitSet longPlanAgents = new BitSet();
   private boolean hasLackedJoins;
 
-  LookaheadPolicy(RunRequest request, RosterPolicy rosterPolicy) {
+  LookaheadPolicy(RunRequest request, RosterPolicy rosterPolicy, ZoneIndex zones) {
+    this.zones = zones;
     isOffered = request.lookahead().filter(lookahead -> lookahead.slotCount() > 0).isPresent();
     this.rosterPolicy = rosterPolicy;
   }
@@ -52,9 +55,28 @@ final class LookaheadPolicy {
     return !hasLackedJoins;
   }
 
+  /**
+   * Returns the zones with too few longer plans, if another has enough. Round 0 leaves those plans
+   * out.
+   */
+  BitSet findShortZones() {
+    BitSet result = findLongZones(longPlanAgents.stream());
+    result.flip(0, result.isEmpty() ? 0 : zones.getZoneCount());
+    return result;
+  }
+
   private boolean hasEnoughLongPlans(IntStream agents) {
-    return isOffered
-        && agents.filter(longPlanAgents::get).filter(rosterPolicy::hidesOthers).count()
-            >= rosterPolicy.settings().minMovers();
+    return isOffered && !findLongZones(agents).isEmpty();
+  }
+
+  private BitSet findLongZones(IntStream agents) {
+    int[] counts = new int[zones.getZoneCount()];
+    BitSet result = new BitSet();
+    agents
+        .filter(longPlanAgents::get)
+        .filter(rosterPolicy::hidesOthers)
+        .map(zones::getZone)
+        .forEach(zone -> result.set(zone, ++counts[zone] >= rosterPolicy.settings().minMovers()));
+    return result;
   }
 }

@@ -116,7 +116,13 @@ final class PollStep {
         polls
             .get(index)
             .add(
-                new CohortPoll(cohort, holders, feedback, agents, context.tokens().select(agents)));
+                new CohortPoll(
+                    cohort,
+                    holders,
+                    feedback,
+                    agents,
+                    context.tokens().select(agents),
+                    context.getZoneSignal(cohort)));
       }
     }
   }

@@ -18,11 +18,11 @@ final class ReleaseStep {
   private record Follower(Gathered pool, Batch batch) {}
 
   private final IterationContext context;
-  private final int participantCount;
+  private final int[] participantCounts;
 
-  ReleaseStep(IterationContext context, int participantCount) {
+  ReleaseStep(IterationContext context, int[] participantCounts) {
     this.context = context;
-    this.participantCount = participantCount;
+    this.participantCounts = participantCounts;
   }
 
   void start(List<Pool> plannedPools, Consumer<List<Pool>> onFinished) {
@@ -108,7 +108,7 @@ final class ReleaseStep {
             release,
             ReplyLayout.getCountWord(batch.sum().words()),
             batch.countMasks(),
-            participantCount,
+            getParticipantCount(batch),
             parts,
             recipientCohort,
             recipient));
@@ -118,7 +118,12 @@ final class ReleaseStep {
     return context
         .run()
         .openingPolicy
-        .canOpenDelta(Batch.sumSizes(pool.batches()), participantCount);
+        .canOpenDelta(Batch.sumSizes(pool.batches()), getParticipantCount(pool.batches().get(0)));
+  }
+
+  /** Returns the count of the zone of {@code batch}. */
+  private int getParticipantCount(Batch batch) {
+    return participantCounts[context.layout().getZoneCohorts().getZone(batch.sum().cohort())];
   }
 
   private static List<Sealed> labelOutputs(Batch batch, List<RoleResult.SealedOutput> outputs) {

@@ -1,9 +1,11 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.run.RunRequest;
 
 /** Decides which of the late replies that the relays keep may still be summed. */
@@ -24,7 +26,10 @@ final class ReplyValidity {
             && (poll.kind() == IterationKind.MOVE
                 || (poll.kind() == IterationKind.JOIN && request.search().isClassic()));
     // A kept join that changes the lookahead would block the other joins again.
-    needsFreshReplies |= poll.kind() == IterationKind.JOIN && poll.lookaheadFactor() == 0;
+    needsFreshReplies |=
+        poll.kind() == IterationKind.JOIN
+            && poll.hasRounds()
+            && poll.covers().stream().anyMatch(cover -> cover.lookaheadFactor() == 0);
     if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
       firstValidIteration = poll.iteration();
     }
@@ -43,12 +48,14 @@ final class ReplyValidity {
         && (first.kind() == IterationKind.DRY_RUN) == (second.kind() == IterationKind.DRY_RUN)
         && first.grant().grant().includesLookahead() == second.grant().grant().includesLookahead()
         && (first.hasRounds()
-            || (haveSimilarCover(first.coverShare(), second.coverShare())
-                && first.lookaheadFactor() == second.lookaheadFactor()));
+            || IntStream.range(0, Math.max(first.covers().size(), second.covers().size()))
+                .allMatch(zone -> haveSimilarCover(first.getCover(zone), second.getCover(zone))));
   }
 
   /** The share varies with the joiner count, which must not void the joins of slow homes. */
-  private static boolean haveSimilarCover(double first, double second) {
-    return (first < 1) == (second < 1) && second <= 1.25 * first;
+  private static boolean haveSimilarCover(ZoneCover first, ZoneCover second) {
+    return (first.share() < 1) == (second.share() < 1)
+        && second.share() <= 1.25 * first.share()
+        && first.lookaheadFactor() == second.lookaheadFactor();
   }
 }

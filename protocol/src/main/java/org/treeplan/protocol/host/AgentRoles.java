@@ -162,11 +162,17 @@ final class AgentRoles {
       lastDecision = null;
     }
     if (root != null && (lastDecision == null || id - lastDecision.id() > 0)) {
+      Root current = root;
       lastDecision =
           createResponse.apply(
               root.expectsTask(task)
                   ? root.decide(
-                      task, task.sums().map(sums -> Collector.collect(context, sums, onFaulty)))
+                      task,
+                      task.sums()
+                          .map(
+                              sums ->
+                                  Collector.collect(
+                                      context, sums, current.getGridPenalty(), onFaulty)))
                   : new RoleResult.Declined());
     }
     return Optional.ofNullable(lastDecision).filter(response -> response.id() == id);

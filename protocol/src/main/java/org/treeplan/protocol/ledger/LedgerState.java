@@ -195,6 +195,17 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private void validateRoster(RunRequest request, Roster roster) {
     new RosterPolicy(createRosterIndex(roster), request.tree()).validate();
+    requireGridSupport(request, grid);
+  }
+
+  private static void requireGridSupport(RunRequest request, GridDefinition definition) {
+    if (request.search().isClassic() && !definition.nodes().isEmpty()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID,
+          "the grid has "
+              + definition.nodes().size()
+              + " nodes, but classic mode cannot enforce their limits; use the private search");
+    }
   }
 
   public synchronized GridDefinition getGrid() {
@@ -337,6 +348,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
           RefusedException.Reason.CONFLICT,
           "revision is " + change.revision() + ", expected " + getRevision());
     }
+    change.requests().forEach(request -> requireGridSupport(request, change.grid().orElse(grid)));
     runs.validateReplacements(change.requests(), registry, this::validateRoster, nowMillis);
     grid = change.grid().orElse(grid);
     runs.replaceRuns(change.requests(), registry, nowMillis);

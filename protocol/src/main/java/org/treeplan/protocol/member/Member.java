@@ -19,6 +19,7 @@ import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
@@ -270,7 +271,7 @@ public final class Member {
                 .chooseMove(
                     signal, poll.minGainWatts(), current.index(), randomness.seed(), statistics);
     Plan next = new Plan(set, set.source().toEligibleIndex(index));
-    if (poll.lookaheadFactor() == 0 && next.movesLookaheadFrom(current)) {
+    if (getCover(poll).lookaheadFactor() == 0 && next.movesLookaheadFrom(current)) {
       next = current;
     }
     return createChange(
@@ -303,20 +304,25 @@ public final class Member {
     boolean movedLookahead = next.movesLookaheadFrom(ownShare < 1 ? cancelled : current);
     return movedLookahead
             && poll.poll().kind() == IterationKind.JOIN
-            && poll.poll().lookaheadFactor() == 0
+            && getCover(poll.poll()).lookaheadFactor() == 0
         ? Optional.empty()
         : Optional.of(
             createChange(token, current, next, randomness, NO_STATISTICS, moved, movedLookahead));
   }
 
   private double computeOwnCoverShare(Poll poll, LoadedPlans set) {
-    double factor = set.source().hasOwnLookahead() ? Math.max(1, poll.lookaheadFactor()) : 1;
+    double factor =
+        set.source().hasOwnLookahead() ? Math.max(1, getCover(poll).lookaheadFactor()) : 1;
     return Math.min(1, factor * getCoverShare(poll));
   }
 
   /** A change that the operator can compute hides nobody. */
   private double getCoverShare(Poll poll) {
-    return context.getRosterPolicy().hidesOthers(context.getIndex()) ? poll.coverShare() : 0;
+    return context.getRosterPolicy().hidesOthers(context.getIndex()) ? getCover(poll).share() : 0;
+  }
+
+  private ZoneCover getCover(Poll poll) {
+    return poll.getCover(context.getAuthority().getZone(context.getIndex()));
   }
 
   private MaskedReply createDryRun(

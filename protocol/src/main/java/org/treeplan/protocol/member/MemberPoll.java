@@ -42,6 +42,7 @@ public record MemberPoll(
                     new Approver(request.getUnfrozenSearch())
                         .createMemberSignal(
                             signal,
+                            cohort.zoneSignal(),
                             request.search().objective().dropFrozenSlots(feedback),
                             cohort.cohort(),
                             seed)));

@@ -2,6 +2,7 @@ package org.treeplan.protocol.message;
 
 import java.util.Arrays;
 import java.util.List;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -13,7 +14,12 @@ import org.treeplan.protocol.token.TokenTable;
  * @param agents roster indexes
  */
 public record CohortPoll(
-    int cohort, List<Party> holders, long[] feedback, int[] agents, TokenTable tokens) {
+    int cohort,
+    List<Party> holders,
+    long[] feedback,
+    int[] agents,
+    TokenTable tokens,
+    ZoneSignal zoneSignal) {
   /** Returns a value that changes whenever the members' mask keys do. */
   public long computeTeamId(int layout) {
     long id = layout;
@@ -27,6 +33,6 @@ public record CohortPoll(
   public CohortPoll select(int[] rows) {
     int[] selected = new int[rows.length];
     Arrays.setAll(selected, index -> agents[rows[index]]);
-    return new CohortPoll(cohort, holders, feedback, selected, tokens.select(rows));
+    return new CohortPoll(cohort, holders, feedback, selected, tokens.select(rows), zoneSignal);
   }
 }

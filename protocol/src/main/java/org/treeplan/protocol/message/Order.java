@@ -1,7 +1,9 @@
 package org.treeplan.protocol.message;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.optimize.ZoneSignal;
 
 /**
  * The root's request for an iteration.
@@ -11,6 +13,7 @@ import org.treeplan.core.optimize.Signal;
  * @param redraws whether to draw new cohorts first, which only a run without privacy may ask for
  * @param minGainWatts what a move must save for a home to leave its inherited plan, in watts for
  *     one slot at the highest price
+ * @param zoneSignals what each zone adds to {@code signal}; empty before round 0
  */
 public record Order(
     IterationKind kind,
@@ -18,4 +21,5 @@ public record Order(
     long waitNanos,
     long delayNanos,
     boolean redraws,
-    double minGainWatts) {}
+    double minGainWatts,
+    List<ZoneSignal> zoneSignals) {}

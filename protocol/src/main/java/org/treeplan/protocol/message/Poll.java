@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.authority.SignedGrant;
@@ -8,10 +9,8 @@ import org.treeplan.protocol.authority.SignedGrant;
  * What all members are told in one iteration.
  *
  * @param hasRounds whether round 0 is committed. Members then answer any poll with their join
- * @param coverShare in a join, the share of the members that should make a change as cover
  * @param minGainWatts see {@link Order}
- * @param lookaheadFactor 0 forbids any change to the lookahead. Otherwise a member with plans past
- *     midnight multiplies {@code coverShare} by it
+ * @param covers one per zone, or empty if all are {@link ZoneCover#NONE}
  */
 public record Poll(
     SignedGrant grant,
@@ -20,9 +19,12 @@ public record Poll(
     int layout,
     boolean hasRounds,
     Optional<Signal> signal,
-    double coverShare,
     double minGainWatts,
-    double lookaheadFactor) {
+    List<ZoneCover> covers) {
+  public ZoneCover getCover(int zone) {
+    return zone < covers.size() ? covers.get(zone) : ZoneCover.NONE;
+  }
+
   public long getRun() {
     return grant.grant().run();
   }

@@ -40,7 +40,7 @@ public sealed interface RoleTask {
    *
    * @param maskedCount the relays' sum of the count words
    * @param countMasks each holder's sum of its masks of that word
-   * @param participantCount the members of the whole run that have plans and are connected
+   * @param participantCount the members of the cohort's zone that have plans and are connected
    */
   record ReleaseMasks(
       Scope scope,

@@ -14,7 +14,8 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Cost;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Approver;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.ClassicChooser;
@@ -25,20 +26,23 @@ import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.topology.CohortTree;
-import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.topology.ZoneCohorts;
+import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
  * Runs the real controller, approver and plan choosers in one thread, with cohorts, pooling, drops
  * and late replies, but without a network, masks or a ledger. Deterministic for a given tree seed.
  */
 public final class SearchModel {
-  /** A sum of deltas, and the agents that move in it. */
-  private record Batch(long[] delta, List<Integer> movers) {
+  /** A sum of deltas of one zone, and the agents that move in it. */
+  private record Batch(int zone, long[] delta, List<Integer> movers) {
     void add(Batch other) {
       Aggregate.add(delta, other.delta);
       movers.addAll(other.movers);
@@ -49,18 +53,23 @@ public final class SearchModel {
   private final List<ModelMember> members;
   private final SearchSettings search;
   private final TreeSettings settings;
+  private final Grid grid;
+  private final ZoneIndex zones;
+  private final ZoneCohorts cohorts;
   private final CohortTree tree;
   private final Approver approver;
   private final SplittableRandom random;
   private final List<Integer> shuffledAgents;
   private final int[] selections;
   private final int[] proposedSelections;
-  private final long[] total;
+  private final List<long[]> totals;
   private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
   private Controller controller;
-  private long[] committedTotal;
+  private List<List<Integer>> cohortMembers;
+  private List<long[]> committedTotals;
   private int[] committedSelections;
   private List<long[]> offeredDeltas = List.of();
+  private int[] offeredZones = {};
   private IntPredicate isAbsent = agent -> false;
   private IntUnaryOperator replyDelays = agent -> 0;
   private Effort effort = Effort.QUICK;
@@ -71,10 +80,25 @@ public final class SearchModel {
   private int replyCount;
   private int moverCount;
 
-  /** The first {@code joinedCount} agents start at their default plans; the others count as 0. */
+  /** Creates a model without a grid. */
   public SearchModel(
       List<PlanSet> plans, int joinedCount, SearchSettings search, TreeSettings settings) {
+    this(plans, joinedCount, search, settings, Grid.NONE, agent -> 0);
+  }
+
+  /** The first {@code joinedCount} agents start at their default plans; the others count as 0. */
+  public SearchModel(
+      List<PlanSet> plans,
+      int joinedCount,
+      SearchSettings search,
+      TreeSettings settings,
+      Grid grid,
+      IntUnaryOperator zonesByAgent) {
     settings.requireSupport(search);
+    if (search.isClassic() && !grid.isEmpty()) {
+      throw new IllegalArgumentException(
+          "grid has nodes, whose limits classic mode cannot enforce");
+    }
     if (plans.stream().map(PlanSet::getSlotCount).distinct().count() != 1) {
       throw new IllegalArgumentException("plans is empty or its slot counts differ");
     }
@@ -86,22 +110,24 @@ public final class SearchModel {
         plans.stream()
             .map(planSet -> new ModelMember(new PlanChooser(planSet, this.search)))
             .toList();
-    tree = new CohortTree(Topology.computeCohortCount(plans.size(), settings), settings.fanout());
+    this.grid = grid;
+    zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zonesByAgent);
+    cohorts = new ZoneCohorts(zones, settings);
+    tree = new CohortTree(cohorts.countAll(), settings.fanout());
     approver = new Approver(this.search);
     random = new SplittableRandom(settings.seed());
     shuffledAgents = new ArrayList<>(IntStream.range(0, plans.size()).boxed().toList());
-    Collections.shuffle(shuffledAgents, new Random(settings.seed()));
+    drawCohorts(settings.seed());
     selections = plans.stream().mapToInt(PlanSet::getDefaultIndex).toArray();
     proposedSelections = selections.clone();
-    total = new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
-    if (Controller.createJoinSignal(search, Aggregate.getSlotCount(total)).isPresent()) {
-      Aggregate.add(total, joinSubtree(0));
+    totals = Stream.generate(this::createAggregate).limit(grid.getZoneCount()).toList();
+    if (Controller.createJoinSignal(search, plans.get(0).getSlotCount()).isPresent()) {
+      Aggregate.add(totals.get(0), joinSubtree(0));
       this.joinedCount = plans.size();
     } else {
       addDefaultPlans(joinedCount);
     }
-    committedTotal = total.clone();
-    committedSelections = selections.clone();
+    commitTotals();
     controller = createController(Optional.empty());
   }
 
@@ -144,8 +170,7 @@ public final class SearchModel {
   /** Adds the remaining agents to the working and committed totals, and resumes the search. */
   public void joinRemainingAgents() {
     addDefaultPlans(plans.size());
-    committedTotal = total.clone();
-    committedSelections = selections.clone();
+    commitTotals();
     controller.resume();
   }
 
@@ -161,7 +186,11 @@ public final class SearchModel {
   }
 
   public long[] getCommittedTotal() {
-    return committedTotal.clone();
+    return Aggregate.sum(committedTotals);
+  }
+
+  public List<long[]> getCommittedZoneTotals() {
+    return copyTotals(committedTotals);
   }
 
   /** Returns the plan index of each agent in the committed total. */
@@ -171,28 +200,29 @@ public final class SearchModel {
 
   /** Returns the committed total after each iteration. */
   public List<long[]> runUntilConverged() {
-    List<long[]> totals = new ArrayList<>();
+    List<long[]> history = new ArrayList<>();
     while (!controller.isConverged()) {
       runIteration();
-      totals.add(committedTotal);
+      history.add(getCommittedTotal());
     }
-    return totals;
+    return history;
   }
 
   public void runIteration() {
     replyCount = 0;
     moverCount = 0;
     Arrays.fill(statistics, 0);
-    Signal signal = controller.createSignal(total, committedTotal);
+    Signal signal = controller.createSignal(totals, committedTotals);
     List<Batch> approved = runTree(signal, random.nextLong());
     for (Batch batch : approved) {
-      Aggregate.add(total, batch.delta());
+      Aggregate.add(totals.get(batch.zone()), batch.delta());
       batch.movers().forEach(agent -> selections[agent] = proposedSelections[agent]);
     }
     IterationOutcome outcome =
         new IterationOutcome(
-            total.clone(),
+            copyTotals(totals),
             offeredDeltas,
+            offeredZones,
             approved.size(),
             replyCount,
             moverCount,
@@ -202,12 +232,34 @@ public final class SearchModel {
     controller.update(outcome);
     iteration++;
     if (controller.needsReshuffle()) {
-      Collections.shuffle(shuffledAgents, new Random(random.nextLong()));
+      drawCohorts(random.nextLong());
     }
-    Objective objective = search.objective();
-    if (objective.computeCost(total).compareTo(objective.computeCost(committedTotal)) <= 0) {
-      committedTotal = total.clone();
-      committedSelections = selections.clone();
+    if (computeCost(totals).compareTo(computeCost(committedTotals)) <= 0) {
+      commitTotals();
+    }
+  }
+
+  private Cost computeCost(List<long[]> zoneTotals) {
+    return grid.computeCost(search.objective(), Aggregate.sum(zoneTotals), zoneTotals);
+  }
+
+  private void commitTotals() {
+    committedTotals = copyTotals(totals);
+    committedSelections = selections.clone();
+  }
+
+  private static List<long[]> copyTotals(List<long[]> zoneTotals) {
+    return zoneTotals.stream().map(long[]::clone).toList();
+  }
+
+  private void drawCohorts(long seed) {
+    Collections.shuffle(shuffledAgents, new Random(seed));
+    cohortMembers =
+        Stream.<List<Integer>>generate(ArrayList::new).limit(cohorts.countAll()).toList();
+    int[] positions = new int[zones.getZoneCount()];
+    for (int agent : shuffledAgents) {
+      int zone = zones.getZone(agent);
+      cohortMembers.get(cohorts.getCohort(zone, positions[zone]++)).add(agent);
     }
   }
 
@@ -219,25 +271,24 @@ public final class SearchModel {
       Map<Integer, Batch> batches = new TreeMap<>();
       for (int cohort = 0; cohort < offered.size(); cohort++) {
         if (height == (awaits ? tree.getHeight(cohort) : 0)) {
-          Batch subtree =
-              sumBatches(
-                  (awaits ? approveBatches(cohort, signal, offered.get(cohort)) : List.<Batch>of())
-                      .stream());
+          long[] subtreeDelta = createAggregate();
+          if (awaits) {
+            approveBatches(cohort, signal, offered.get(cohort))
+                .forEach(batch -> Aggregate.add(subtreeDelta, batch.delta()));
+          }
+          ZoneSignal zone = controller.getZoneSignals().get(cohorts.getZone(cohort));
           batches.put(
               cohort,
               pollMembers(
-                  cohort, approver.createMemberSignal(signal, subtree.delta(), cohort, seed)));
+                  cohort, approver.createMemberSignal(signal, zone, subtreeDelta, cohort, seed)));
         }
       }
-      for (List<Integer> pool :
-          settings
-              .toOpeningPolicy()
-              .formPools(
-                  List.copyOf(batches.keySet()),
-                  cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
-                  offered.size())) {
-        Batch sum = sumBatches(pool.stream().map(batches::get));
-        if (sum.movers().size() >= settings.minMovers() && random.nextDouble() >= dropRate) {
+      for (List<Integer> pool : formPools(batches)) {
+        Batch sum = sumBatches(pool.stream().map(batches::get).toList());
+        int memberCount = pool.stream().mapToInt(cohort -> cohortMembers.get(cohort).size()).sum();
+        SumSize size = new SumSize(memberCount, sum.movers().size(), 0);
+        if (settings.toOpeningPolicy().canOpenDelta(size, joinedCount)
+            && random.nextDouble() >= dropRate) {
           offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
         }
       }
@@ -252,9 +303,23 @@ public final class SearchModel {
     return approveBatches(0, signal, offered.get(0));
   }
 
+  private List<List<Integer>> formPools(Map<Integer, Batch> batches) {
+    return cohorts.groupByZone(List.copyOf(batches.keySet()), cohort -> cohort).values().stream()
+        .flatMap(
+            zone ->
+                settings
+                    .toOpeningPolicy()
+                    .formPools(
+                        zone,
+                        cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
+                        tree.getCohortCount())
+                    .stream())
+        .toList();
+  }
+
   /** Runs the first classic iteration, in which each agent sees only the sum of its subtree. */
   private long[] joinSubtree(int cohort) {
-    long[] sum = new long[total.length];
+    long[] sum = createAggregate();
     tree.getChildren(cohort).stream().forEach(child -> Aggregate.add(sum, joinSubtree(child)));
     int agent = shuffledAgents.get(cohort);
     selections[agent] = ClassicChooser.choosePlan(search.objective(), plans.get(agent), sum);
@@ -263,9 +328,8 @@ public final class SearchModel {
   }
 
   private Batch pollMembers(int cohort, MemberSignal signal) {
-    Batch batch = createBatch();
-    for (int position = cohort; position < plans.size(); position += tree.getCohortCount()) {
-      int agent = shuffledAgents.get(position);
+    Batch batch = createBatch(cohorts.getZone(cohort));
+    for (int agent : cohortMembers.get(cohort)) {
       if (agent >= joinedCount || isAbsent.test(agent) || random.nextDouble() < dropRate) {
         continue;
       }
@@ -300,30 +364,39 @@ public final class SearchModel {
     offeredDeltas = offered.stream().map(Batch::delta).toList();
     double rosterShare = (double) tree.getSubtreeSize(cohort) / tree.getCohortCount();
     List<Batch> approved = new ArrayList<>();
-    for (int[] group : approver.approve(signal, offeredDeltas, rosterShare)) {
-      approved.add(sumBatches(Arrays.stream(group).mapToObj(offered::get)));
+    offeredZones = offered.stream().mapToInt(Batch::zone).toArray();
+    for (int[] group :
+        approver.approve(
+            signal, controller.getGridPenalty(), offeredDeltas, offeredZones, rosterShare)) {
+      approved.add(sumBatches(Arrays.stream(group).mapToObj(offered::get).toList()));
     }
     return approved;
   }
 
-  private Batch sumBatches(Stream<Batch> batches) {
-    Batch sum = createBatch();
+  private Batch sumBatches(List<Batch> batches) {
+    Batch sum = createBatch(batches.get(0).zone());
     batches.forEach(sum::add);
     return sum;
   }
 
-  private Batch createBatch() {
-    return new Batch(new long[total.length], new ArrayList<>());
+  private Batch createBatch(int zone) {
+    return new Batch(zone, createAggregate(), new ArrayList<>());
+  }
+
+  private long[] createAggregate() {
+    return new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
   }
 
   private void addDefaultPlans(int endAgent) {
     for (; joinedCount < endAgent; joinedCount++) {
-      plans.get(joinedCount).addTo(total, selections[joinedCount], 1);
+      plans
+          .get(joinedCount)
+          .addTo(totals.get(zones.getZone(joinedCount)), selections[joinedCount], 1);
     }
   }
 
   private Controller createController(Optional<Controller.Checkpoint> checkpoint) {
     return new Controller(
-        search, effort, tree.getCohortCount(), settings.minMovers(), total, checkpoint);
+        search, grid, effort, tree.getCohortCount(), settings.minMovers(), totals, checkpoint);
   }
 }

@@ -1,15 +1,22 @@
 package org.treeplan.protocol.privacy;
 
 /**
- * Decides what share of the members hides a join by a change of their own. Not every member that is
- * asked has a change to offer, so the share follows the yield of earlier attempts.
+ * Decides what share of a zone's members hides a join by a change of their own. Not every member
+ * that is asked has a change to offer, so the share follows the yield of earlier attempts.
  */
 public final class JoinCover {
   /** The changes that are aimed for, per change that is needed. */
   private static final double MARGIN = 1.5;
 
-  /** The connected members whose changes hide others': those that wait to join, and joined ones. */
-  public record Participants(int joinerCount, int activeCount) {
+  /**
+   * The connected members of a zone whose changes hide others': those that wait to join, and joined
+   * ones.
+   *
+   * @param hasWaitingMembers whether any member waits to join, even one that hides nobody
+   */
+  public record Participants(int joinerCount, int activeCount, boolean hasWaitingMembers) {
+    public static final Participants NONE = new Participants(0, 0, false);
+
     public int countAll() {
       return joinerCount + activeCount;
     }
@@ -38,6 +45,7 @@ public final class JoinCover {
 
   /** Returns the share of the joined members that hides later joins. */
   public double computeLateShare(Participants participants) {
+
     int requiredCount = policy.getMinJoinMovers(participants.countAll());
     return computeShare(
         hadShortfall ? requiredCount : requiredCount - participants.joinerCount(),

@@ -1,9 +1,11 @@
 package org.treeplan.protocol.root;
 
 import java.util.Arrays;
+import java.util.List;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.run.RunSpec;
@@ -17,7 +19,7 @@ final class GainThreshold {
   /** The movers of one iteration that are aimed for, as a share of the replies. */
   private static final double MOVER_SHARE = 0.005;
 
-  /** The least of that target, in multiples of {@code min_movers}. */
+  /** The least of that target, in multiples of {@code min_movers} per zone. */
   private static final double MOVER_MARGIN = 1.5;
 
   /** The smallest factor by which one iteration multiplies the threshold. */
@@ -30,6 +32,7 @@ final class GainThreshold {
   private static final int MAX_STALL_COUNT = 12;
 
   private final Objective objective;
+  private final Grid grid;
   private final Limits limits;
   private final int minMovers;
   private final double initialWatts;
@@ -43,19 +46,26 @@ final class GainThreshold {
   private int stallCount;
 
   /**
-   * {@code total} has no frozen slots. It {@code isInherited} unless an earlier root has improved
-   * it.
+   * No zone total has frozen slots. The result {@code isInherited} unless an earlier root has
+   * improved it.
    */
-  GainThreshold(RunSpec spec, long[] total, boolean isInherited) {
+  GainThreshold(RunSpec spec, List<long[]> zoneTotals, boolean isInherited) {
     objective = spec.request().getUnfrozenSearch().objective();
     limits = objective.limits();
-    bestCost = objective.computeCost(total);
+    grid = spec.getGrid();
+    long[] total = Aggregate.sum(zoneTotals);
+    bestCost = grid.computeCost(objective, total, zoneTotals);
     minMovers = spec.request().tree().minMovers();
     initialWatts =
         Arrays.stream(Aggregate.getWatts(total)).asDoubleStream().map(Math::abs).sum()
             / spec.roster().getAgentCount();
-    seeksLimits = isInherited ? limits.computeViolationWatts(total) > 0 : !limits.isEmpty();
+    seeksLimits = !meetsLimits(zoneTotals) || (!isInherited && !limits.isEmpty());
     watts = initialWatts;
+  }
+
+  private boolean meetsLimits(List<long[]> zoneTotals) {
+    return limits.computeViolationWatts(Aggregate.sum(zoneTotals)) == 0
+        && grid.computeViolationWatts(zoneTotals, 0) == 0;
   }
 
   /** Returns whether the limits are met and the cost has stopped falling. */
@@ -73,9 +83,9 @@ final class GainThreshold {
 
   /** Adapts the threshold, and returns whether the search should learn from {@code outcome}. */
   boolean recordOutcome(IterationOutcome outcome) {
-    hasMetLimits |= seeksLimits && limits.computeViolationWatts(outcome.total()) == 0;
+    hasMetLimits |= seeksLimits && meetsLimits(outcome.zoneTotals());
     if (hasMetLimits) {
-      Cost cost = objective.computeCost(outcome.total());
+      Cost cost = grid.computeCost(objective, outcome.total(), outcome.zoneTotals());
       stallCount++;
       if (cost.compareTo(bestCost) < 0) {
         bestCost = cost;
@@ -83,7 +93,9 @@ final class GainThreshold {
       }
       return true;
     }
-    double targetCount = Math.max(MOVER_MARGIN * minMovers, MOVER_SHARE * outcome.replyCount());
+    double targetCount =
+        Math.max(
+            MOVER_MARGIN * minMovers * grid.getZoneCount(), MOVER_SHARE * outcome.replyCount());
     if (outcome.moverCount() < targetCount) {
       watts *= Math.max(MIN_RATIO, StrictMath.pow(outcome.moverCount() / targetCount, 0.3));
     } else if (!seeksLimits) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.treeplan.core.optimize.Deadline;
+import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
@@ -92,6 +93,11 @@ public final class Root {
     return task.baseline().isPresent() == (state == State.LOADING);
   }
 
+  /** Returns the penalty with which the sums of the last ordered iteration are approved. */
+  public GridPenalty getGridPenalty() {
+    return search.getGridPenalty();
+  }
+
   /** Takes the outcome of the previous decision, with the root's own approval of its sums. */
   public RoleResult.Decision decide(RoleTask.Decide task, Optional<Collector.Outcome> outcome) {
     if (!expectsTask(task)) {
@@ -160,7 +166,9 @@ public final class Root {
         }
       }
       case JOINING -> {
-        return approved.stream().findAny().map(Search::createJoinRound);
+        return approved.isEmpty()
+            ? Optional.empty()
+            : Optional.of(search.createJoinRound(approved));
       }
       case ADMITTING -> {
         resumption.recordJoinAttempt(task, !approved.isEmpty());
@@ -276,6 +284,7 @@ public final class Root {
             waitNanos,
             pauseNanos,
             redraws,
-            kind == IterationKind.MOVE ? search.getMinGainWatts() : 0));
+            kind == IterationKind.MOVE ? search.getMinGainWatts() : 0,
+            hasRounds ? search.getZoneSignals() : List.of()));
   }
 }

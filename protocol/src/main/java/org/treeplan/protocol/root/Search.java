@@ -1,6 +1,5 @@
 package org.treeplan.protocol.root;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -8,13 +7,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.Controller;
 import org.treeplan.core.optimize.Deadline;
 import org.treeplan.core.optimize.Effort;
+import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -25,7 +25,7 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
-import org.treeplan.protocol.topology.Topology;
+import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.tree.Collector;
 
 /**
@@ -38,10 +38,11 @@ final class Search {
 
   private final RunSpec spec;
   private final RunRequest request;
-  private final long[] total;
+  private final ZoneCohorts cohorts;
+  private final WorkingTotals totals;
   private Controller controller;
   private Optional<GainThreshold> threshold;
-  private long blinding;
+
   private int iterationCount;
   private RoundProposal proposed;
   private @Nullable Signal signal;
@@ -52,7 +53,7 @@ final class Search {
   /**
    * Until an amendment's first proposal: the total with all joins, which the search improves on.
    */
-  private Optional<long[]> initialTotal;
+  private Optional<List<long[]>> initialTotals;
 
   private boolean hasUncommittedJoins;
   private boolean isMarkedConverged;
@@ -65,38 +66,32 @@ final class Search {
   Search(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
     RoundProposal committed = baseline.round();
-    initialTotal = Optional.of(committed.total()).filter(unused -> baseline.isInherited());
     request = spec.request();
-    total = committed.total().clone();
-    blinding = committed.blinding();
+    cohorts = new ZoneCohorts(spec.createZoneIndex(), request.tree());
+    totals = new WorkingTotals(spec, committed);
+    initialTotals =
+        Optional.of(totals.copyUnfrozenSlots()).filter(unused -> baseline.isInherited());
     iterationCount = committed.iterationCount();
     bound = committed.certificate();
     proposed = committed;
-    controller = restoreController(spec, committed);
+    controller = restoreController(committed);
     threshold = createThreshold();
   }
 
   private Optional<GainThreshold> createThreshold() {
     return request
         .findBase()
-        .map(base -> new GainThreshold(spec, copyUnfrozenSlots(spec, total), isInherited()));
-  }
-
-  private static long[] copyUnfrozenSlots(RunSpec spec, long[] aggregate) {
-    return spec.request().search().objective().dropFrozenSlots(aggregate).clone();
+        .map(base -> new GainThreshold(spec, totals.copyUnfrozenSlots(), isInherited()));
   }
 
   double getMinGainWatts() {
     return threshold.map(GainThreshold::getWatts).orElse(0.0);
   }
 
-  static RoundProposal createJoinRound(SealedContent.Proposal joins) {
-    return new RoundProposal(
-        ReplyLayout.getAggregate(joins.words()),
-        ReplyLayout.getBlindingChange(joins.words()),
-        0,
-        Optional.empty(),
-        new byte[0]);
+  RoundProposal createJoinRound(List<SealedContent.Proposal> joins) {
+    WorkingTotals joined = new WorkingTotals(spec);
+    joins.forEach(proposal -> joined.addDelta(getZone(proposal), proposal.words()));
+    return joined.createRound(0, Optional.empty(), new byte[0]);
   }
 
   int getIterationCount() {
@@ -111,7 +106,7 @@ final class Search {
 
   /** Returns whether this is an amendment that has proposed no round yet. */
   boolean isInherited() {
-    return initialTotal.isPresent();
+    return initialTotals.isPresent();
   }
 
   boolean hasUncommittedJoins() {
@@ -127,7 +122,7 @@ final class Search {
   }
 
   boolean hasUncommittedMoves() {
-    return !Arrays.equals(total, proposed.total());
+    return !totals.hasTotalsOf(proposed);
   }
 
   /** Takes over from a search that converged after {@code spentIterationCount} iterations. */
@@ -150,10 +145,21 @@ final class Search {
     if (signal == null) {
       signal =
           controller.createSignal(
-              copyUnfrozenSlots(spec, total),
-              copyUnfrozenSlots(spec, initialTotal.orElse(proposed.total())));
+              totals.copyUnfrozenSlots(),
+              initialTotals.orElseGet(new WorkingTotals(spec, proposed)::copyUnfrozenSlots));
     }
     return Optional.of(signal);
+  }
+
+  /** Returns what each zone adds to {@link #createSignal}. */
+  List<ZoneSignal> getZoneSignals() {
+    createSignal();
+    return controller.getZoneSignals();
+  }
+
+  GridPenalty getGridPenalty() {
+    createSignal();
+    return controller.getGridPenalty();
   }
 
   Optional<Signal> createJoinSignal() {
@@ -183,8 +189,8 @@ final class Search {
       bound = Optional.empty();
       resume();
       if (isInherited()) {
-        initialTotal = Optional.of(total.clone());
-        controller = createController(spec, total, Optional.empty());
+        initialTotals = Optional.of(totals.copyUnfrozenSlots());
+        controller = createController(Optional.empty());
         threshold = createThreshold();
       }
     }
@@ -197,8 +203,9 @@ final class Search {
     iterationCount++;
     IterationOutcome outcome =
         new IterationOutcome(
-            copyUnfrozenSlots(spec, total),
+            totals.copyUnfrozenSlots(),
             sums.offeredDeltas(),
+            sums.offeredZones(),
             report.proposals().size(),
             report.memberCount(),
             ReplyLayout.getMoverCount(report.statistics()),
@@ -219,7 +226,7 @@ final class Search {
     LOG.debug(
         "Iteration {} has a peak of {} W; the last round has {} W",
         iterationCount,
-        Aggregate.getPeakWatts(total),
+        Aggregate.getPeakWatts(totals.sumUnfrozenSlots()),
         Aggregate.getPeakWatts(proposed.total()));
     signal = null;
     return isComplete;
@@ -231,22 +238,20 @@ final class Search {
    * cost, once the search has converged.
    */
   Optional<RoundProposal> proposeRound(boolean keepsReserve) {
-    Objective objective = request.search().objective();
+
     boolean mayRaiseCost = isInherited() && hasUncommittedJoins && isConverged();
     boolean advances =
-        (hasUncommittedJoins || !Arrays.equals(total, proposed.total()))
-            && (mayRaiseCost
-                || objective.computeCost(total).compareTo(objective.computeCost(proposed.total()))
-                    <= 0);
-    double saving = computeSaving(total);
+        (hasUncommittedJoins || hasUncommittedMoves()) && (mayRaiseCost || canCommit(totals));
+    double saving = computeSaving(totals);
     isDeferred =
         advances
             && keepsReserve
             && !(hasUncommittedJoins
-                && Reserve.isNegligible(saving, computeSaving(proposed.total())));
+                && Reserve.isNegligible(saving, computeSaving(new WorkingTotals(spec, proposed))));
     if (isDeferred) {
       Optional<RoundProposal> earlier = reserve.deferRound(createWorkingRound(), saving);
-      if (earlier.isPresent()) {
+      // The reserve compares savings, but the violation of node limits ranks before them.
+      if (earlier.isPresent() && canCommit(new WorkingTotals(spec, earlier.get()))) {
         return recordProposal(earlier.get(), Optional.empty());
       }
       advances = false;
@@ -261,65 +266,68 @@ final class Search {
             proof ->
                 !hasUncommittedJoins
                     && proof.lowerBoundWatts()
-                        <= Aggregate.getPeakWatts(copyUnfrozenSlots(spec, round.total())));
+                        <= Aggregate.getPeakWatts(
+                            new WorkingTotals(spec, round).sumUnfrozenSlots()));
     if (!advances && certificate.equals(proposed.certificate())) {
       return Optional.empty();
     }
     return recordProposal(round, certificate);
   }
 
-  private double computeSaving(long[] aggregate) {
-    return controller.computeSaving(copyUnfrozenSlots(spec, aggregate));
+  private boolean canCommit(WorkingTotals candidate) {
+    return candidate.computeCost().compareTo(new WorkingTotals(spec, proposed).computeCost()) <= 0;
+  }
+
+  private double computeSaving(WorkingTotals candidate) {
+    return controller.computeSaving(candidate.sumUnfrozenSlots());
   }
 
   private RoundProposal createWorkingRound() {
-    return new RoundProposal(
-        total.clone(),
-        blinding,
-        iterationCount,
-        Optional.empty(),
-        CHECKPOINT.encode(controller.getCheckpoint()));
+    return totals.createRound(
+        iterationCount, Optional.empty(), CHECKPOINT.encode(controller.getCheckpoint()));
   }
 
   private Optional<RoundProposal> recordProposal(
       RoundProposal round, Optional<Certificate> certificate) {
-    initialTotal = Optional.empty();
+    initialTotals = Optional.empty();
     proposed =
-        new RoundProposal(
-            round.total(), round.blinding(), iterationCount, certificate, round.checkpoint());
+        new WorkingTotals(spec, round).createRound(iterationCount, certificate, round.checkpoint());
     return Optional.of(proposed);
   }
 
   private void addProposal(SealedContent.Proposal proposal) {
-    Aggregate.add(total, ReplyLayout.getAggregate(proposal.words()));
-    blinding += ReplyLayout.getBlindingChange(proposal.words());
+    totals.addDelta(getZone(proposal), proposal.words());
+  }
+
+  private int getZone(SealedContent.Proposal proposal) {
+    return cohorts.getZone(proposal.pools()[0]);
   }
 
   /** The checkpoint may be from another version, or from a faulty root. The search needs none. */
-  private static Controller restoreController(RunSpec spec, RoundProposal committed) {
+  private Controller restoreController(RoundProposal committed) {
     if (committed.checkpoint().length > 0) {
       try {
         Optional<Controller.Checkpoint> checkpoint =
             Optional.of(CHECKPOINT.decode(committed.checkpoint()));
-        createController(spec, committed.total(), checkpoint)
-            .createSignal(committed.total(), committed.total());
-        return createController(spec, committed.total(), checkpoint);
+        createController(checkpoint)
+            .createSignal(totals.copyUnfrozenSlots(), totals.copyUnfrozenSlots());
+        return createController(checkpoint);
       } catch (RuntimeException e) {
         LOG.info("Run {} continues without its search checkpoint: {}", spec.id(), e.toString());
       }
     }
-    return createController(spec, committed.total(), Optional.empty());
+    return createController(Optional.empty());
   }
 
-  private static Controller createController(
-      RunSpec spec, long[] total, Optional<Controller.Checkpoint> checkpoint) {
+  private Controller createController(Optional<Controller.Checkpoint> checkpoint) {
     TreeSettings tree = spec.request().tree();
     return new Controller(
         spec.request().getUnfrozenSearch(),
+        spec.getGrid(),
         selectEffort(spec.request()),
-        Topology.computeCohortCount(spec.roster().getAgentCount(), tree),
+        cohorts.countAll(),
         tree.minMovers(),
-        copyUnfrozenSlots(spec, total),
+        totals.copyUnfrozenSlots(),
         checkpoint);
   }
 

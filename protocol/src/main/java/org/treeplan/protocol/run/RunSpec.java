@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
  * The immutable definition of a run.
@@ -30,6 +31,10 @@ public record RunSpec(
 
   public int getZone(int rosterIndex) {
     return runGrid.getZone(rosterIndex);
+  }
+
+  public ZoneIndex createZoneIndex() {
+    return new ZoneIndex(roster.getAgentCount(), getGrid().getZoneCount(), runGrid::getZone);
   }
 
   /** Returns this without the parts that grow with the roster. */

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.topology;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.run.TreeSettings;
@@ -16,22 +17,30 @@ public final class Topology {
    */
   public static final int CANDIDATE_COUNT = 24;
 
-  private final int size;
+  private final ZoneIndex zones;
+  private final ZoneCohorts cohorts;
   private final CohortTree tree;
-  private final Permutation agentsByPosition;
+
+  /** Per zone, the ranks of its agents by position. */
+  private final List<Permutation> orders;
+
   private final RoleDraw roles;
 
   /** Draws layout number {@code layout}. */
-  public Topology(RoleDraw placement, TreeSettings settings, int layout) {
+  public Topology(RoleDraw placement, ZoneIndex zones, TreeSettings settings, int layout) {
     long seed = SplitMix.mix(placement.seed(), layout);
-    size = placement.roster().getSize();
-    tree = new CohortTree(computeCohortCount(size, settings), settings.fanout());
-    agentsByPosition = new Permutation(size, seed);
+    this.zones = zones;
+    cohorts = new ZoneCohorts(zones, settings);
+    tree = new CohortTree(cohorts.countAll(), settings.fanout());
+    orders =
+        IntStream.range(0, zones.getZoneCount())
+            .mapToObj(zone -> new Permutation(zones.getSize(zone), seed + zone))
+            .toList();
     roles =
         new RoleDraw(placement.roster(), placement.firstHostRank(), placement.hostCount(), seed);
   }
 
-  /** Throws {@link RefusedException} if a roster of {@code size} agents is too small. */
+  /** Throws {@link RefusedException} if a zone of {@code size} agents is too small. */
   public static int computeCohortCount(int size, TreeSettings settings) {
     int cohortCount = Math.max(2, size / settings.cohortSize());
     if (size / cohortCount < settings.minMovers()) {
@@ -48,21 +57,32 @@ public final class Topology {
     return tree;
   }
 
+  public ZoneCohorts getZoneCohorts() {
+    return cohorts;
+  }
+
   public int getCohort(int agent) {
-    return agentsByPosition.invert(agent) % tree.getCohortCount();
+    return cohorts.getCohort(zones.getZone(agent), getPosition(agent));
   }
 
   /** Returns an agent's offset in its cohort. */
   public int getOffset(int agent) {
-    return agentsByPosition.invert(agent) / tree.getCohortCount();
+    return getPosition(agent) / cohorts.getCohortCount(zones.getZone(agent));
   }
 
   public int getMember(int cohort, int offset) {
-    return agentsByPosition.apply(offset * tree.getCohortCount() + cohort);
+    int zone = cohorts.getZone(cohort);
+    return zones.getAgent(zone, orders.get(zone).apply(cohorts.getPosition(cohort, offset)));
   }
 
   public int getMemberCount(int cohort) {
-    return (size - cohort - 1) / tree.getCohortCount() + 1;
+    int zone = cohorts.getZone(cohort);
+    return (zones.getSize(zone) - cohorts.getPosition(cohort, 0) - 1) / cohorts.getCohortCount(zone)
+        + 1;
+  }
+
+  private int getPosition(int agent) {
+    return orders.get(zones.getZone(agent)).invert(zones.getRank(agent));
   }
 
   public int[] getMembers(int cohort) {

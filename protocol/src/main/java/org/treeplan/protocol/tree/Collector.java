@@ -13,6 +13,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Approver;
+import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
@@ -26,6 +27,7 @@ import org.treeplan.protocol.message.Sealed;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.topology.CohortTree;
 import org.treeplan.protocol.topology.Role;
+import org.treeplan.protocol.topology.Topology;
 
 /**
  * The tree node of one cohort in one iteration. It opens its pools, verifies them and its
@@ -37,11 +39,13 @@ public final class Collector {
    * The approved proposals, and all deltas that were offered for approval, without the frozen
    * slots.
    */
-  public record Outcome(SealedContent.Report report, List<long[]> offeredDeltas) {}
+  public record Outcome(
+      SealedContent.Report report, List<long[]> offeredDeltas, int[] offeredZones) {}
 
   private final AgentContext context;
   private final RoleTask.Collect task;
   private final IntConsumer onFaulty;
+  private final Topology topology;
   private final int aggregateWidth;
   private final Map<Integer, Long> checksumsByPool = new HashMap<>();
   private final List<SealedContent.Proposal> proposals = new ArrayList<>();
@@ -52,16 +56,18 @@ public final class Collector {
     this.context = context;
     this.task = task;
     this.onFaulty = onFaulty;
+    topology = context.getAuthority().getTopology(task.scope().layout());
     aggregateWidth = Aggregate.getWidth(context.getRequest().getSlotCount());
     task.checksums().forEach(pool -> checksumsByPool.put(pool.pool(), pool.checksum()));
   }
 
   /** Leaves out damaged input, and passes its senders to {@code onFaulty}. */
-  public static Outcome collect(AgentContext context, RoleTask.Collect task, IntConsumer onFaulty) {
+  public static Outcome collect(
+      AgentContext context, RoleTask.Collect task, GridPenalty penalty, IntConsumer onFaulty) {
     Collector collector = new Collector(context, task, onFaulty);
     task.pools().forEach(collector::openPool);
     task.reports().forEach(collector::openReport);
-    return collector.approveProposals();
+    return collector.approveProposals(penalty);
   }
 
   /** Returns the sealed report for the parent, or else the feedback for the cohort's members. */
@@ -80,7 +86,7 @@ public final class Collector {
     if (!context.getDrops().check(isPermitted, DropReason.OUT_OF_ROLE)) {
       return new RoleResult.Declined();
     }
-    SealedContent.Report report = collect(context, task, onFaulty).report();
+    SealedContent.Report report = collect(context, task, GridPenalty.NONE, onFaulty).report();
     if (task.parent().isPresent()) {
       return new RoleResult.SealedOutput(context.getKey().seal(scope, task.parent().get(), report));
     }
@@ -147,14 +153,19 @@ public final class Collector {
     return content;
   }
 
-  /** Each proposal must match the tokens of its pools, which no other proposal may name. */
+  /**
+   * Each proposal must match the tokens of its pools, which share a zone and which no other
+   * proposal may name.
+   */
   private boolean isIntact(SealedContent.Report report) {
     Set<Integer> namedPools = new HashSet<>();
     for (SealedContent.Proposal proposal : report.proposals()) {
       long expectedChecksum = 0;
       for (int pool : proposal.pools()) {
         Long checksum = checksumsByPool.get(pool);
-        if (checksum == null || !namedPools.add(pool)) {
+        if (checksum == null
+            || !namedPools.add(pool)
+            || getZone(pool) != getZone(proposal.pools()[0])) {
           return false;
         }
         expectedChecksum += checksum;
@@ -178,29 +189,34 @@ public final class Collector {
     memberCount += report.memberCount();
   }
 
-  private Outcome approveProposals() {
+  private int getZone(int pool) {
+    return topology.getZoneCohorts().getZone(pool);
+  }
+
+  private Outcome approveProposals(GridPenalty penalty) {
     proposals.sort(Comparator.comparingInt(proposal -> proposal.pools()[0]));
     List<long[]> deltas =
         proposals.stream()
             .map(proposal -> ReplyLayout.getAggregate(proposal.words()))
             .map(context.getRequest().search().objective()::dropFrozenSlots)
             .toList();
+    int[] zones = proposals.stream().mapToInt(proposal -> getZone(proposal.pools()[0])).toArray();
     List<SealedContent.Proposal> approved =
         deltas.isEmpty()
             ? List.of()
-            : selectGroups(deltas).stream().map(this::mergeProposals).toList();
-    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), deltas);
+            : selectGroups(penalty, deltas, zones).stream().map(this::mergeProposals).toList();
+    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), deltas, zones);
   }
 
-  private List<int[]> selectGroups(List<long[]> deltas) {
+  private List<int[]> selectGroups(GridPenalty penalty, List<long[]> deltas, int[] zones) {
     if (task.kind() == IterationKind.JOIN) {
-      return List.of(IntStream.range(0, deltas.size()).toArray());
+      return Approver.splitByZone(IntStream.range(0, zones.length).toArray(), zones);
     }
-    CohortTree tree = context.getAuthority().getTopology(task.scope().layout()).getTree();
+    CohortTree tree = topology.getTree();
     double rosterShare =
         (double) tree.getSubtreeSize(task.scope().cohort()) / tree.getCohortCount();
     return new Approver(context.getRequest().getUnfrozenSearch())
-        .approve(task.signal().orElseThrow(), deltas, rosterShare);
+        .approve(task.signal().orElseThrow(), penalty, deltas, zones, rosterShare);
   }
 
   private SealedContent.Proposal mergeProposals(int[] indexes) {

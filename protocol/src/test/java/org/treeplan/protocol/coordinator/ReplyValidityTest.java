@@ -2,6 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +30,6 @@ class ReplyValidityTest {
         false,
         Optional.empty(),
         0,
-        0,
-        1);
+        List.of());
   }
 }

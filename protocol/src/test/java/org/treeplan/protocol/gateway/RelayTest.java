@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
@@ -102,7 +103,7 @@ class RelayTest {
     relay.startPoll(
         RecordingNetwork.REPLICA,
         new Message.RelayPoll(
-            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 0, 0, 1),
+            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 0, List.of()),
             0,
             List.of(createCohort(token)),
             new int[] {HOST},
@@ -121,7 +122,7 @@ class RelayTest {
   private static CohortPoll createCohort(Token token) {
     TokenTable tokens = TokenTable.create(1);
     tokens.set(0, token);
-    return new CohortPoll(0, List.of(), new long[0], new int[] {AGENT}, tokens);
+    return new CohortPoll(0, List.of(), new long[0], new int[] {AGENT}, tokens, ZoneSignal.NONE);
   }
 
   private static Message.MemberAnswer createAnswer(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
@@ -105,10 +106,22 @@ class HostedRunTest {
     run.receivePoll(
         new Message.HostPoll(
             new Poll(
-                grant, iteration, IterationKind.ROLL_CALL, 0, false, Optional.empty(), 0, 0, 1),
+                grant,
+                iteration,
+                IterationKind.ROLL_CALL,
+                0,
+                false,
+                Optional.empty(),
+                0,
+                List.of()),
             List.of(
                 new CohortPoll(
-                    0, List.of(), new long[0], agents, TokenTable.create(agents.length)))));
+                    0,
+                    List.of(),
+                    new long[0],
+                    agents,
+                    TokenTable.create(agents.length),
+                    ZoneSignal.NONE))));
     scheduler.runFor(Duration.ZERO);
   }
 

@@ -29,14 +29,16 @@ class TopologyTest {
   }
 
   @Property(seed = "1", tries = 100)
-  void assignsEveryAgentToOneCohort(
-      @ForAll @IntRange(min = 1, max = 300) int agentsPerHost,
+  void assignsEveryAgentToOneCohortOfItsZone(
+      @ForAll @IntRange(min = 2, max = 300) int agentsPerHost,
+      @ForAll @IntRange(min = 1, max = 3) int zoneCount,
       @ForAll @IntRange(min = 1, max = 600) int cohortSize,
       @ForAll long seed) {
     RosterIndex roster = createRoster(3, agentsPerHost, 0);
     Topology topology =
         new Topology(
             new RoleDraw(roster, 0, roster.getHostCount(), seed),
+            new ZoneIndex(roster.getSize(), zoneCount, agent -> agent % zoneCount),
             TreeSettings.create(4, cohortSize, 1, 0),
             0);
 
@@ -49,6 +51,8 @@ class TopologyTest {
     for (int agent = 0; agent < roster.getSize(); agent++) {
       assertThat(topology.getMember(topology.getCohort(agent), topology.getOffset(agent)))
           .isEqualTo(agent);
+      assertThat(topology.getZoneCohorts().getZone(topology.getCohort(agent)))
+          .isEqualTo(agent % zoneCount);
     }
   }
 
@@ -56,7 +60,12 @@ class TopologyTest {
   void drawsDistinctEnrolledHomesForEveryRole(
       @ForAll @IntRange(min = 64, max = 300) int enrolledCount, @ForAll long seed) {
     RosterPolicy policy = new RosterPolicy(createRoster(3, 50, enrolledCount), SETTINGS);
-    Topology topology = new Topology(policy.createRoleDraw(seed), SETTINGS, 0);
+    Topology topology =
+        new Topology(
+            policy.createRoleDraw(seed),
+            new ZoneIndex(policy.roster().getSize(), 1, agent -> 0),
+            SETTINGS,
+            0);
 
     assertThat(policy.getHolderCount()).isEqualTo(3);
     for (Role role : Role.values()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -130,8 +131,7 @@ class PrivacyMutationTest {
                               poll.hasRounds(),
                               poll.signal(),
                               0,
-                              0,
-                              1),
+                              List.of()),
                           message.cohorts());
                     })));
   }
@@ -154,7 +154,8 @@ class PrivacyMutationTest {
                                         .toList(),
                                     cohort.feedback(),
                                     cohort.agents(),
-                                    cohort.tokens()))
+                                    cohort.tokens(),
+                                    cohort.zoneSignal()))
                         .toList())));
   }
 

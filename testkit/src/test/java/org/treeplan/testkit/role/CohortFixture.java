@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.agent.RunContext;
@@ -214,9 +215,10 @@ final class CohortFixture {
 
   private Optional<MaskedReply> pollMember(
       Member member, IterationKind kind, long iteration, List<Party> polledTeam) {
-    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 0, 0, 1);
+    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 0, List.of());
     CohortPoll cohort =
-        new CohortPoll(0, polledTeam, new long[0], new int[0], TokenTable.create(0));
+        new CohortPoll(
+            0, polledTeam, new long[0], new int[0], TokenTable.create(0), ZoneSignal.NONE);
     return member
         .answerPoll(MemberPoll.create(run.spec().request(), poll, cohort), Token.STANDARD_PROFILE)
         .flatMap(Message.MemberAnswer::reply);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
@@ -141,6 +142,8 @@ class CollectorTest {
             reports,
             List.of(new RoleTask.PoolChecksum(0, checksum)),
             Optional.empty());
-    return Collector.collect(cohort.getContext(ROOT), task, cohort.accusedAgents::add).report();
+    return Collector.collect(
+            cohort.getContext(ROOT), task, GridPenalty.NONE, cohort.accusedAgents::add)
+        .report();
   }
 }

@@ -36,6 +36,14 @@ class ScenarioTest {
     assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
   }
 
+  @ParameterizedTest(name = "simulate --scenario RANDOM_GRID --seed {0}")
+  @MethodSource("streamSeeds")
+  void invariantsHoldPerZoneUnderRandomFaults(long seed) {
+    Scenario scenario = NamedScenarios.createScenario(Name.RANDOM_GRID, seed, 0);
+    scenario.execute();
+    assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
+  }
+
   /** A member's key breaks after its first key agreements, so only its later holders disagree. */
   @Test
   void memberThatDisagreesWithOneHolderAtATimeKeepsNobodyOut() {
@@ -64,6 +72,7 @@ class ScenarioTest {
     "OUTAGE, 450, 1, 2",
     "ROOT_AND_LEDGER, 450, 1, 3",
     "STANDARD, 450, 1, 2",
+    "GRID, 450, 1, 2",
     "HOME_LINKS, 450, 1, 0",
     "DEVICE_FAULTS, 450, 2, 1",
     "SMALL_MACHINES, 450, 1, 2",

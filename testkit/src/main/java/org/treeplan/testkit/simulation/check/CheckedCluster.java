@@ -15,6 +15,8 @@ import java.util.zip.CRC32C;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
@@ -35,6 +37,7 @@ public final class CheckedCluster {
   private final LivenessChecker liveness;
   private final ContainmentChecker containment;
   private final CRC32C messageChecksum = new CRC32C();
+  private Optional<GridDefinition> grid = Optional.empty();
   private int requestCount;
   private long lastCutoffNanos;
 
@@ -123,6 +126,11 @@ public final class CheckedCluster {
                 agent, request.date(), simulation.getPopulation().generatePlans(agent, revision)));
   }
 
+  /** Stores {@code definition} in the ledger before any further request is sent. */
+  public void setGrid(GridDefinition definition) {
+    grid = Optional.of(definition);
+  }
+
   /** Sends {@code request} after {@code delayNanos}, and repeats it until its run is open. */
   public void openRun(RunRequest request, long delayNanos) {
     requestCount++;
@@ -172,17 +180,22 @@ public final class CheckedCluster {
 
   private void sendRequest(RunRequest request) {
     List<SimulatedReplica> replicas = simulation.getReplicas();
+    LedgerState state = simulation.getLog().getCommittedState();
+    boolean awaitsGrid = grid.filter(definition -> !definition.equals(state.getGrid())).isPresent();
     CompletableFuture<Reply> outcome =
         replicas
             .get(simulation.getRandom().nextInt(replicas.size()))
             .getLedger()
-            .execute(new Command.OpenRun(request));
+            .execute(
+                awaitsGrid
+                    ? new Command.Reconfigure(state.getRevision(), List.of(), List.of(), grid)
+                    : new Command.OpenRun(request));
     simulation
         .getEvents()
         .schedule(
             SECOND / 4,
             () -> {
-              if (!outcome.isDone() || outcome.isCompletedExceptionally()) {
+              if (awaitsGrid || !outcome.isDone() || outcome.isCompletedExceptionally()) {
                 sendRequest(request);
               }
             });

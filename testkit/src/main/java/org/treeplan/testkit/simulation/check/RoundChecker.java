@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Cost;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.member.Selection;
@@ -20,6 +21,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
@@ -63,7 +65,10 @@ public final class RoundChecker implements Observer {
     RosterPolicy policy =
         new RosterPolicy(state.createRosterIndex(spec.roster()), spec.request().tree());
     return new Topology(
-        poll.grant().grant().createPlacement(policy), policy.settings(), poll.layout());
+        poll.grant().grant().createPlacement(policy),
+        spec.createZoneIndex(),
+        policy.settings(),
+        poll.layout());
   }
 
   @Override
@@ -130,22 +135,26 @@ public final class RoundChecker implements Observer {
       run.applyUpdates(commit.content());
     } else if (round.number() > 0) {
       run.applyUpdates(((Command.CommitRound) command).content());
-      Objective objective = run.getRequest().search().objective();
       require(
-          objective
-                  .computeCost(round.total())
-                  .compareTo(objective.computeCost(run.getLatestRound().total()))
-              <= 0,
+          computeCost(run, round).compareTo(computeCost(run, run.getLatestRound())) <= 0,
           Invariant.MONOTONE,
           () -> name + " costs more than the previous round");
     }
     checkRound(run, round);
   }
 
+  private Cost computeCost(RunTruth run, Round round) {
+    return state
+        .getRun(run.getId())
+        .runGrid()
+        .grid()
+        .computeCost(run.getRequest().search().objective(), round.total(), round.listZoneTotals());
+  }
+
   private void checkRound(RunTruth run, Round round) {
     String name = "round " + round.number() + " of run " + run.getId();
-
-    long[] sum = new long[round.total().length];
+    RunGrid grid = run.findSpec().map(RunSpec::runGrid).orElse(RunGrid.NONE);
+    long[][] zoneSums = new long[grid.grid().getZoneCount()][round.total().length];
     int[][] watts = new int[simulation.getShape().agentCount()][];
     short[] planIndexes = new short[simulation.getShape().agentCount()];
     for (int agent = 0; agent < planIndexes.length; agent++) {
@@ -160,8 +169,9 @@ public final class RoundChecker implements Observer {
           .plans()
           .map(plans -> fitToHorizon(plans, run.getRequest()))
           .orElseGet(() -> new PlanSet(new int[][] {selection.watts()}, new long[1], 0))
-          .addTo(sum, Math.max(0, selection.planIndex()), 1);
+          .addTo(zoneSums[grid.getZone(agent)], Math.max(0, selection.planIndex()), 1);
     }
+    long[] sum = Aggregate.sum(List.of(zoneSums));
     require(
         Arrays.equals(sum, round.total()),
         Invariant.EXACT,
@@ -171,6 +181,10 @@ public final class RoundChecker implements Observer {
                 + Arrays.toString(round.total())
                 + ", but its selections sum to "
                 + Arrays.toString(sum));
+    require(
+        grid.grid().isEmpty() || Arrays.deepEquals(zoneSums, round.listZoneTotals().toArray()),
+        Invariant.EXACT,
+        () -> name + " has a zone total that is not the sum of the zone's selections");
     run.getRounds()
         .add(
             new RunTruth.CommittedRound(

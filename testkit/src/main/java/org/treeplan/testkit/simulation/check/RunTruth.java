@@ -59,6 +59,11 @@ public final class RunTruth {
     return Objects.requireNonNull(spec);
   }
 
+  /** Returns the definition unless no host has loaded it. */
+  Optional<RunSpec> findSpec() {
+    return Optional.ofNullable(spec);
+  }
+
   public List<CommittedRound> getRounds() {
     return rounds;
   }

@@ -31,6 +31,7 @@ public final class NamedScenarios {
     RANDOM,
     RANDOM_LONG,
     RANDOM_ENROLLED,
+    RANDOM_GRID,
     FAULT_FREE,
     STRAGGLERS,
     SUBTREE_LOSS,
@@ -38,6 +39,7 @@ public final class NamedScenarios {
     OUTAGE,
     ROOT_AND_LEDGER,
     STANDARD,
+    GRID,
     DEEP_TREE,
     HOME_LINKS,
     SMALL_MACHINES,
@@ -45,7 +47,10 @@ public final class NamedScenarios {
     SHORT_RUN;
 
     public boolean isRandom() {
-      return this == RANDOM || this == RANDOM_LONG || this == RANDOM_ENROLLED;
+      return this == RANDOM
+          || this == RANDOM_LONG
+          || this == RANDOM_ENROLLED
+          || this == RANDOM_GRID;
     }
   }
 
@@ -53,6 +58,7 @@ public final class NamedScenarios {
   private static final long CUTOFF_NANOS = 300 * SECOND;
   private static final int SHORT_ITERATION_COUNT = 4;
   private static final int MAX_HOST_COUNT = 100;
+  private static final double GRID_HEADROOM = 0.1;
   private static final int AGENTS_PER_SMALL_MACHINE = 40;
 
   /** The messages of one cohort in a move iteration, in order. */
@@ -143,6 +149,16 @@ public final class NamedScenarios {
   }
 
   public static Scenario createScenario(Name name, long seed, int agentCount) {
+    Scenario scenario = createWithoutGrid(name, seed, agentCount);
+    if (name == Name.GRID || name == Name.RANDOM_GRID) {
+      scenario
+          .cluster()
+          .setGrid(StressGrid.createDefinition(scenario.cluster().getSimulation(), GRID_HEADROOM));
+    }
+    return scenario;
+  }
+
+  private static Scenario createWithoutGrid(Name name, long seed, int agentCount) {
     if (name.isRandom()) {
       return new RandomScenario(
               seed,
@@ -157,7 +173,13 @@ public final class NamedScenarios {
 
   private void addFaults(Name name, Class<?> stepType) {
     switch (name) {
-      case RANDOM, RANDOM_LONG, RANDOM_ENROLLED, FAULT_FREE, HOME_LINKS, SHORT_RUN -> {}
+      case RANDOM,
+          RANDOM_LONG,
+          RANDOM_ENROLLED,
+          RANDOM_GRID,
+          FAULT_FREE,
+          HOME_LINKS,
+          SHORT_RUN -> {}
       case STRAGGLERS -> {
         rotateStragglers();
         drawAgents(0.005).forEach(agent -> delayAgent(agent, PERMANENT_NANOS));
@@ -187,7 +209,7 @@ public final class NamedScenarios {
             3, step -> injectFault(Fault.HOST_INBOUND_LOSS, step.getRoot(), 20 * SECOND));
         runAfterRounds(5, step -> injectFault(Fault.POWER_LOSS, 0, 10 * SECOND));
       }
-      case STANDARD, SMALL_MACHINES -> {
+      case STANDARD, GRID, SMALL_MACHINES -> {
         addRoleFaults(stepType);
         addChurn();
       }

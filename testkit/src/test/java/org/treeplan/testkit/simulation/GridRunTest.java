@@ -1,0 +1,162 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+import static org.treeplan.testkit.simulation.scenario.StressGrid.FEEDER_ZONE;
+import static org.treeplan.testkit.simulation.scenario.StressGrid.ZONE_COUNT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.ZoneCover;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.scenario.NamedScenarios;
+import org.treeplan.testkit.simulation.scenario.StressGrid;
+
+/** The cluster's checkers verify every zone's total, and the audit every sum that can be opened. */
+class GridRunTest {
+  private static final int AGENT_COUNT = 450;
+  private static final int SLOT_COUNT = 48;
+  private static final double HEADROOM = 0.15;
+  private static final Objective PEAK = Objective.of("peak");
+
+  private final CheckedCluster cluster =
+      new CheckedCluster(
+          1, new ClusterShape(AGENT_COUNT, 8, 0, 3, SLOT_COUNT, LinkModel.DATA_CENTER));
+  private final Simulation simulation = cluster.getSimulation();
+  private final PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+
+  @Test
+  void meetsNestedLimitsUnderStandardFaults() {
+    RunRequest request = createRequest(false);
+    NamedScenarios.addRoleFaults(cluster, request);
+
+    RunTruth run = executeFirstRun(request, HEADROOM, agent -> true);
+
+    assertThat(findViolations(run, run.getRounds().get(0).round())).hasSize(2);
+    assertThat(findViolations(run, run.getLatestRound())).isEmpty();
+    assertThat(run.getLatestRound().certificate()).isPresent();
+  }
+
+  @Test
+  void coversLateJoinsOnlyInTheirZone() {
+    IntPredicate isLate = agent -> agent % ZONE_COUNT == FEEDER_ZONE && agent < 90;
+    List<double[]> coverShares = new ArrayList<>();
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.RelayPoll relay
+                && relay.poll().kind() == IterationKind.JOIN
+                && relay.poll().hasRounds()) {
+              coverShares.add(
+                  relay.poll().covers().stream().mapToDouble(ZoneCover::share).toArray());
+            }
+          }
+        });
+
+    executeWithLateAgents(isLate);
+
+    assertThat(coverShares)
+        .isNotEmpty()
+        .allMatch(shares -> shares[0] == 0 && shares[1] == 0 && shares[FEEDER_ZONE] > 0);
+  }
+
+  @Test
+  void admitsZoneThatHadTooFewJoinsForRoundZero() {
+    RunTruth run = executeWithLateAgents(agent -> agent % ZONE_COUNT == FEEDER_ZONE && agent > 9);
+
+    assertThat(run.getRounds().get(0).round().standardProfileCount())
+        .isEqualTo(AGENT_COUNT / ZONE_COUNT);
+  }
+
+  @Test
+  void amendmentMeetsLoweredLimits() {
+    executeFirstRun(createRequest(true), 9, agent -> true);
+    cluster.setGrid(StressGrid.createDefinition(simulation, HEADROOM));
+
+    RunTruth amendment =
+        executeRun(createRequest(true).withAmendment(Amendment.REQUESTED).withFrozenSlotCount(2));
+
+    assertThat(findViolations(amendment, amendment.getRounds().get(0).round())).isNotEmpty();
+    assertThat(findViolations(amendment, amendment.getLatestRound())).isEmpty();
+  }
+
+  @Test
+  void meetsLimitsWithLookaheadThatOnlyOneZoneCanHide() {
+    RunRequest request = createRequest(true).withLookahead(8, PEAK);
+    IntPredicate isLong = agent -> agent == 0 || (agent % ZONE_COUNT == FEEDER_ZONE && agent < 90);
+    PlanSet longPlans =
+        new PlanSet(new int[][] {IntStream.range(0, SLOT_COUNT + 8).toArray()}, new long[1], 0);
+    IntStream.range(0, AGENT_COUNT)
+        .filter(isLong)
+        .forEach(agent -> simulation.submitPlans(agent, request.date(), longPlans));
+
+    RunTruth run = executeFirstRun(request, HEADROOM, isLong.negate());
+
+    assertThat(run.getRounds().get(0).round().standardProfileCount()).isOne();
+
+    assertThat(Aggregate.getSlotCount(run.getLatestRound().total())).isEqualTo(SLOT_COUNT + 8);
+    assertThat(findViolations(run, run.getLatestRound())).isEmpty();
+  }
+
+  private RunTruth executeWithLateAgents(IntPredicate isLate) {
+    RunRequest request = createRequest(false);
+    simulation.getEvents().schedule(30 * SECOND, () -> submitPlans(request, isLate));
+    RunTruth run = executeFirstRun(request, HEADROOM, isLate.negate());
+    assertThat(run.getLatestRound().standardProfileCount()).isZero();
+    assertThat(findViolations(run, run.getLatestRound())).isEmpty();
+    return run;
+  }
+
+  private RunTruth executeFirstRun(RunRequest request, double headroom, IntPredicate hasPlans) {
+    cluster.setGrid(StressGrid.createDefinition(simulation, headroom));
+    submitPlans(request, hasPlans);
+    simulation.startMachines();
+    return executeRun(request);
+  }
+
+  private RunTruth executeRun(RunRequest request) {
+    cluster.openRun(request, 0);
+    cluster.awaitFinalRuns();
+    cluster.checkFinalState();
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+    assertThat(cluster.getLatestRun().getLatestRound().listZoneTotals()).hasSize(ZONE_COUNT);
+    return cluster.getLatestRun();
+  }
+
+  private void submitPlans(RunRequest request, IntPredicate hasPlans) {
+    cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT).filter(hasPlans), 0);
+  }
+
+  private RunRequest createRequest(boolean finalizeWhenConverged) {
+    return cluster.createRequest(
+        TreeSettings.create(3, 75, 8, 1),
+        new SearchSettings(PEAK, 40, true),
+        10 * SECOND,
+        90 * SECOND,
+        finalizeWhenConverged);
+  }
+
+  private static List<Grid.Violation> findViolations(RunTruth run, Round round) {
+    return run.getSpec()
+        .getGrid()
+        .findViolations(
+            round.listZoneTotals(), run.getRequest().search().objective().frozenSlotCount());
+  }
+}
