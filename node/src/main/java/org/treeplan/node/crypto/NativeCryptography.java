@@ -7,7 +7,6 @@ import java.security.PublicKey;
 import java.util.Arrays;
 import java.util.Optional;
 import javax.crypto.KeyAgreement;
-import org.conscrypt.Conscrypt;
 import org.conscrypt.HpkeContextRecipient;
 import org.conscrypt.HpkeContextSender;
 import org.conscrypt.XdhKeySpec;
@@ -18,8 +17,6 @@ import org.treeplan.protocol.crypto.Keys;
 public final class NativeCryptography implements Cryptography {
   private static final String HPKE_SUITE = "DHKEM_X25519_HKDF_SHA256/HKDF_SHA256/AES_128_GCM";
   private static final byte[] NO_ASSOCIATED_DATA = {};
-  private static final Optional<Provider> PROVIDER =
-      Conscrypt.isAvailable() ? Optional.of(Conscrypt.newProvider()) : Optional.empty();
 
   private final Provider provider;
   private final PublicKey ledgerKey;
@@ -39,8 +36,8 @@ public final class NativeCryptography implements Cryptography {
    */
   public static Cryptography create(PublicKey ledgerKey) {
     try {
-      return PROVIDER.isPresent()
-          ? new NativeCryptography(PROVIDER.get(), ledgerKey)
+      return NativeProvider.INSTANCE.isPresent()
+          ? new NativeCryptography(NativeProvider.INSTANCE.get(), ledgerKey)
           : new PortableCryptography(ledgerKey);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Conscrypt does not support XDH", e);

@@ -4,6 +4,8 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.treeplan.node.http.Requests;
@@ -11,6 +13,8 @@ import org.treeplan.protocol.registry.Fingerprints;
 
 /** The HTTP routes that inject faults. Each PUT replaces the previous one; {@code {}} clears it. */
 public final class FaultRoutes {
+  private static final int CRASH_DELAY_MILLIS = 250;
+
   private final RoutesConfig routes;
   private final Predicate<String> isAuthorizedToken;
 
@@ -29,6 +33,21 @@ public final class FaultRoutes {
 
   public void registerLinkRoute(LinkFaultInjector injector) {
     registerRoute("/v1/faults/links", LinkFaultInjector.Request.class, injector::replaceFaults);
+  }
+
+  /**
+   * Adds the link route, and one that halts the process without any cleanup after it has responded.
+   */
+  public void registerOperatorRoutes(LinkFaultInjector injector) {
+    registerLinkRoute(injector);
+    routes.put(
+        "/v1/faults/crash",
+        context -> {
+          authenticateRequest(context);
+          context.status(HttpStatus.NO_CONTENT);
+          CompletableFuture.delayedExecutor(CRASH_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+              .execute(() -> Runtime.getRuntime().halt(1));
+        });
   }
 
   /** PUT starts a measurement; DELETE ends it and returns its result. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,9 @@ final class PlanRoutes {
 
   /** Bounds the bodies whose parsed plans wait for the ledger or the disk. */
   private static final int MAX_PENDING_BYTES = 4 * MAX_BODY_BYTES;
+
+  /** A submission needs only the disk, so a busy ledger must not make its client time out. */
+  private static final int LEDGER_TIMEOUT_SECONDS = 10;
 
   private static final List<String> CSV_PARAMETERS =
       List.of("unit", "time_zone", "decimal", "next_run");
@@ -139,6 +143,7 @@ final class PlanRoutes {
     CompletableFuture<Long> reservation =
         "true".equals(context.queryParam("next_run"))
             ? host.findOpeningMillis(agent.number(), date)
+                .orTimeout(LEDGER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             : CompletableFuture.completedFuture(0L);
     return reservation
         .handleAsync(
@@ -156,6 +161,8 @@ final class PlanRoutes {
             isReachable ->
                 isReachable
                     ? host.checkAdmission(agent.number(), date, plans)
+                        .completeOnTimeout(
+                            Admission.UNKNOWN, LEDGER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     : CompletableFuture.completedFuture(Admission.UNKNOWN))
         .thenAcceptAsync(
             admission ->

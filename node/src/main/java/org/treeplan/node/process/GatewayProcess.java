@@ -107,7 +107,7 @@ public final class GatewayProcess implements HttpApi {
         drops,
         routes -> {
           if (settings.enablesFaultInjection()) {
-            new FaultRoutes(routes, config.apiToken()).registerLinkRoute(linkFaults);
+            new FaultRoutes(routes, config.apiToken()).registerOperatorRoutes(linkFaults);
           }
         });
     LOG.info("Gateway {} accepts hosts at {}", config.name(), config.transportAddress());

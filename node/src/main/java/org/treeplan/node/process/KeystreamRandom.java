@@ -13,6 +13,7 @@ import javax.crypto.spec.SecretKeySpec;
  */
 final class KeystreamRandom implements RandomGenerator {
   private static final int KEY_BYTES = 16;
+  private static final int FIRST_KEYSTREAM_BYTES = 1 << 10;
   private static final byte[] ZEROS = new byte[16 << 10];
 
   private final SecureRandom keySource = new SecureRandom();
@@ -33,7 +34,8 @@ final class KeystreamRandom implements RandomGenerator {
     try {
       Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
       cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"), keySource);
-      return cipher.doFinal(ZEROS);
+      return cipher.doFinal(
+          ZEROS, 0, Math.min(ZEROS.length, FIRST_KEYSTREAM_BYTES + 2 * keystream.capacity()));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK does not support AES-CTR", e);
     }

@@ -70,7 +70,7 @@ public final class LedgerProcess {
     Ledger ledger = new Ledger(log, state);
 
     EventLoopScheduler scheduler = new EventLoopScheduler();
-    PeerDirectory directory = new RegistryDirectory(config.cluster(), state);
+    PeerDirectory directory = new RegistryDirectory(config.cluster(), ledger, scheduler);
     Transport<Message> transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createForGateway(), linkFaults);
@@ -95,7 +95,7 @@ public final class LedgerProcess {
         drops,
         routes -> {
           if (settings.enablesFaultInjection()) {
-            new FaultRoutes(routes, this::isOperatorToken).registerLinkRoute(linkFaults);
+            new FaultRoutes(routes, this::isOperatorToken).registerOperatorRoutes(linkFaults);
           }
         });
     api.startTimer();

@@ -3,8 +3,14 @@ package org.treeplan.node.tls;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.Provider;
+import java.security.Security;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -51,13 +57,25 @@ public final class Tls {
 
   public static X509ExtendedTrustManager createTrustManager(
       X509Certificate authority, IntPredicate acceptedPeers) {
+    return createTrustManager(authority, acceptedPeers, Security.getProvider("SunEC"));
+  }
+
+  /**
+   * Returns a trust manager that verifies certificates with the registered {@code
+   * signatureProvider}.
+   */
+  public static X509ExtendedTrustManager createTrustManager(
+      X509Certificate authority, IntPredicate acceptedPeers, Provider signatureProvider) {
     try {
-      KeyStore store = createKeyStore();
-      store.setCertificateEntry("authority", authority);
+      PKIXBuilderParameters parameters =
+          new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
+      // The ledger revokes keys.
+      parameters.setRevocationEnabled(false);
+      parameters.setSigProvider(signatureProvider.getName());
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(store);
+      factory.init(new CertPathTrustManagerParameters(parameters));
       return new PeerTrustManager((X509TrustManager) factory.getTrustManagers()[0], acceptedPeers);
-    } catch (GeneralSecurityException | IOException e) {
+    } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot create a trust manager for the cluster CA", e);
     }
   }

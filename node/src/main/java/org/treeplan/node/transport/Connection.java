@@ -95,6 +95,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     return Objects.requireNonNull(peerInfo);
   }
 
+  PeerKind getKind() {
+    return kind;
+  }
+
   boolean isWritable() {
     return channel.isWritable();
   }

@@ -18,9 +18,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLException;
 import org.treeplan.node.config.Endpoint;
-import org.treeplan.node.runtime.ConnectionBudget;
+import org.treeplan.node.crypto.NativeProvider;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Tls;
 
@@ -40,10 +40,6 @@ import org.treeplan.node.tls.Tls;
     "FutureReturnValueIgnored") // Every failure closes the channel, which is observed.
 final class Connector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
-  private static final int MAX_INBOUND_HANDSHAKES = 1024;
-
-  /** Lets admitted handshakes finish when more hosts connect at once than the budget holds. */
-  private static final Duration HANDSHAKE_GRACE_PERIOD = Duration.ofSeconds(5);
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
@@ -63,9 +59,6 @@ final class Connector {
   private final SslContext clientTls;
   private final Credentials credentials;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-  private final ConnectionBudget handshakes =
-      new ConnectionBudget(
-          Runtime.getRuntime().maxMemory() / 4, MAX_INBOUND_HANDSHAKES, HANDSHAKE_GRACE_PERIOD);
 
   Connector(TransportContext context, Credentials credentials, IntFunction<RemoteLink> links)
       throws SSLException {
@@ -89,13 +82,15 @@ final class Connector {
             SslContextBuilder.forServer(credentials.privateKey(), credentials.certificate())
                 .clientAuth(ClientAuth.REQUIRE),
             credentials);
+    HandshakeQueue handshakes =
+        new HandshakeQueue(context, channel -> initializeInbound(channel, serverTls));
     ChannelFuture binding =
         new ServerBootstrap()
             .group(context.scheduler().getEventLoop())
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(channel -> initializeInbound(channel, serverTls)))
+            .childHandler(createInitializer(handshakes::addChannel))
             .bind(resolveAddress(address))
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -156,21 +151,10 @@ final class Connector {
             });
   }
 
-  private void initializeInbound(Channel channel, SslContext serverTls) {
-    ConnectionBudget.Lease lease =
-        handshakes.admitConnection(
-            channel.remoteAddress(),
-            () -> {
-              context.metrics().refusedConnections++;
-              channel.close();
-            });
-    if (lease.isReleased()) {
-      return;
-    }
+  private Future<Channel> initializeInbound(Channel channel, SslContext serverTls) {
     SslHandler tls = serverTls.newHandler(channel.alloc(), HANDSHAKE_EXECUTOR);
-    tls.handshakeFuture().addListener(completed -> lease.release());
-
     addConnection(channel, tls, OptionalInt.empty());
+    return tls.handshakeFuture();
   }
 
   private Connection addConnection(Channel channel, SslHandler tls, OptionalInt dialedPeer) {
@@ -201,7 +185,11 @@ final class Connector {
     return builder
         .protocols(Tls.PROTOCOL)
         .endpointIdentificationAlgorithm(null) // Connection checks the peer number instead.
-        .trustManager(Tls.createTrustManager(credentials.authority(), peer -> peer != localPeer))
+        .trustManager(
+            Tls.createTrustManager(
+                credentials.authority(),
+                peer -> peer != localPeer,
+                NativeProvider.getSignatureProvider()))
         .build();
   }
 }

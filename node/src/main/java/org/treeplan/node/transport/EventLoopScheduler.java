@@ -8,6 +8,10 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +60,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     if (delayNanos <= 0) {
       loop.dueTimers.add(timer);
     } else {
-      loop.schedule(() -> loop.dueTimers.add(timer), delayNanos, TimeUnit.NANOSECONDS);
+      loop.addTimer(delayNanos, timer);
     }
   }
 
@@ -127,12 +131,36 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   }
 
   private static final class Loop extends SingleThreadIoEventLoop {
+    private static final long MAX_TIMER_SLACK_NANOS = 1 << 23;
+
     final Queue<Runnable> localInput = new ArrayDeque<>();
     final Queue<Runnable> dueTimers = new ArrayDeque<>();
     final Queue<Runnable> flushes = new ArrayDeque<>();
 
+    private final Map<Long, List<Runnable>> timersByDeadline = new HashMap<>();
+
     Loop(IoHandlerFactory ioHandlerFactory) {
       super(null, new DefaultThreadFactory("treeplan-node"), ioHandlerFactory);
+    }
+
+    /**
+     * Rounds the deadline up by at most 1/64 of the delay, so that thousands of timers share a
+     * wakeup and a heap entry.
+     */
+    void addTimer(long delayNanos, Runnable timer) {
+      long nowNanos = System.nanoTime();
+      long slackNanos = Math.min(MAX_TIMER_SLACK_NANOS, Long.highestOneBit(delayNanos / 64 + 1));
+      timersByDeadline
+          .computeIfAbsent(
+              (nowNanos + delayNanos) | (slackNanos - 1),
+              deadline -> {
+                schedule(
+                    () -> dueTimers.addAll(timersByDeadline.remove(deadline)),
+                    deadline - nowNanos,
+                    TimeUnit.NANOSECONDS);
+                return new ArrayList<>();
+              })
+          .add(timer);
     }
 
     @Override

@@ -2,17 +2,24 @@ package org.treeplan.node.transport;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.runtime.Peers;
 
 /** The directory of a replica, which reads its own copy of the registry. */
 public final class RegistryDirectory extends ClusterDirectory {
+  private final Ledger ledger;
   private final LedgerState state;
+  private final Executor eventLoop;
 
-  public RegistryDirectory(ClusterConfig cluster, LedgerState state) {
+  public RegistryDirectory(ClusterConfig cluster, Ledger ledger, Executor eventLoop) {
     super(cluster);
-    this.state = state;
+    this.ledger = ledger;
+    this.eventLoop = eventLoop;
+    state = ledger.getLocalState();
   }
 
   @Override
@@ -20,14 +27,22 @@ public final class RegistryDirectory extends ClusterDirectory {
     return state.getRevocationCount();
   }
 
+  /** A home can connect before this replica has applied its enrollment. */
   @Override
   CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
-    return CompletableFuture.completedFuture(
-        state.readRegistry(
-            registry ->
-                Peers.isHost(peer)
-                    ? authorizeHost(
-                        registry.findHost(peer), keyFingerprint, state.getFirstEnrolledHost())
-                    : authorizeGateway(registry.listGateways(), peer, keyFingerprint)));
+    return peer < state.readRegistry(Registry::getHostCount)
+        ? CompletableFuture.completedFuture(findKind(peer, keyFingerprint))
+        : ledger
+            .read(latest -> latest)
+            .handleAsync((latest, failure) -> findKind(peer, keyFingerprint), eventLoop);
+  }
+
+  private Optional<PeerKind> findKind(int peer, String keyFingerprint) {
+    return state.readRegistry(
+        registry ->
+            Peers.isHost(peer)
+                ? authorizeHost(
+                    registry.findHost(peer), keyFingerprint, state.getFirstEnrolledHost())
+                : authorizeGateway(registry.listGateways(), peer, keyFingerprint));
   }
 }

@@ -56,8 +56,13 @@ final class RemoteLink extends Link {
 
   @Override
   void sendMessage(WireWriter message) {
-    super.sendMessage(message);
-    writeBatches(1);
+    queue.addMessage(message);
+    // A home gets one message per loop turn, and can work on it while thousands of others are
+    // encoded.
+    writeBatches(active != null && active.getKind() == PeerKind.HOME ? 0 : 1);
+    if (queue.getBatchCount() > 0) {
+      scheduleFlush();
+    }
   }
 
   @Override

@@ -39,8 +39,13 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
 
-  private final WireWriter writer = new WireWriter();
-  private final byte[] inputArray = new byte[16 << 10];
+  /** The transports on one thread share these buffers, which thus stay in the cache. */
+  private static final ThreadLocal<WireWriter> WRITERS = ThreadLocal.withInitial(WireWriter::new);
+
+  private static final int INPUT_ARRAY_BYTES = 16 << 10;
+  private static final ThreadLocal<byte[]> INPUT_ARRAYS =
+      ThreadLocal.withInitial(() -> new byte[INPUT_ARRAY_BYTES]);
+
   private final IntObjectMap<RemoteLink> links = new IntObjectHashMap<>();
   private final Codec<M> codec;
   private final TransportContext context;
@@ -152,6 +157,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
 
   @Override
   public void send(int peer, M message) {
+    WireWriter writer = WRITERS.get();
     codec.write(writer, outputFault.apply(message));
     sendObserver.accept(message, writer.getLength());
     if (writer.getLength() > Frames.MAX_MESSAGE_BYTES) {
@@ -207,7 +213,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
    */
   private void deliverMessage(int peer, ByteBuffer body) {
     int length = body.remaining();
-    byte[] bytes = length <= inputArray.length ? inputArray : new byte[length];
+    byte[] bytes = length <= INPUT_ARRAY_BYTES ? INPUT_ARRAYS.get() : new byte[length];
     body.get(bytes, 0, length);
     M message;
     try {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.node.tls.Certificates;
+import org.treeplan.node.tls.Tls;
 import org.treeplan.protocol.runtime.SoftwareReport;
 
 /** Writes invalid streams to a transport over an authenticated TLS socket. */
@@ -99,6 +102,37 @@ class MalformedInputTest {
       }
       try (Socket socket = network.connectSocket(0, 1)) {
         assertThat(new DataInputStream(socket.getInputStream()).readInt()).isEqualTo(Frames.HELLO);
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void queuesAConnectionBeyondTheHandshakeLimit() throws IOException {
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < HandshakeQueue.MAX_HANDSHAKE_COUNT; i++) {
+        sockets.add(new Socket());
+        sockets.get(i).connect(network.addresses.get(1));
+      }
+      try (Socket queued = network.connectSocket(0, 1)) {
+        // A completed handshake from another address shows that all earlier connections are
+        // accepted.
+        try (SSLSocket other =
+            (SSLSocket)
+                Tls.createContext(network.issueCredentials(3), Certificates.ANY_PEER)
+                    .getSocketFactory()
+                    .createSocket(network.connectFromOtherAddress(1), "localhost", 0, true)) {
+          other.startHandshake();
+        }
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+        assertThat(new DataInputStream(queued.getInputStream()).readInt()).isEqualTo(Frames.HELLO);
       }
     } finally {
       for (Socket socket : sockets) {

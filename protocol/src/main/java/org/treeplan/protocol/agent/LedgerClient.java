@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -46,6 +47,7 @@ public final class LedgerClient {
 
   private int preferredReplicaIndex;
   private long queueingNanos;
+  private BooleanSupplier hasLeader = () -> false;
 
   /**
    * Creates a client that asks {@code nearestPeer} first whenever that is one of the {@code
@@ -79,9 +81,13 @@ public final class LedgerClient {
         FIRST_RETRY_NANOS);
   }
 
-  /** Extends the wait for the first two attempts of each later request. */
-  public void setQueueingNanos(long nanos) {
+  /**
+   * Extends the wait for the first two attempts of each later request by {@code nanos}, and that
+   * for the others while {@code hasLeader} is true: the ledger is then busy, not unreachable.
+   */
+  public void setQueueingNanos(long nanos, BooleanSupplier hasLeader) {
     queueingNanos = nanos;
+    this.hasLeader = hasLeader;
   }
 
   /** Like {@link #call}, as a future that fails with {@link RefusedException}. */
@@ -148,7 +154,9 @@ public final class LedgerClient {
         replicas.get(replicaIndex % replicas.size()), request, remainingAttempts < ATTEMPT_COUNT);
     scheduler.schedule(
         Math.max(retryNanos, getMinRetryNanos(request.request()))
-            + (ATTEMPT_COUNT - remainingAttempts < QUEUED_ATTEMPT_COUNT ? queueingNanos : 0),
+            + (ATTEMPT_COUNT - remainingAttempts < QUEUED_ATTEMPT_COUNT || hasLeader.getAsBoolean()
+                ? queueingNanos
+                : 0),
         () ->
             sendAttempt(
                 request,

@@ -26,6 +26,7 @@ public final class GatewayNode {
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final DropCounter drops;
+  private final ReplicaSelector replicas;
   private final BitSet hosts = new BitSet();
   private final Map<Long, Relay> relays = new HashMap<>();
   private BitSet activeHosts = new BitSet();
@@ -37,6 +38,7 @@ public final class GatewayNode {
     this.scheduler = scheduler;
     this.network = network;
     this.drops = drops;
+    replicas = new ReplicaSelector(scheduler);
   }
 
   /** Starts reporting to the replicas. Thread-safe. */
@@ -67,7 +69,11 @@ public final class GatewayNode {
         && network.getReplicas().contains(forwarded.peer())
         && (forwarded.call() instanceof Call.LedgerRequest
             || forwarded.call() instanceof Call.RoleResponse)) {
-      network.send(forwarded.peer(), new Message.Forwarded(host, forwarded.call()));
+      network.send(
+          forwarded.call() instanceof Call.LedgerRequest
+              ? replicas.selectReplica(forwarded.peer())
+              : forwarded.peer(),
+          new Message.Forwarded(host, forwarded.call()));
     } else {
       drops.recordDrop(DropReason.WRONG_SENDER);
     }
@@ -84,6 +90,7 @@ public final class GatewayNode {
         network.send(forwarded.peer(), new Message.Forwarded(replica, forwarded.call()));
       }
     } else if (message instanceof Message.RunList list) {
+      replicas.recordLeader(replica);
       receiveRunList(list);
     } else {
       drops.recordDrop(DropReason.WRONG_SENDER);
@@ -96,6 +103,8 @@ public final class GatewayNode {
       hosts.clear(peer);
       activeHosts.clear(peer);
       schedulePresence();
+    } else if (Peers.isReplica(peer)) {
+      replicas.recordFailure(peer);
     }
   }
 

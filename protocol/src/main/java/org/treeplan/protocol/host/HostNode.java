@@ -224,7 +224,7 @@ public final class HostNode implements HostQueries {
     ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
     long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
     uplink.setQueueingNanos(queueingNanos);
-    ledger.setQueueingNanos(queueingNanos);
+    ledger.setQueueingNanos(queueingNanos, uplink::isAttached);
     gatewayWatcher.ifPresent(watcher -> watcher.compareHash(list.gatewayListHash()));
     Set<Long> unfinished = new HashSet<>();
     for (Message.RunSummary summary : list.runs()) {

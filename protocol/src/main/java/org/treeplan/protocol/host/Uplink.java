@@ -23,6 +23,9 @@ final class Uplink {
 
   private static final long REBALANCE_NANOS = 600_000_000_000L;
 
+  /** A handshake costs a gateway about as much as this many requests. */
+  private static final int REQUESTS_PER_HANDSHAKE = 50;
+
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final int host;
@@ -37,6 +40,12 @@ final class Uplink {
 
   /** Counted in ticks, so that a pause of this process is not taken for the gateway's silence. */
   private long silenceNanos;
+
+  /**
+   * The remaining idle time before this host may leave a working gateway. A run ends for all hosts
+   * at once, just when they are queried for their selections.
+   */
+  private long rebalanceDelayNanos;
 
   /** {@code onDetached} runs when the host leaves a gateway that had answered. */
   Uplink(Scheduler scheduler, Network<Message> network, int host, Runnable onDetached) {
@@ -53,12 +62,12 @@ final class Uplink {
     scheduler.schedule(TICK_NANOS, this::checkGateway);
   }
 
-  /** Extends the wait for an answer on an established connection. */
+  /** Extends the wait for a handshake and for an answer. */
   void setQueueingNanos(long nanos) {
     queueingNanos = nanos;
   }
 
-  /** Thread-safe. */
+  /** Returns whether the gateway has recently shown that the ledger has a leader. Thread-safe. */
   boolean isAttached() {
     return isAttached;
   }
@@ -110,15 +119,17 @@ final class Uplink {
   private void checkGateway() {
     scheduler.schedule(TICK_NANOS, this::checkGateway);
     silenceNanos += TICK_NANOS;
+    rebalanceDelayNanos =
+        isUrgent ? computeRebalanceDelayNanos() : rebalanceDelayNanos - TICK_NANOS;
     long probingNanos = silenceNanos - (isAttached ? getProbeDelayNanos() : 0);
-    if (probingNanos >= timeoutNanos + (isAttached ? queueingNanos : 0)) {
+    if (probingNanos >= timeoutNanos + queueingNanos) {
       timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
       chooseGateway(getNextGateway());
     } else if (probingNanos >= 0) {
-      if (probingNanos < timeoutNanos) {
+      if (!isAttached || probingNanos < timeoutNanos) {
         send(new Message.Watch(!isAttached));
       }
-    } else if (!isUrgent
+    } else if (rebalanceDelayNanos < 0
         && (!gateways.equals(network.getGateways())
             || scheduler.getNanoTime() - chosenNanos > REBALANCE_NANOS)) {
       gateways = network.getGateways();
@@ -133,6 +144,11 @@ final class Uplink {
    */
   private long getProbeDelayNanos() {
     return isUrgent ? URGENT_PROBE_NANOS + queueingNanos : IDLE_PROBE_NANOS;
+  }
+
+  private long computeRebalanceDelayNanos() {
+    return queueingNanos
+        + Math.floorMod(SplitMix.mix(1, host), 1 + REQUESTS_PER_HANDSHAKE * queueingNanos);
   }
 
   private void chooseGateway(int next) {

@@ -32,14 +32,15 @@ final class HostRequests {
   private static final int MAX_BACKUP_BYTES = 64 + Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
-  private final Ledger ledger;
+  private final QueryBarrier barrier;
   private final LedgerState state;
   private final BackupQueue backupQueue;
   private final ReplicaEnvironment environment;
 
   HostRequests(ReplicaEnvironment environment) {
     this.environment = environment;
-    ledger = environment.ledger();
+    Ledger ledger = environment.ledger();
+    barrier = new QueryBarrier(environment.scheduler(), ledger);
     state = ledger.getLocalState();
     backupQueue = new BackupQueue(environment.scheduler(), ledger::execute);
   }
@@ -51,7 +52,7 @@ final class HostRequests {
           new Reply.Refused(INVALID, "the request exceeds the limit of " + maxCount + " items"));
     }
     if (request instanceof Query.Linearizable query) {
-      return ledger.read(unused -> answerQuery(host, query));
+      return barrier.awaitLatestState().thenApply(unused -> answerQuery(host, query));
     }
     if (request instanceof Query query) {
       return readLocalFirst(() -> answerQuery(host, query));
@@ -108,7 +109,7 @@ final class HostRequests {
     try {
       return CompletableFuture.completedFuture(reader.get());
     } catch (RefusedException e) {
-      return ledger.read(unused -> reader.get());
+      return barrier.awaitLatestState().thenApply(unused -> reader.get());
     }
   }
 

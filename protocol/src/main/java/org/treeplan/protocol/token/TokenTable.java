@@ -95,6 +95,9 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
   /** Applies {@code update} to this table, whose first row has the index {@code firstIndex}. */
   public void apply(TokenUpdate update, int firstIndex) {
     BitSet agents = update.agents();
+    if (agents.get(firstIndex, firstIndex + getSize()).isEmpty()) {
+      return;
+    }
     int rank = agents.get(0, firstIndex).cardinality();
     for (int index = agents.nextSetBit(firstIndex);
         index >= 0 && index - firstIndex < getSize();

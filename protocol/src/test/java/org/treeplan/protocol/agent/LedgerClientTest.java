@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.message.Call;
@@ -16,6 +17,7 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.timing.Timeouts;
 
 class LedgerClientTest {
   private final ManualScheduler scheduler = new ManualScheduler();
@@ -48,6 +50,21 @@ class LedgerClientTest {
 
     scheduler.runFor(Duration.ofSeconds(2));
     assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void waitsLongerForABusyLedgerThanForOneWithoutALeader() {
+    AtomicBoolean hasLeader = new AtomicBoolean(true);
+    client.setQueueingNanos(Timeouts.computeQueueingNanos(40_000), hasLeader::get);
+    var result = client.fetch(new Query.GetGateways(), Reply.Done.class);
+    scheduler.runFor(Duration.ofSeconds(30));
+    client.receive(-1, new Call.LedgerResponse(requests.getFirst().id(), new Reply.Done()));
+    assertThat(result).isCompleted();
+
+    hasLeader.set(false);
+    result = client.fetch(new Query.GetGateways(), Reply.Done.class);
+    scheduler.runFor(Duration.ofSeconds(16));
+    assertThat(result).isCompletedExceptionally();
   }
 
   @Test

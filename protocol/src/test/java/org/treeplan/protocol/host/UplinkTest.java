@@ -1,0 +1,89 @@
+package org.treeplan.protocol.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.runtime.Network;
+import org.treeplan.protocol.timing.Timeouts;
+
+class UplinkTest {
+  private static final int HOST_COUNT = 1000;
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final Network<Message> network =
+      new Network<>() {
+        @Override
+        public void send(int peer, Message message) {}
+
+        @Override
+        public List<Integer> getReplicas() {
+          return List.of(-1, -2, -3);
+        }
+
+        @Override
+        public void disconnect(int peer) {}
+      };
+
+  @Test
+  void spreadsTheReturnsToPreferredGatewaysAfterARun() {
+    List<Uplink> uplinks = IntStream.range(0, HOST_COUNT).mapToObj(this::startUplink).toList();
+    List<Integer> preferredGateways = uplinks.stream().map(Uplink::getGateway).toList();
+    answerForOneSecond(uplinks, true);
+    uplinks.forEach(uplink -> uplink.onDisconnected(uplink.getGateway()));
+    for (int second = 0; second < 700; second++) {
+      assertThat(answerForOneSecond(uplinks, true)).isZero();
+    }
+
+    assertThat(answerForOneSecond(uplinks, false)).isZero();
+    for (int second = 0; second < 300; second++) {
+      assertThat(answerForOneSecond(uplinks, false)).isLessThan(HOST_COUNT / 50);
+    }
+    assertThat(uplinks).map(Uplink::getGateway).isEqualTo(preferredGateways);
+  }
+
+  @Test
+  void waitsForAQueuedHandshake() {
+    Uplink uplink = startUplink(0);
+    int gateway = uplink.getGateway();
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(uplink.getGateway()).isEqualTo(gateway);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(uplink.getGateway()).isNotEqualTo(gateway);
+  }
+
+  private Uplink startUplink(int host) {
+    Uplink uplink = new Uplink(scheduler, network, host, () -> {});
+    uplink.setQueueingNanos(Timeouts.computeQueueingNanos(40_000));
+    uplink.start();
+    return uplink;
+  }
+
+  /** Returns the number of hosts that change their gateway in that second. */
+  private long answerForOneSecond(List<Uplink> uplinks, boolean isUrgent) {
+    Message.RunSummary run =
+        new Message.RunSummary(
+            1,
+            "run",
+            isUrgent ? RunPhase.OPTIMIZING : RunPhase.FINAL,
+            HOST_COUNT,
+            isUrgent,
+            !isUrgent,
+            Optional.empty());
+    List<Integer> gateways = uplinks.stream().map(Uplink::getGateway).toList();
+    uplinks.forEach(
+        uplink ->
+            uplink.accept(
+                uplink.getGateway(), new Message.RunList(List.of(run), 1, 0, 0, 0, HOST_COUNT)));
+    scheduler.runFor(Duration.ofSeconds(1));
+    return IntStream.range(0, HOST_COUNT)
+        .filter(host -> uplinks.get(host).getGateway() != gateways.get(host))
+        .count();
+  }
+}
