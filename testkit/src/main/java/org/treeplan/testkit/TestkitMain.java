@@ -8,7 +8,6 @@ import org.treeplan.testkit.deployment.RosterCommand;
 import org.treeplan.testkit.fault.FaultsCommand;
 import org.treeplan.testkit.field.FieldCommand;
 import org.treeplan.testkit.field.FleetFieldCommand;
-import org.treeplan.testkit.fleet.FleetServeCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.SearchCommand;
@@ -20,7 +19,7 @@ public final class TestkitMain {
   @Command(
       name = "fleet",
       description = "Run thousands of enrolled homes in few processes.",
-      subcommands = {FleetServeCommand.class, FleetBenchmarkCommand.class, FleetFieldCommand.class})
+      subcommands = {FleetBenchmarkCommand.class, FleetFieldCommand.class})
   static final class FleetCommand {}
 
   private TestkitMain() {}

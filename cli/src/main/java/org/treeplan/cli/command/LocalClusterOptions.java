@@ -38,6 +38,10 @@ public final class LocalClusterOptions {
       description = "Additional JVM option of every process, such as --jvm-option=-Xmx2g.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  public List<String> getJvmOptions() {
+    return jvmOptions;
+  }
+
   @SuppressWarnings("UnusedVariable") // There is no other mode to select.
   @Option(
       names = "--dial-out",

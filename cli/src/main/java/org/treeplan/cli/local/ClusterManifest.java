@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.Endpoint;
 
 /** The file {@code cluster.json}. Replicas and hosts are each in the order of their indexes. */
 public record ClusterManifest(
@@ -34,7 +35,18 @@ public record ClusterManifest(
       String logFile,
       String url,
       @Nullable String token,
-      @Nullable List<String> agentIds) {}
+      @Nullable List<String> agentIds) {
+    /** Describes a process that has no pid, command or paths on this machine. */
+    public static ProcessEntry createRemote(
+        String name,
+        Role role,
+        Endpoint address,
+        @Nullable String token,
+        @Nullable List<String> agentIds) {
+      return new ProcessEntry(
+          name, role, -1, List.of(), "", "", address.toHttpsUrl(), token, agentIds);
+    }
+  }
 
   public ProcessEntry findHost(String agentId) {
     return processes.stream()

@@ -30,7 +30,11 @@ public final class ConcurrentCalls {
     }
   }
 
-  private static <T, R> R applyCall(Call<T, R> call, T item) {
+  /**
+   * Returns the result of {@code call}, or throws its checked failure as a {@link
+   * CompletionException}.
+   */
+  public static <T, R> R applyCall(Call<T, R> call, T item) {
     try {
       return call.apply(item);
     } catch (IOException | InterruptedException error) {

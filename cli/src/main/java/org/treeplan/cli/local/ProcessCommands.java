@@ -50,7 +50,11 @@ final class ProcessCommands {
   private List<String> createCommand(
       String subcommand, ProcessDirectory directory, long dataHeapBytes) {
     List<String> jvmOptions = computeJvmOptions(BASE_HEAP_BYTES + dataHeapBytes);
-    jvmOptions.addAll(subcommand.equals("host") ? HOST_JIT_OPTIONS : REPLICA_JIT_OPTIONS);
+    // Without stand-ins, the replicas serve the connections of enrolled homes.
+    jvmOptions.addAll(
+        subcommand.equals("host") || spec.hostCount() == 0
+            ? HOST_JIT_OPTIONS
+            : REPLICA_JIT_OPTIONS);
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);

@@ -20,6 +20,9 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.LocalFleetCluster;
+import org.treeplan.testkit.fleet.MachineOptions;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Option;
 public final class FleetBenchmarkCommand implements Callable<Integer> {
   enum Scenario {
     RUNS,
+    STANDARD,
     FAULTS,
     RECONNECT,
     ROLES
@@ -50,6 +54,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
       description = {
         "Default: all of these.",
         "runs: fault-free runs",
+        "standard: the standard faults",
         "faults: the standard faults, and a gateway is killed",
         "reconnect: all homes restart at once",
         "roles: the root and its children are processes with -Xmx64m"
@@ -76,8 +81,32 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
 
   @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
+  @ArgGroup(exclusive = false, heading = "To spread the processes over several machines:%n")
+  private @Nullable MachineOptions machines;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (machines != null
+        && (scenarios.contains(Scenario.FAULTS) || scenarios.contains(Scenario.ROLES))) {
+      throw new IllegalArgumentException(
+          "--scenarios includes faults or roles, which start processes on one machine; with --deployment, select from runs, standard and reconnect");
+    }
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      if (machines == null || machines.isDriver(gatewayCount)) {
+        measureScenarios(cleanup);
+      } else {
+        machines.runProcesses(
+            createDataDirectory(cleanup), gatewayCount, options.cluster.getJvmOptions());
+      }
+    }
+    return 0;
+  }
+
+  private Path createDataDirectory(ExitCleanup cleanup) throws IOException {
+    return reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory;
+  }
+
+  private void measureScenarios(ExitCleanup cleanup) throws IOException, InterruptedException {
     PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     Workload workload = Workload.readFiles(plans);
     int dayCount =
@@ -87,39 +116,41 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     Iterator<LocalDate> dates = spec.listDates().iterator();
     Figures figures = new Figures();
     Random random = new Random(options.seed);
-    try (ExitCleanup cleanup = new ExitCleanup()) {
-      long startNanos = System.nanoTime();
-      FleetCluster cluster =
-          FleetCluster.start(
-              reusedDirectory == null ? options.createClusterDirectory(cleanup) : reusedDirectory,
-              spec,
-              gatewayCount,
-              cleanup);
-      figures.addRun(
-          "setup", Map.of("enroll_and_connect_s", (System.nanoTime() - startNanos) / 1e9));
-      for (Scenario scenario : scenarios) {
-        for (int index = 0; index < options.runCount; index++) {
-          figures.addRun(
-              scenario.name().toLowerCase(Locale.ROOT),
-              switch (scenario) {
-                case RUNS -> measureRun(cluster, workload, dates.next(), FaultSchedule.NONE);
-                case FAULTS ->
-                    measureRun(
-                        cluster, workload, dates.next(), createFaults(cluster, workload, random));
-                case ROLES -> measureSmallHeapRoles(cluster, workload, dates.next());
-                case RECONNECT -> measureReconnection(cluster, workload);
-              });
-        }
+    long startNanos = System.nanoTime();
+    FleetCluster cluster =
+        machines == null
+            ? LocalFleetCluster.start(createDataDirectory(cleanup), spec, gatewayCount, cleanup)
+            : machines.connectCluster(spec, gatewayCount);
+    figures.addRun("setup", Map.of("enroll_and_connect_s", (System.nanoTime() - startNanos) / 1e9));
+    for (Scenario scenario : scenarios) {
+      for (int index = 0; index < options.runCount; index++) {
+        figures.addRun(
+            scenario.name().toLowerCase(Locale.ROOT),
+            switch (scenario) {
+              case RUNS -> measureRun(cluster, workload, dates.next(), FaultSchedule.NONE);
+              case STANDARD ->
+                  measureRun(
+                      cluster,
+                      workload,
+                      dates.next(),
+                      new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()));
+              case FAULTS ->
+                  measureRun(
+                      cluster, workload, dates.next(), createFaults(cluster, workload, random));
+              case ROLES -> measureSmallHeapRoles(cluster, workload, dates.next());
+              case RECONNECT -> measureReconnection(cluster, workload);
+            });
       }
     }
     figures.printSummary();
-    return 0;
   }
 
   private static FaultSchedule createFaults(
       FleetCluster cluster, Workload workload, Random random) {
     return new GatewayKill(
-        new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()), cluster, random);
+        new StandardFaults(cluster, workload.listAgentIds(), random.nextLong()),
+        (LocalFleetCluster) cluster,
+        random);
   }
 
   private Map<String, Double> measureRun(
@@ -164,7 +195,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
   private Map<String, Double> measureSmallHeapRoles(
       FleetCluster cluster, Workload workload, LocalDate date)
       throws IOException, InterruptedException {
-    SmallHeapRoles roles = new SmallHeapRoles(cluster, workload.listAgentIds());
+    SmallHeapRoles roles = new SmallHeapRoles((LocalFleetCluster) cluster, workload.listAgentIds());
     Map<String, Double> figures =
         new RunMeasurement(cluster, workload, date, roles, options).computeConvergenceFigures();
     figures.putAll(roles.getFigures());

@@ -9,7 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.node.ledgerapi.RunView;
-import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.LocalFleetCluster;
 
 /**
  * Adds to another schedule that a gateway is killed early in the optimization, until the run is
@@ -19,13 +19,13 @@ final class GatewayKill implements FaultSchedule {
   private static final int INJECTION_WINDOW_MILLIS = 2000;
 
   private final FaultSchedule otherFaults;
-  private final FleetCluster cluster;
+  private final LocalFleetCluster cluster;
   private final ProcessEntry target;
   private final Duration delay;
   private boolean isKilled;
 
   /** The target is any of the operator's processes, since each replica embeds a gateway. */
-  GatewayKill(FaultSchedule otherFaults, FleetCluster cluster, Random random) {
+  GatewayKill(FaultSchedule otherFaults, LocalFleetCluster cluster, Random random) {
     this.otherFaults = otherFaults;
     this.cluster = cluster;
     List<ProcessEntry> gateways = cluster.listGateways();

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.node.ledgerapi.RunView;
-import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.LocalFleetCluster;
 
 /**
  * Runs the root and the collectors below it as separate {@code treeplan host} processes with a heap
@@ -28,14 +28,14 @@ final class SmallHeapRoles implements FaultSchedule {
   private static final int START_STEP_COUNT = 20;
   private static final long ROLL_CALL_MILLIS = 10_000;
 
-  private final FleetCluster cluster;
+  private final LocalFleetCluster cluster;
   private final List<String> agentIds;
   private final String rootId;
   private final Map<String, ProcessEntry> processesById = new HashMap<>();
   private final IntSummaryStatistics collectorCounts = new IntSummaryStatistics();
   private final Map<String, Double> figures = new TreeMap<>();
 
-  SmallHeapRoles(FleetCluster cluster, List<String> agentIds) {
+  SmallHeapRoles(LocalFleetCluster cluster, List<String> agentIds) {
     this.cluster = cluster;
     this.agentIds = agentIds;
     rootId = agentIds.get(0);

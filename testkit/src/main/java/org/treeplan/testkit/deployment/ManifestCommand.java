@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
@@ -34,7 +33,9 @@ public final class ManifestCommand implements Callable<Integer> {
     ClientConfig operator = ClientConfig.read(operatorDirectory);
     List<ProcessEntry> processes = new ArrayList<>();
     for (Endpoint replica : operator.replicas()) {
-      processes.add(createEntry("ledger-" + processes.size(), Role.LEDGER, replica, null, null));
+      processes.add(
+          ProcessEntry.createRemote(
+              "ledger-" + processes.size(), Role.LEDGER, replica, null, null));
     }
     for (int index = 0; Files.exists(getHostConfigDirectory(index)); index++) {
       HostConfig host = HostConfig.read(getHostConfigDirectory(index));
@@ -42,7 +43,7 @@ public final class ManifestCommand implements Callable<Integer> {
           new Endpoint(
               Objects.requireNonNull(host.transportAddress()).host(), host.apiAddress().port());
       processes.add(
-          createEntry(
+          ProcessEntry.createRemote(
               host.name(),
               Role.HOST,
               address,
@@ -62,16 +63,5 @@ public final class ManifestCommand implements Callable<Integer> {
   private Path getHostConfigDirectory(int index) {
     return new Provisioner.ProcessDirectory(directory.resolve("host-" + index))
         .getConfigDirectory();
-  }
-
-  /** A remote process has no pid, command or paths on this machine. */
-  private static ProcessEntry createEntry(
-      String name,
-      Role role,
-      Endpoint address,
-      @Nullable String token,
-      @Nullable List<String> agentIds) {
-    return new ProcessEntry(
-        name, role, -1, List.of(), "", "", address.toHttpsUrl(), token, agentIds);
   }
 }

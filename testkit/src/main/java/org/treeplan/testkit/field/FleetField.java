@@ -91,10 +91,14 @@ final class FleetField {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     faults.clearFaults();
-    return computeFigures(
-        run,
-        status,
-        Math.max(conditions.getLastArrivalSeconds(), toSeconds(lastSubmission.join())));
+    Instant finalizedAt = Objects.requireNonNull(status.finalizedAt()).toInstant();
+    Map<String, Number> figures =
+        computeFigures(
+            run,
+            status,
+            Math.max(conditions.getLastArrivalSeconds(), toSeconds(lastSubmission.join())));
+    figures.put("scoring_s", Duration.between(finalizedAt, Instant.now()).toSeconds());
+    return figures;
   }
 
   private LocalRun openRun() throws IOException, InterruptedException {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
@@ -20,6 +21,9 @@ import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.testkit.fleet.LocalFleetCluster;
+import org.treeplan.testkit.fleet.MachineOptions;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,8 +61,28 @@ public final class FleetFieldCommand implements Callable<Integer> {
       description = "An option for the replicas and gateways; repeatable.")
   private List<String> jvmOptions = new ArrayList<>();
 
+  @ArgGroup(exclusive = false, heading = "To spread the processes over several machines:%n")
+  private @Nullable MachineOptions machines;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      if (machines == null || machines.isDriver(gatewayCount)) {
+        measureRun(cleanup);
+      } else {
+        machines.runProcesses(createDataDirectory(cleanup), gatewayCount, jvmOptions);
+      }
+    }
+    return 0;
+  }
+
+  private Path createDataDirectory(ExitCleanup cleanup) throws IOException {
+    return dataDirectory == null
+        ? cleanup.createTemporaryDirectory()
+        : Files.createDirectories(dataDirectory);
+  }
+
+  private void measureRun(ExitCleanup cleanup) throws IOException, InterruptedException {
     PlanDirectory files = PlanDirectory.validateFiles(planDirectory, PlanFileWriter.WATTS_PER_UNIT);
     List<PlanSet> plans = Workload.readPlanSets(planDirectory);
     FieldConditions conditions = FieldConditions.draw(seed, plans);
@@ -85,21 +109,16 @@ public final class FleetFieldCommand implements Callable<Integer> {
     Map<String, Object> line = new LinkedHashMap<>();
     line.put("workload", String.valueOf(planDirectory.getFileName()));
     line.put("seed", seed);
-    try (ExitCleanup cleanup = new ExitCleanup()) {
-      FleetCluster cluster =
-          FleetCluster.start(
-              dataDirectory == null
-                  ? cleanup.createTemporaryDirectory()
-                  : Files.createDirectories(dataDirectory),
-              spec,
-              gatewayCount,
-              cleanup);
-      PlanSubmitter submitter =
-          new PlanSubmitter(
-              cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, spec.day().date());
-      line.putAll(new FleetField(submitter, conditions, seed, leadSeconds).execute());
-      System.out.println(Json.format(line));
-    }
-    return 0;
+    long startNanos = System.nanoTime();
+    FleetCluster cluster =
+        machines == null
+            ? LocalFleetCluster.start(createDataDirectory(cleanup), spec, gatewayCount, cleanup)
+            : machines.connectCluster(spec, gatewayCount);
+    line.put("setup_s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+    PlanSubmitter submitter =
+        new PlanSubmitter(
+            cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, spec.day().date());
+    line.putAll(new FleetField(submitter, conditions, seed, leadSeconds).execute());
+    System.out.println(Json.format(line));
   }
 }

@@ -24,7 +24,8 @@ import org.treeplan.testkit.fleet.FleetCluster;
  */
 record PlanSubmitter(
     FleetCluster cluster, List<String> agentIds, List<PlanSet> plans, LocalDate date) {
-  private static final int THREAD_COUNT = 128;
+  private static final int MIN_THREAD_COUNT = 128;
+  private static final int HOMES_PER_THREAD = 125;
 
   private record Submission(double seconds, int agent, boolean isDraft) {}
 
@@ -47,7 +48,7 @@ record PlanSubmitter(
     return Collections.max(
         ConcurrentCalls.mapItems(
             submissions,
-            THREAD_COUNT,
+            Math.max(MIN_THREAD_COUNT, plans.size() / HOMES_PER_THREAD),
             submission -> {
               TimeUnit.MILLISECONDS.sleep(
                   Duration.between(Instant.now(), toInstant.apply(submission.seconds()))
@@ -71,7 +72,7 @@ record PlanSubmitter(
             : plans.get(agent);
     String id = agentIds.get(agent);
     cluster
-        .createHomeClient(id)
+        .getHomeClient(id)
         .sendRequest(
             "PUT",
             "/v1/agents/" + ApiClient.encodeSegment(id) + "/plans/" + date,

@@ -1,6 +1,8 @@
 package org.treeplan.testkit.fleet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +10,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ConcurrentCalls;
+import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.transport.EventLoopScheduler;
+import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -23,37 +30,69 @@ final class Fleet {
   private static final int STARTUP_THREAD_COUNT = 32;
 
   private final Path directory;
-  private final List<String> agentIds;
-  private final HostRuntime.PlanImporter importer;
+  private final ApiClient ledger;
   private final List<EventLoopScheduler> threads;
+  private final Map<Integer, String> agentIdsByIndex = new ConcurrentSkipListMap<>();
   private final Map<String, HostRuntime> runningHomes = new ConcurrentHashMap<>();
+  private final Map<String, Object> locksByAgentId = new ConcurrentHashMap<>();
 
-  /** {@code directory} has a subdirectory for each of {@code agentIds}. No home is started. */
-  Fleet(Path directory, List<String> agentIds, HostRuntime.PlanImporter importer, int threadCount) {
+  /** Creates a fleet without homes. {@code directory} gets a subdirectory for each. */
+  Fleet(Path directory, ApiClient ledger, int threadCount) {
     this.directory = directory;
-    this.agentIds = agentIds;
-    this.importer = importer;
+    this.ledger = ledger;
     threads = Stream.generate(EventLoopScheduler::new).limit(threadCount).toList();
   }
 
+  /** Enrolls a home unless it has a configuration, and starts or restarts it. */
+  HostRuntime addHome(HomeSpec home) throws IOException, InterruptedException {
+    String agentId = home.agent().id();
+    synchronized (getLock(agentId)) {
+      FleetEnrollment.joinCluster(
+          ledger, home.agent(), home.enrollmentToken(), getDirectory(agentId).getConfigDirectory());
+      agentIdsByIndex.put(home.index(), agentId);
+      stopHome(agentId);
+      return startHome(agentId, home::importPlans);
+    }
+  }
+
   /** Stops the homes in {@code stoppedIds}, and starts all others from their directories. */
-  synchronized void setStoppedHomes(Set<String> stoppedIds) {
+  void setStoppedHomes(Set<String> stoppedIds) {
     ConcurrentCalls.mapItems(
-        agentIds,
+        List.copyOf(agentIdsByIndex.values()),
         STARTUP_THREAD_COUNT,
         id -> {
-          if (stoppedIds.contains(id)) {
-            Optional.ofNullable(runningHomes.remove(id)).ifPresent(HostRuntime::stop);
-          } else if (!runningHomes.containsKey(id)) {
-            runningHomes.put(id, startHome(id));
+          synchronized (getLock(id)) {
+            if (stoppedIds.contains(id)) {
+              stopHome(id);
+            } else if (!runningHomes.containsKey(id)) {
+              startHome(id, (agents, store) -> {});
+            }
           }
           return id;
         });
   }
 
-  /** Returns the homes in the order of the agent ids. */
+  /** Restarts a home with a secret that is not the enrolled one. */
+  void replaceSecret(String agentId) throws IOException {
+    synchronized (getLock(agentId)) {
+      Path file =
+          getDirectory(getHome(agentId).getConfig().name())
+              .getConfigDirectory()
+              .resolve(HostConfig.FILE_NAME);
+      JsonNode config = Json.MAPPER.readTree(file.toFile());
+      config.withObject("/agents/0").put("secret", new byte[AgentIdentity.SECRET_BYTES]);
+      Files.writeString(file, Json.format(config));
+      stopHome(agentId);
+      startHome(agentId, (agents, store) -> {});
+    }
+  }
+
+  /** Returns the homes in the order of their indexes. */
   List<HostRuntime> listRunningHomes() {
-    return agentIds.stream().map(runningHomes::get).filter(Objects::nonNull).toList();
+    return agentIdsByIndex.values().stream()
+        .map(runningHomes::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   HostRuntime getHome(String agentId) {
@@ -65,10 +104,26 @@ final class Fleet {
                     "agent " + agentId + " is not running in this fleet"));
   }
 
-  private HostRuntime startHome(String agentId) throws IOException {
-    ProcessDirectory home = new ProcessDirectory(directory.resolve(agentId));
+  private Object getLock(String agentId) {
+    return locksByAgentId.computeIfAbsent(agentId, unused -> new Object());
+  }
+
+  private ProcessDirectory getDirectory(String agentId) {
+    return new ProcessDirectory(directory.resolve(agentId));
+  }
+
+  private void stopHome(String agentId) {
+    Optional.ofNullable(runningHomes.remove(agentId)).ifPresent(HostRuntime::stop);
+  }
+
+  private HostRuntime startHome(String agentId, HostRuntime.PlanImporter importer)
+      throws IOException {
+    ProcessDirectory home = getDirectory(agentId);
     EventLoopScheduler thread = threads.get(Math.floorMod(agentId.hashCode(), threads.size()));
-    return HostRuntime.start(
-        home.getConfigDirectory(), home.getDataDirectory(), thread.shareThread(), importer);
+    HostRuntime host =
+        HostRuntime.start(
+            home.getConfigDirectory(), home.getDataDirectory(), thread.shareThread(), importer);
+    runningHomes.put(agentId, host);
+    return host;
   }
 }

@@ -13,8 +13,11 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.LinkFaultInjector;
@@ -36,8 +39,11 @@ final class FleetApi implements HttpApi {
   /** The homes that are stopped until the next request. */
   record Outage(Set<String> agentIds) {}
 
+  record AddedHome(String apiToken) {}
+
   private final Fleet fleet;
   private final String token;
+  private final Executor startupExecutor = Executors.newCachedThreadPool();
   private volatile CompletableFuture<?> outageChange = CompletableFuture.completedFuture(true);
 
   FleetApi(Fleet fleet, String token) {
@@ -47,7 +53,8 @@ final class FleetApi implements HttpApi {
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    for (String path : List.of("/v1/runs/*", "/v1/faults/*", "/v1/transferred-bytes")) {
+    for (String path :
+        List.of("/v1/runs/*", "/v1/faults/*", "/v1/homes", "/v1/transferred-bytes")) {
       routes.before(
           path,
           context ->
@@ -57,13 +64,14 @@ final class FleetApi implements HttpApi {
     routes.put(
         HostApi.PLANS_PATH,
         context -> fleet.getHome(context.pathParam("agent")).getApi().putPlans(context));
+    routes.post(
+        "/v1/homes",
+        context -> Requests.sendJson(context, addHome(Requests.readJson(context, HomeSpec.class))));
     routes.put(
         "/v1/faults/devices/{agent}",
         context ->
-            fleet
-                .getHome(context.pathParam("agent"))
-                .getTransport()
-                .injectOutputFault(Requests.readJson(context, DeviceFault.class).createDamage()));
+            damageDevice(
+                context.pathParam("agent"), Requests.readJson(context, DeviceFault.class)));
     routes.get(
         "/v1/runs/{id}/selections",
         context -> Requests.sendJson(context, fetchSelections(context)));
@@ -119,6 +127,21 @@ final class FleetApi implements HttpApi {
   @Override
   public void registerMetrics(MeterRegistry registry) {
     Gauge.builder("treeplan.fleet.homes", () -> fleet.listRunningHomes().size()).register(registry);
+  }
+
+  /** Runs outside the HTTP threads, which are too few to wait for the ledger. */
+  private CompletableFuture<AddedHome> addHome(HomeSpec home) {
+    return CompletableFuture.supplyAsync(
+            () -> ConcurrentCalls.applyCall(fleet::addHome, home), startupExecutor)
+        .thenApply(host -> new AddedHome(host.getConfig().apiToken()));
+  }
+
+  private void damageDevice(String agentId, DeviceFault fault) throws IOException {
+    if (fault.defect() == DeviceFault.Defect.WRONG_SECRET) {
+      fleet.replaceSecret(agentId);
+    } else {
+      fleet.getHome(agentId).getTransport().injectOutputFault(fault.createDamage());
+    }
   }
 
   /** Runs in the background, because starting thousands of homes can outlast a request. */

@@ -1,94 +1,105 @@
 package org.treeplan.testkit.fleet;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ConcurrentCalls;
-import org.treeplan.cli.local.ExitCleanup;
-import org.treeplan.cli.local.LocalCluster;
-import org.treeplan.cli.local.PortBlock;
-import org.treeplan.cli.local.ProcessGroup;
-import org.treeplan.node.config.HostConfig;
-import org.treeplan.node.http.Json;
-import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.cli.local.HostShare;
+import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 
 /**
- * The operator's processes and fleets of enrolled homes on loopback. The manifest lists each fleet
- * process as a host.
+ * The operator's processes and fleets of enrolled homes, controlled through their HTTP APIs. The
+ * manifest lists each fleet process as a host.
  */
-public final class FleetCluster extends ClusterClient {
+public class FleetCluster extends ClusterClient {
+  private static final int ENROLLMENT_THREAD_COUNT = 384;
 
-  private final LocalCluster servers;
-  private final FleetLauncher launcher;
-  private final Map<String, ProcessEntry> fleetsByAgentId = new HashMap<>();
+  /** The client retries each attempt for 15 s. */
+  private static final int LEDGER_ATTEMPT_COUNT = 40;
 
-  private FleetCluster(ClusterManifest manifest, LocalCluster servers, FleetLauncher launcher)
-      throws IOException {
+  private final Map<String, ApiClient> homeClientsById = new ConcurrentHashMap<>();
+
+  FleetCluster(ClusterManifest manifest) throws IOException {
     super(manifest);
-    this.servers = servers;
-    this.launcher = launcher;
-    for (ProcessEntry fleet : manifest.listProcesses(ClusterManifest.Role.HOST)) {
-      Objects.requireNonNull(fleet.agentIds()).forEach(id -> fleetsByAgentId.put(id, fleet));
-    }
+  }
+
+  /** Returns the homes of the fleet with {@code fleetIndex}. */
+  static List<String> listAgentIds(ClusterSpec spec, int fleetCount, int fleetIndex) {
+    List<HostSpec.Agent> agents = spec.plans().agents();
+    HostShare share = HostShare.of(agents.size(), fleetCount, fleetIndex);
+    return agents.subList(share.start(), share.end()).stream().map(HostSpec.Agent::id).toList();
   }
 
   /**
-   * Starts or restarts the cluster in {@code directory}, with one enrolled home per agent of {@code
-   * spec} and no stand-in host. Returns when every home is connected.
+   * Waits for all processes, enrolls and starts the homes of {@code spec}, and waits for their
+   * connections.
    */
-  public static FleetCluster start(
-      Path directory, ClusterSpec spec, int gatewayCount, ExitCleanup cleanup)
-      throws IOException, InterruptedException {
-    LocalCluster servers = LocalCluster.start(directory, spec.withoutHosts(), cleanup);
-
-    FleetLauncher launcher =
-        new FleetLauncher(
-            directory.toAbsolutePath(),
-            spec,
-            cleanup.addResource(PortBlock.reserveAnyBlock()),
-            cleanup.addResource(new ProcessGroup()));
-    List<ProcessEntry> entries = new ArrayList<>(servers.getManifest().processes());
-    for (int index = 0; index < gatewayCount; index++) {
-      entries.add(launcher.startGateway("gateway-" + index));
-    }
+  final void addHomes(ClusterSpec spec) throws IOException, InterruptedException {
     // A home that finds its gateway still starting returns to it only after minutes.
-    waitForProcesses(entries, servers, launcher);
-    entries.addAll(launcher.startFleets());
-    return waitForProcesses(entries, servers, launcher);
+    callHosts(getManifest().processes(), (process, client) -> waitUntilHealthy(process));
+    List<HostSpec.Agent> agents = spec.plans().agents();
+    Map<String, String> tokensById = FleetEnrollment.inviteAgents(getLedgerClient(), agents);
+    List<ApiClient> fleetsByIndex =
+        getManifest().listProcesses(ClusterManifest.Role.HOST).stream()
+            .flatMap(
+                fleet ->
+                    Collections.nCopies(
+                        Objects.requireNonNull(fleet.agentIds()).size(), getClient(fleet))
+                        .stream())
+            .toList();
+    // A random order keeps all fleets busy.
+    List<Integer> indexes = new ArrayList<>(IntStream.range(0, agents.size()).boxed().toList());
+    Collections.shuffle(indexes, new Random(0));
+    ConcurrentCalls.mapItems(
+        indexes,
+        ENROLLMENT_THREAD_COUNT,
+        index -> {
+          String id = agents.get(index).id();
+          HomeSpec home =
+              new HomeSpec(
+                  index,
+                  agents.get(index),
+                  tokensById.get(id),
+                  spec.dayCount() == 0 ? null : HomeSpec.Plans.readFile(spec, id));
+          ApiClient fleet = fleetsByIndex.get(index);
+          homeClientsById.put(
+              id,
+              fleet.withToken(
+                  fleet.sendJson("POST", "/v1/homes", home, FleetApi.AddedHome.class).apiToken()));
+          return id;
+        });
+    callHosts((fleet, client) -> waitUntilHealthy(fleet));
   }
 
-  private static FleetCluster waitForProcesses(
-      List<ProcessEntry> entries, LocalCluster servers, FleetLauncher launcher) throws IOException {
-    ClusterManifest manifest = servers.getManifest();
-    FleetCluster cluster =
-        new FleetCluster(
-            new ClusterManifest(
-                manifest.version(),
-                manifest.caCertificate(),
-                manifest.operatorToken(),
-                List.copyOf(entries)),
-            servers,
-            launcher);
-    ConcurrentCalls.mapItems(entries, entries.size(), cluster::waitUntilHealthy);
-    return cluster;
+  /** Waits until any replica reaches a quorum. */
+  final void waitForLedger() throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        getLedgerClient().sendRequest("GET", "/health", null);
+        return;
+      } catch (IOException e) {
+        if (attempt == LEDGER_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns the replicas and the standalone gateways. */
@@ -99,65 +110,21 @@ public final class FleetCluster extends ClusterClient {
   }
 
   /** Returns a client that submits plans with the token of {@code agentId}. */
-  public ApiClient createHomeClient(String agentId) throws IOException {
-    return getFleetClient(agentId)
-        .withToken(HostConfig.read(launcher.getConfigDirectory(agentId)).apiToken());
+  public ApiClient getHomeClient(String agentId) {
+    return Objects.requireNonNull(homeClientsById.get(agentId));
   }
 
   /** Gives a home a wrong secret, or damages its messages from now on. */
   public void damageDevice(String agentId, DeviceFault fault)
       throws IOException, InterruptedException {
-    if (fault.defect() != DeviceFault.Defect.WRONG_SECRET) {
-      getFleetClient(agentId)
-          .sendRequest("PUT", "/v1/faults/devices/" + ApiClient.encodeSegment(agentId), fault);
-      return;
-    }
-    Path file = launcher.getConfigDirectory(agentId).resolve(HostConfig.FILE_NAME);
-    JsonNode config = Json.MAPPER.readTree(file.toFile());
-    config.withObject("/agents/0").put("secret", new byte[AgentIdentity.SECRET_BYTES]);
-    Files.writeString(file, Json.format(config));
-    setStoppedHomes(Set.of(agentId));
-    setStoppedHomes(Set.of());
+    getHomeClient(agentId)
+        .withToken(getManifest().operatorToken())
+        .sendRequest("PUT", "/v1/faults/devices/" + ApiClient.encodeSegment(agentId), fault);
   }
 
-  private ApiClient getFleetClient(String agentId) {
-    return getClient(Objects.requireNonNull(fleetsByAgentId.get(agentId)));
-  }
-
-  /** Sends SIGKILL and waits for the exit. */
-  public void killProcess(ProcessEntry process) {
-    if (process.role() == ClusterManifest.Role.LEDGER) {
-      servers.killProcess(process);
-    } else {
-      launcher.processes().killProcess(Path.of(process.logFile()));
-    }
-  }
-
-  /** Starts a killed process again, and waits until it serves requests. */
-  public void restartProcess(ProcessEntry process) throws IOException, InterruptedException {
-    if (process.role() == ClusterManifest.Role.LEDGER) {
-      servers.restartProcess(process);
-    } else {
-      launcher.processes().startProcess(process.command(), Path.of(process.logFile()));
-      waitUntilHealthy(process);
-    }
-  }
-
-  /**
-   * Runs a home that {@link #setStoppedHomes} has stopped in its own process, and waits for its
-   * HTTP API.
-   */
-  public ProcessEntry startHomeProcess(String agentId, List<String> jvmOptions)
-      throws IOException, InterruptedException {
-    ProcessEntry home = launcher.startHome(agentId, jvmOptions);
-    waitUntilHealthy(home);
-    return home;
-  }
-
-  @Override
-  public void requireAllAlive() throws IOException {
-    servers.requireAllAlive();
-    launcher.processes().requireAllAlive();
+  /** Ends a replica or a standalone gateway without any cleanup. */
+  public void killProcess(ProcessEntry process) throws IOException, InterruptedException {
+    getClient(process).sendRequest("PUT", "/v1/faults/crash", null);
   }
 
   /**

@@ -1,88 +1,138 @@
 package org.treeplan.testkit.fleet;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.enroll.GatewayEnrollment;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
-import org.treeplan.cli.local.ClusterSpec;
-import org.treeplan.cli.local.HostShare;
 import org.treeplan.cli.local.JavaCommand;
-import org.treeplan.cli.local.PortBlock;
 import org.treeplan.cli.local.ProcessGroup;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
-import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
-import org.treeplan.node.http.Json;
+import org.treeplan.node.storage.DurableFiles;
 
-/** Starts the processes that a {@link FleetCluster} adds to the replicas in {@code directory}. */
-record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessGroup processes) {
+/**
+ * Starts this machine's processes of a {@link FleetCluster}, with their data and logs in {@code
+ * directory}.
+ */
+record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGroup processes) {
   /** Bounds the share of the homes that one garbage collection pauses. */
   private static final int MAX_HOMES_PER_PROCESS = 8000;
 
-  private static final long BASE_HEAP_BYTES = 256 << 20;
-  private static final long HEAP_BYTES_PER_HOME = 400 << 10;
+  /** A home holds its connection and the lock of its data directory. */
+  private static final int DESCRIPTORS_PER_HOME = 2;
 
-  /** Starts a standalone gateway, after adding it unless it has a directory. */
-  ProcessEntry startGateway(String name) throws IOException, InterruptedException {
-    Path configDirectory = directory.resolve(name);
-    if (!Files.exists(configDirectory)) {
-      new GatewayEnrollment(name, ports.allocateAddress(), ports.allocateAddress())
-          .addGateway(getOperatorDirectory(), configDirectory);
-    }
-    GatewayConfig config = GatewayConfig.read(configDirectory);
-    List<String> jvmOptions =
-        new ArrayList<>(
-            List.of("-Xmx512m", "-XX:ActiveProcessorCount=2", "-XX:+ExitOnOutOfMemoryError"));
-    jvmOptions.addAll(spec.jvmOptions());
-    List<String> command = JavaCommand.createCliCommand(jvmOptions);
-    Collections.addAll(
-        command, "gateway", "--config=" + configDirectory, "--enable-fault-injection");
-    return startProcess(name, Role.GATEWAY, command, config.apiAddress(), config.apiToken(), null);
+  private static final int RESERVED_DESCRIPTOR_COUNT = 768;
+
+  /** Returns the number of processes that {@code homeCount} homes need on this machine. */
+  static int computeFleetCount(int homeCount) {
+    long descriptorLimit =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    return 1
+        + (homeCount - 1)
+            / (int)
+                Math.min(
+                    MAX_HOMES_PER_PROCESS,
+                    (descriptorLimit - RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_HOME);
   }
 
-  /** Starts as many fleet processes as the homes of {@code spec} need. */
-  List<ProcessEntry> startFleets() throws IOException {
-    List<String> agentIds = spec.plans().agents().stream().map(HostSpec.Agent::id).toList();
-    int shardCount =
-        1
-            + (agentIds.size() - 1)
-                / Math.min(MAX_HOMES_PER_PROCESS, FleetServeCommand.computeMaxHomeCount());
-    Files.writeString(
-        getEnergyFile(),
-        Json.format(
-            spec.plans().agents().stream()
-                .collect(Collectors.toMap(HostSpec.Agent::id, HostSpec.Agent::dailyWattHours))));
-    List<ProcessEntry> entries = new ArrayList<>();
-    for (int index = 0; index < shardCount; index++) {
-      HostShare share = HostShare.of(agentIds.size(), shardCount, index);
-      Endpoint address = ports.allocateAddress();
-      List<String> command = createFleetCommand(shardCount);
-      Collections.addAll(command, "--shard-index=" + index, "--http-listen=" + address);
-      entries.add(
-          startProcess(
-              "fleet-" + index,
-              Role.HOST,
-              command,
-              address,
-              null,
-              agentIds.subList(share.start(), share.end())));
+  /**
+   * Starts a replica on a copy of its configuration, so that the deployment directory can start
+   * further clusters.
+   */
+  ProcessEntry startReplica(int replicaIndex, List<String> jvmOptions) throws IOException {
+    String name = "ledger-" + replicaIndex;
+    Path configDirectory = new ProcessDirectory(directory.resolve(name)).getConfigDirectory();
+    if (!Files.exists(configDirectory)) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(deployment.getReplicaConfigDirectory(replicaIndex))) {
+        for (Path file : files) {
+          DurableFiles.writeAtomically(
+              configDirectory.resolve(file.getFileName()), Files.readAllBytes(file));
+        }
+      }
     }
-    return entries;
+    return startProcess(
+        name,
+        Role.LEDGER,
+        createOperatorCommand("ledger", configDirectory, jvmOptions),
+        deployment.readOperatorConfig().replicas().get(replicaIndex),
+        null,
+        null);
+  }
+
+  /**
+   * Starts a standalone gateway, after adding it unless it is configured. Its fault routes take the
+   * operator's token.
+   */
+  ProcessEntry startGateway(GatewayEnrollment gateway, List<String> jvmOptions)
+      throws IOException, InterruptedException {
+    Path configDirectory = directory.resolve(gateway.name());
+    if (!Files.exists(configDirectory.resolve(GatewayConfig.FILE_NAME))) {
+      gateway.addGateway(deployment.getOperatorDirectory(), configDirectory);
+    }
+    GatewayConfig config = GatewayConfig.read(configDirectory);
+    new GatewayConfig(
+            config.version(),
+            config.number(),
+            config.name(),
+            config.cluster(),
+            config.transportAddress(),
+            config.apiAddress(),
+            deployment.readOperatorConfig().token())
+        .write(configDirectory);
+    return startProcess(
+        gateway.name(),
+        Role.GATEWAY,
+        createOperatorCommand("gateway", configDirectory, jvmOptions),
+        config.apiAddress(),
+        null,
+        null);
+  }
+
+  /** Starts a fleet without homes. The driver adds those in {@code agentIds}. */
+  ProcessEntry startFleet(
+      String name, Endpoint address, List<String> jvmOptions, @Nullable List<String> agentIds)
+      throws IOException {
+    List<String> allOptions =
+        new ArrayList<>(
+            List.of(
+                "-XX:+UseParallelGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseTransparentHugePages",
+                // Less inlining cuts the time that C2 takes in each of these processes.
+                "-XX:FreqInlineSize=80",
+                "-XX:InlineSmallCode=700",
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"));
+    allOptions.addAll(jvmOptions);
+    List<String> command = JavaCommand.createCommand(FleetMain.class, allOptions);
+    Collections.addAll(
+        command,
+        "serve",
+        "--deployment=" + deployment.root(),
+        "--data-dir=" + getHomesDirectory(),
+        "--address=" + address);
+    return startProcess(name, Role.HOST, command, address, null, agentIds);
   }
 
   /** Starts {@code treeplan host} on the directories of a home that its fleet has stopped. */
-  ProcessEntry startHome(String agentId, List<String> jvmOptions) throws IOException {
-    Path configDirectory = getConfigDirectory(agentId);
-    Endpoint address = ports.allocateAddress();
+  ProcessEntry startHome(String agentId, Endpoint address, List<String> jvmOptions)
+      throws IOException {
+    Path configDirectory =
+        new ProcessDirectory(getHomesDirectory().resolve(agentId)).getConfigDirectory();
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     Collections.addAll(command, "host", "--config=" + configDirectory, "--http-listen=" + address);
     return startProcess(
@@ -94,20 +144,18 @@ record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessG
         List.of(agentId));
   }
 
-  Path getConfigDirectory(String agentId) {
-    return new ProcessDirectory(getHomesDirectory().resolve(agentId)).getConfigDirectory();
-  }
-
-  private Path getEnergyFile() {
-    return directory.resolve("declared-energy.json");
-  }
-
-  private Path getOperatorDirectory() {
-    return directory.resolve("deployment/operator");
-  }
-
   private Path getHomesDirectory() {
     return directory.resolve("homes");
+  }
+
+  private static List<String> createOperatorCommand(
+      String subcommand, Path configDirectory, List<String> jvmOptions) {
+    List<String> command =
+        JavaCommand.createCliCommand(
+            Stream.concat(Stream.of("-XX:+ExitOnOutOfMemoryError"), jvmOptions.stream()).toList());
+    Collections.addAll(
+        command, subcommand, "--config=" + configDirectory, "--enable-fault-injection");
+    return command;
   }
 
   private ProcessEntry startProcess(
@@ -129,34 +177,5 @@ record FleetLauncher(Path directory, ClusterSpec spec, PortBlock ports, ProcessG
         apiAddress.toHttpsUrl(),
         token,
         agentIds);
-  }
-
-  private List<String> createFleetCommand(int shardCount) {
-    long heapMebibytes =
-        (BASE_HEAP_BYTES + HEAP_BYTES_PER_HOME * spec.plans().agents().size() / shardCount) >> 20;
-    int processorCount =
-        Math.max(
-            2, Runtime.getRuntime().availableProcessors() / (shardCount + spec.replicaCount()));
-    List<String> command =
-        JavaCommand.createCommand(
-            FleetMain.class,
-            List.of(
-                "-Xms" + heapMebibytes + "m",
-                "-Xmx" + heapMebibytes + "m",
-                "-XX:ActiveProcessorCount=" + processorCount,
-                "-XX:+UseParallelGC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"));
-    Collections.addAll(
-        command,
-        "serve",
-        "--shard-count=" + shardCount,
-        "--plans=" + spec.plans().path(),
-        "--scale=" + spec.plans().wattsPerUnit(),
-        "--declared-energy=" + getEnergyFile(),
-        "--data-dir=" + getHomesDirectory(),
-        "--credentials=" + getOperatorDirectory());
-    spec.listDates().forEach(date -> command.add("--date=" + date));
-    return command;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -21,21 +22,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.treeplan.cli.command.PlanFileOptions;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.enrollment.HostSpec;
-import org.treeplan.node.http.Json;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.node.tls.Tls;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.testkit.local.TestClusters;
-import picocli.CommandLine;
 
 /** Slow and greedy clients of real processes, beside a client that must still get its answers. */
 @Timeout(600)
@@ -75,16 +73,19 @@ class ClientIsolationIT {
                 false,
                 List.of("-Xmx128m", "-XX:TieredStopAtLevel=1")),
             cleanup);
-    agentIds =
+    List<HostSpec.Agent> homes =
         plans.agents().stream()
             .filter(agent -> !cluster.getSpec().plans().agents().contains(agent))
-            .map(HostSpec.Agent::id)
             .toList();
-    PlanFileOptions files =
-        CommandLine.populateCommand(
-            new PlanFileOptions(), "--plans", plans.path().toString(), "--unit", "kW");
-    new FleetEnrollment(cluster.getLedgerClient(), files, directory, Json.MAPPER.createObjectNode())
-        .enrollHomes(agentIds);
+    agentIds = homes.stream().map(HostSpec.Agent::id).toList();
+    Map<String, String> tokensById = FleetEnrollment.inviteAgents(cluster.getLedgerClient(), homes);
+    for (HostSpec.Agent home : homes) {
+      FleetEnrollment.joinCluster(
+          cluster.getLedgerClient(),
+          home,
+          tokensById.get(home.id()),
+          directory.resolve(home.id()).resolve("config"));
+    }
   }
 
   @AfterEach

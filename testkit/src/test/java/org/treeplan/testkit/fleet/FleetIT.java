@@ -25,7 +25,8 @@ class FleetIT {
     PlanDirectory plans = TestClusters.writeHomes(directory, HOME_COUNT);
     ClusterSpec spec = TestClusters.createSpec(plans, 0, false, List.of());
     try (ExitCleanup cleanup = new ExitCleanup()) {
-      FleetCluster cluster = FleetCluster.start(directory.resolve("cluster"), spec, 0, cleanup);
+      LocalFleetCluster cluster =
+          LocalFleetCluster.start(directory.resolve("cluster"), spec, 0, cleanup);
       cluster.setStoppedHomes(
           plans.agents().stream()
               .map(HostSpec.Agent::id)

@@ -38,7 +38,7 @@ class GatewayIT {
   private static final int HOME_COUNT = 120;
 
   @TempDir Path directory;
-  private FleetCluster cluster;
+  private LocalFleetCluster cluster;
   private ProcessEntry gateway;
 
   @Test
@@ -46,7 +46,7 @@ class GatewayIT {
     PlanDirectory plans = TestClusters.writeHomes(directory, HOME_COUNT);
     ClusterSpec spec = TestClusters.createSpec(plans, 0, false, List.of());
     try (ExitCleanup cleanup = new ExitCleanup()) {
-      cluster = FleetCluster.start(directory, spec, 1, cleanup);
+      cluster = LocalFleetCluster.start(directory, spec, 1, cleanup);
       gateway = cluster.getManifest().listProcesses(ClusterManifest.Role.GATEWAY).get(0);
       verifyIdentity();
       Polling.waitUntil("homes have learned of the gateway", () -> fetchMetric("hosts") > 0);

@@ -1,0 +1,95 @@
+package org.treeplan.testkit.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.Main;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.local.PortBlock;
+import org.treeplan.testkit.local.TestClusters;
+import picocli.CommandLine;
+
+/** Each machine is a loopback address. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(600)
+class FleetMachinesIT {
+  private static final int HOME_COUNT = 120;
+  private static final int MACHINE_COUNT = 7;
+  private static final int DRIVER_INDEX = 4;
+  private static final String PREFIX = "127.0.0.1";
+
+  @TempDir Path directory;
+
+  @Test
+  void countsEveryHomeAfterAGatewayOnAnotherMachineCrashes() throws Exception {
+    PlanDirectory plans = TestClusters.writeHomes(directory, HOME_COUNT);
+    ClusterSpec spec = TestClusters.createSpec(plans, 0, false, List.of());
+    ExecutorService machines = Executors.newCachedThreadPool();
+    try (PortBlock ports = PortBlock.reserveAnyBlock()) {
+      int port = ports.allocateAddress().port();
+      String replicas =
+          IntStream.range(0, 3)
+              .mapToObj(index -> PREFIX + index + ":" + port)
+              .collect(Collectors.joining(","));
+      assertThat(
+              Main.createCommandLine()
+                  .execute(
+                      "init",
+                      "--output=" + directory.resolve("cluster"),
+                      "--time-zone=UTC",
+                      "--replicas=" + replicas))
+          .isZero();
+      List<Future<?>> exits =
+          IntStream.range(0, MACHINE_COUNT)
+              .filter(index -> index != DRIVER_INDEX)
+              .<Future<?>>mapToObj(
+                  index ->
+                      machines.submit(
+                          () -> {
+                            parseOptions(index)
+                                .runProcesses(
+                                    Files.createDirectory(directory.resolve("machine-" + index)),
+                                    1,
+                                    List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+                            return index;
+                          }))
+              .toList();
+      MachineOptions driver = parseOptions(DRIVER_INDEX);
+      assertThat(driver.isDriver(1)).isTrue();
+      FleetCluster cluster = driver.connectCluster(spec, 1);
+
+      cluster.killProcess(cluster.getManifest().listProcesses(ClusterManifest.Role.GATEWAY).get(0));
+      assertThatThrownBy(exits.get(DRIVER_INDEX - 1)::get)
+          .hasMessageContaining("exited with status 1");
+      TestRuns.assertAllHomesCounted(TestRuns.openRun(cluster, spec), plans);
+    } finally {
+      machines.shutdownNow();
+      assertThat(machines.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  private MachineOptions parseOptions(int machineIndex) {
+    return CommandLine.populateCommand(
+        new MachineOptions(),
+        "--deployment=" + directory.resolve("cluster"),
+        "--machine-prefix=" + PREFIX,
+        "--machine-count=" + MACHINE_COUNT,
+        "--machine-index=" + machineIndex);
+  }
+}
