@@ -28,17 +28,6 @@ public final class RecommendationChooser {
    */
   public static int choosePlan(
       Objective objective, PlanSet plans, long[] totalWatts, long privateRandomSeed) {
-    if (objective.frozenSlotCount() > 0) {
-      int[] indexes =
-          plans.findAgreeingPlans(
-              plans.getWatts(plans.getDefaultIndex()), objective.frozenSlotCount());
-      return indexes[
-          choosePlan(
-              objective.dropFrozenSlots(),
-              plans.selectPlans(indexes, objective.frozenSlotCount()),
-              objective.dropFrozenSlots(totalWatts),
-              privateRandomSeed)];
-    }
     SplittableRandom random = new SplittableRandom(privateRandomSeed);
     Weights weights = objective.weights().applyOwnBeta(plans.getBeta());
     long homeCount = Math.round(StrictMath.pow(weights.agentCount(), random.nextDouble()));

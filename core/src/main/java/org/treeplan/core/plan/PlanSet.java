@@ -1,7 +1,9 @@
 package org.treeplan.core.plan;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.validation.Arguments;
 
@@ -78,16 +80,6 @@ public final class PlanSet {
   }
 
   /**
-   * Returns the ascending indexes of the plans that equal {@code other} in the first {@code
-   * slotCount} slots.
-   */
-  public int[] findAgreeingPlans(int[] other, int slotCount) {
-    return IntStream.range(0, watts.length)
-        .filter(index -> Arrays.equals(watts[index], 0, slotCount, other, 0, slotCount))
-        .toArray();
-  }
-
-  /**
    * Returns the plans at the ascending {@code indexes}, from {@code firstSlot} on. The first is the
    * default if this set's default is not among them.
    */
@@ -125,5 +117,50 @@ public final class PlanSet {
     sum[plan.length] += sign * localCosts[planIndex];
     Aggregate.addSquare(sum, plan.length, getSquaredLocalCost(planIndex), sign);
     sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
+  }
+
+  /** Returns whether {@code other} is the same, except for the values before {@code firstSlot}. */
+  public boolean equalsFrom(PlanSet other, int firstSlot) {
+    int slotCount = getSlotCount();
+    return watts.length == other.watts.length
+        && slotCount == other.getSlotCount()
+        && beta.equals(other.beta)
+        && defaultIndex == other.defaultIndex
+        && Arrays.equals(localCosts, other.localCosts)
+        && IntStream.range(0, watts.length)
+            .allMatch(
+                index ->
+                    Arrays.equals(
+                        watts[index],
+                        firstSlot,
+                        slotCount,
+                        other.watts[index],
+                        firstSlot,
+                        slotCount));
+  }
+
+  /** Returns a set with the results of {@code mapper}, which receives a copy of each plan. */
+  public PlanSet mapWatts(UnaryOperator<int[]> mapper) {
+    return new PlanSet(
+        Arrays.stream(watts).map(int[]::clone).map(mapper).toArray(int[][]::new),
+        localCosts,
+        defaultIndex,
+        beta);
+  }
+
+  /**
+   * Returns the plan that is nearest to {@code other} in the first {@code slotCount} slots,
+   * preferably the default.
+   */
+  public int findNearestPlan(int[] other, int slotCount) {
+    return IntStream.concat(IntStream.of(defaultIndex), IntStream.range(0, watts.length))
+        .boxed()
+        .min(
+            Comparator.comparingLong(
+                index ->
+                    IntStream.range(0, slotCount)
+                        .mapToLong(slot -> Math.abs(watts[index][slot] - other[slot]))
+                        .sum()))
+        .orElseThrow();
   }
 }

@@ -14,6 +14,7 @@ import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.Instruction;
+import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRound.Confirmation;
 import org.treeplan.protocol.member.Selection;
@@ -65,7 +66,8 @@ final class InstructionRoutes {
           RefusedException.Reason.UNAVAILABLE, SelectionRoutes.WRONG_SECRET_MESSAGE);
     }
     Instruction instruction =
-        Instruction.find(agent.toIdentity(), store, date, round)
+        new InstructionFinder(agent.toIdentity(), store, date, rounds.getRounds(date))
+            .findInstruction(round)
             .orElseThrow(() -> PlanRoutes.refuseMissingPlans(agent, day));
 
     Selection plan = instruction.plan();

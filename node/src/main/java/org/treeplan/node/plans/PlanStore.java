@@ -109,6 +109,33 @@ public final class PlanStore implements PlanSource {
     return store != null && store.pinVersion(agent, plans);
   }
 
+  @Override
+  public void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
+    if (findSubmission(agent, date, aligned).isEmpty()) {
+      loader.execute(() -> writeAlignedVersion(agent, date, submitted, aligned));
+    }
+  }
+
+  private void writeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
+    synchronized (agentLocks[Math.floorMod(agent, agentLocks.length)]) {
+      Optional<Submission> original = findSubmission(agent, date, submitted);
+      if (original.isPresent() && findSubmission(agent, date, aligned).isEmpty()) {
+        try {
+          openDate(date)
+              .writeSegment(
+                  Map.of(
+                      agent, new Submission(aligned, original.get().annotations(), Long.MAX_VALUE)),
+                  false);
+        } catch (IOException e) {
+          LOG.error(
+              "Cannot store the plans for an amendment of {}; check the data directory's disk: {}",
+              date,
+              e.toString());
+        }
+      }
+    }
+  }
+
   /** Returns the submission of {@link #findLatestVersion}. */
   public Optional<Submission> findLatestSubmission(int agent, String date, long openedAtMillis) {
     return Optional.ofNullable(dates.get(date))
@@ -122,7 +149,9 @@ public final class PlanStore implements PlanSource {
 
   /** Returns whether the agent's last submission has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
-    return findLatestSubmission(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent();
+    // An aligned version is newer than the submission that it stands for.
+    return findLatestSubmission(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
+        && !getVersions(agent, date).get(0).equalsFrom(plans, 0);
   }
 
   /** Returns the stored submission that has {@code plans}, for its annotations. */

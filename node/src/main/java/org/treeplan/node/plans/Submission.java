@@ -1,9 +1,7 @@
 package org.treeplan.node.plans;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 
 /**
@@ -48,13 +46,6 @@ public record Submission(PlanSet plans, List<Annotation> annotations, long reser
 
   /** Returns whether {@code other} has the same values, local costs, beta and default plan. */
   public boolean hasPlans(PlanSet other) {
-    return plans.getPlanCount() == other.getPlanCount()
-        && plans.getBeta().equals(other.getBeta())
-        && plans.getDefaultIndex() == other.getDefaultIndex()
-        && IntStream.range(0, plans.getPlanCount())
-            .allMatch(
-                plan ->
-                    plans.getLocalCost(plan) == other.getLocalCost(plan)
-                        && Arrays.equals(plans.getWatts(plan), other.getWatts(plan)));
+    return plans.equalsFrom(other, 0);
   }
 }

@@ -8,7 +8,6 @@ import org.treeplan.protocol.authority.RunKey;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.token.Token;
 
 /** One agent's key and its view of one run, from the agent's start until it stops or crashes. */
 public final class AgentContext {
@@ -25,11 +24,6 @@ public final class AgentContext {
   /** Returns this agent's roster index. */
   public int getIndex() {
     return index;
-  }
-
-  /** Returns this agent's token in the result that the run amends, or the standard profile's. */
-  public Token getInitialToken() {
-    return run.initialTokens().apply(index);
   }
 
   public RunSpec getSpec() {

@@ -1,7 +1,6 @@
 package org.treeplan.protocol.agent;
 
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.RunAuthority;
@@ -10,7 +9,6 @@ import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.Scheduler;
-import org.treeplan.protocol.token.Token;
 
 /** What a host's agents share in one run. It contains no plan data and no keys. */
 public record RunContext(
@@ -21,8 +19,7 @@ public record RunContext(
     Cryptography cryptography,
     RandomGenerator random,
     AgentFaults faults,
-    DropCounter drops,
-    IntFunction<Token> initialTokens) {
+    DropCounter drops) {
   public RunSpec spec() {
     return authority.getSpec();
   }

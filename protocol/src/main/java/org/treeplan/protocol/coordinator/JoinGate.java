@@ -1,6 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.SumSize;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.topology.ZoneCohorts;
 
 /**
@@ -123,7 +125,9 @@ final class JoinGate {
         .forEach(
             (zone, pool) -> {
               SumSize size = Batch.sumSizes(pool);
-              if (size.joinCount() > 0 && recordJoins(poll, zone, size, participantCounts[zone])) {
+              if (size.joinCount() > 0
+                  && !exposesFrozenSlots(context, pool)
+                  && recordJoins(poll, zone, size, participantCounts[zone])) {
                 pools.add(pool);
               }
             });
@@ -137,7 +141,8 @@ final class JoinGate {
   /** Adapts the cover of {@code zone}, and returns whether its joins may be opened. */
   private boolean recordJoins(Poll poll, int zone, SumSize size, int participantCount) {
     ZoneCover cover = poll.getCover(zone);
-    boolean hidesLookahead = run.lookaheadGates.get(zone).recordJoins(poll, cover, size);
+    boolean hidesLookahead =
+        run.lookaheadGates.get(zone).recordJoins(run.spec.request(), poll, cover, size);
     canRetry |=
         (poll.hasRounds() || mayHaveBeenOpened)
             && run.joinCovers
@@ -145,5 +150,23 @@ final class JoinGate {
                 .recordAttempt(cover.share(), size.moverCount(), participantCount);
     canRetry |= !hidesLookahead && cover.lookaheadFactor() > 0;
     return hidesLookahead && run.openingPolicy.canOpenDelta(size, participantCount);
+  }
+
+  /**
+   * Outside an amendment, a member does not know its standard profile. Its first join then changes
+   * the frozen slots, where only other first joins hide it.
+   */
+  private boolean exposesFrozenSlots(IterationContext context, List<Batch> batches) {
+    RunRequest request = run.spec.request();
+    if (request.getFrozenSlotCount() == 0 || request.findBase().isPresent()) {
+      return false;
+    }
+    long firstJoinCount =
+        batches.stream()
+            .flatMapToInt(batch -> Arrays.stream(batch.sum().agents()))
+            .filter(
+                agent -> !context.tokens().isJoined(agent) && run.rosterPolicy.hidesOthers(agent))
+            .count();
+    return firstJoinCount > 0 && firstJoinCount < request.tree().minMovers();
   }
 }

@@ -8,6 +8,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.SumSize;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * Keeps one zone live under {@link OpeningPolicy#hidesLookahead}. If too few members change the
@@ -43,7 +44,7 @@ final class LookaheadGate {
    * Returns whether a sum of joins hides its lookahead. If not, the next attempt has more cover or,
    * once all members have been asked, omits the joins that need it.
    */
-  boolean recordJoins(Poll poll, ZoneCover cover, SumSize size) {
+  boolean recordJoins(RunRequest request, Poll poll, ZoneCover cover, SumSize size) {
     // The default plans of a repeated round 0 cancel against the earlier sum, except for absent
     // members.
     boolean needsMovers =

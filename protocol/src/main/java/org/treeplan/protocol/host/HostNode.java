@@ -58,6 +58,7 @@ public final class HostNode implements HostQueries {
   private final HostEnvironment environment;
   private final Scheduler scheduler;
   private final List<AgentIdentity> identities;
+  private final Map<Integer, AgentIdentity> identitiesByNumber;
   private final LedgerClient ledger;
 
   private final Uplink uplink;
@@ -95,7 +96,7 @@ public final class HostNode implements HostQueries {
 
     secretCheck = new SecretCheck(environment, ledger, background, identities);
 
-    Map<Integer, AgentIdentity> identitiesByNumber =
+    identitiesByNumber =
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
     selections = new SelectionService(scheduler, ledger, environment.plans(), identitiesByNumber);
@@ -306,11 +307,11 @@ public final class HostNode implements HostQueries {
               environment.cryptography(),
               environment.random(),
               environment.faults(),
-              environment.drops(),
-              loaded::getInitialToken);
+              environment.drops());
       HostedRun run =
           new HostedRun(
               context,
+              new InheritedResult(loaded, policy.roster(), identitiesByNumber, environment),
               uplink,
               environment.plans(),
               identities,

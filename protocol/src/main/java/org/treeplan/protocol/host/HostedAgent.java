@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
@@ -24,6 +25,7 @@ final class HostedAgent {
   private final AgentIdentity identity;
   private final boolean hasEnrolledSecret;
   private final PlanSource plans;
+  private final BaseResult baseResult;
   private AgentContext context;
   private @Nullable Member member;
   private @Nullable AgentRoles roles;
@@ -38,12 +40,14 @@ final class HostedAgent {
       int index,
       AgentIdentity identity,
       boolean hasEnrolledSecret,
-      PlanSource plans) {
+      PlanSource plans,
+      BaseResult baseResult) {
     this.run = run;
     this.index = index;
     this.identity = identity;
     this.hasEnrolledSecret = hasEnrolledSecret;
     this.plans = plans;
+    this.baseResult = baseResult;
     context = new AgentContext(run, index);
   }
 
@@ -90,7 +94,7 @@ final class HostedAgent {
 
   private Member getMember() {
     if (member == null) {
-      member = new Member(context, identity, plans);
+      member = new Member(context, identity, plans, baseResult);
     }
     return member;
   }

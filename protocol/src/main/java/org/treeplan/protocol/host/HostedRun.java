@@ -17,6 +17,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.RunContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Call;
@@ -58,6 +59,7 @@ final class HostedRun {
 
   HostedRun(
       RunContext run,
+      BaseResult baseResult,
       Uplink uplink,
       PlanSource plans,
       List<AgentIdentity> identities,
@@ -80,7 +82,8 @@ final class HostedRun {
               firstIndex + agents.size(),
               identity,
               hasEnrolledSecret.test(identity.getNumber()),
-              plans));
+              plans,
+              baseResult));
     }
     polledTokens =
         new PolledTokens(

@@ -63,4 +63,35 @@ public record KnownRound(
         tokens,
         newRestoredPlans);
   }
+
+  /**
+   * A round that a host learns during the delivery day must not change what it has recommended for
+   * the elapsed slots. Such a round keeps the prices of the run's {@code earlier} one, or else
+   * freezes those slots.
+   */
+  KnownRound preserveRecommendations(Optional<KnownRound> earlier) {
+    long timeMillis = confirmation.map(Confirmation::timeMillis).orElse(0L);
+    if (request.amendment().isEmpty()
+        || timeMillis <= Math.max(request.dayStartMillis(), request.cutoffMillis())) {
+      return this;
+    }
+    long begunCount = 1 + (timeMillis - request.dayStartMillis()) / (1000L * request.slotSeconds());
+    int frozenCount =
+        Math.max(
+            request.getFrozenSlotCount(),
+            (int) Math.min(begunCount, request.getDaySlotCount() - 1));
+    Optional<KnownRound> priced =
+        earlier.filter(known -> known.totalWatts.length == totalWatts.length);
+    return new KnownRound(
+        run,
+        runId,
+        openedAtMillis,
+        request.withFrozenSlotCount(
+            priced.map(known -> known.request.getFrozenSlotCount()).orElse(frozenCount)),
+        confirmation,
+        priced.map(KnownRound::totalWatts).orElse(totalWatts),
+        agents,
+        tokens,
+        restoredPlans);
+  }
 }

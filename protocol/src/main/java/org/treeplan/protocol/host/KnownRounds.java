@@ -21,6 +21,10 @@ public record KnownRounds(List<KnownRound> rounds) {
         .or(() -> rounds.stream().findFirst());
   }
 
+  Optional<KnownRound> findRound(long run) {
+    return rounds.stream().filter(round -> round.run() == run).findAny();
+  }
+
   /**
    * Replaces the round of the run of {@code added}, and drops the runs that the ledger no longer
    * lists.
@@ -38,10 +42,14 @@ public record KnownRounds(List<KnownRound> rounds) {
             .orElse(added);
     return new KnownRounds(
         Stream.concat(
-                Stream.of(merged),
+                Stream.of(merged.preserveRecommendations(findRound(added.run()))),
                 rounds.stream()
                     .filter(
-                        known -> known.run() != added.run() && listedRuns.contains(known.run())))
+                        known ->
+                            known.run() != added.run()
+                                && (listedRuns.contains(known.run())
+                                    || added.request().getAncestors().stream()
+                                        .anyMatch(ancestor -> ancestor.run() == known.run()))))
             .sorted(Comparator.comparingLong(KnownRound::run).reversed())
             .toList());
   }

@@ -5,6 +5,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -177,12 +178,21 @@ final class HostRequests {
                 .map(state.createRosterIndex(spec.roster())::findIndex)
                 .filter(index -> index >= 0)
                 .toArray();
+    List<AgentRecord> agents =
+        indexes.length == 0
+            ? List.of()
+            : Arrays.stream(indexes)
+                .map(state.createRosterIndex(spec.roster())::getAgentNumber)
+                .mapToObj(this::getAgent)
+                .toList();
     return new Reply.Spec(
         spec,
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
-        run.getInheritance().map(Inheritance::tokens).orElse(run.getTokens()).select(indexes));
+        run.getInheritance().map(Inheritance::tokens).orElse(run.getTokens()).select(indexes),
+        agents.stream().mapToLong(AgentRecord::dailyWattHours).toArray(),
+        agents.isEmpty() ? new int[0] : agents.get(0).fallbackWatts());
   }
 
   private Reply describeJoin(RunRecord run, int agent) {

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -178,6 +179,10 @@ final class RunCatalog {
             .distinct()
             .count();
     int number = runsByKey.size() + 1;
+    boolean isNextDayFinal =
+        request.amendment().isPresent()
+            && getResultsByDate()
+                .containsKey(LocalDate.parse(request.date()).plusDays(1).toString());
     RunRecord run =
         new RunRecord(
             RunRecord.createOpenedSnapshot(
@@ -189,17 +194,13 @@ final class RunCatalog {
                         .orElse(request.date() + "-" + (earlierCount + 1)),
                     replaced.map(RunRecord::needsJoinCover).orElse(earlierCount > 0 || isRestored),
                     nowMillis,
-                    base.map(
-                            result ->
-                                Inheritance.createRequest(
-                                    result,
-                                    request,
-                                    getResultsByDate()
-                                        .containsKey(
-                                            LocalDate.parse(request.date())
-                                                .plusDays(1)
-                                                .toString())))
-                        .orElse(request)
+                    base.map(result -> Inheritance.createRequest(result, request, isNextDayFinal))
+                        .orElseGet(
+                            () ->
+                                request.amendment().isEmpty()
+                                    ? request
+                                    : request.withAmendment(
+                                        new Amendment(List.of(), false, isNextDayFinal)))
                         .withAgentCount(roster.getAgentCount()),
                     roster,
                     gridSource.planGrid(request, roster, base.map(RunRecord::getSpec))),

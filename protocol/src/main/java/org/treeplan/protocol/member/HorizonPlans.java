@@ -78,16 +78,42 @@ public final class HorizonPlans {
         stored.getBeta());
   }
 
-  /** Returns the index of the stored plan that {@code chooser} takes among the candidates. */
-  public int choosePlan(ToIntFunction<PlanSet> chooser) {
-    return toEligibleIndex(chooser.applyAsInt(createCandidates()));
+  /**
+   * Returns the index of the stored plan that {@code chooser} takes. It receives the unfrozen slots
+   * of the candidates that agree with plan {@code followedIndex}.
+   */
+  public int choosePlan(int followedIndex, ToIntFunction<PlanSet> chooser) {
+    int[] indexes = findAgreeingPlans(stored.getWatts(toEligibleIndex(followedIndex)));
+    return toEligibleIndex(
+        indexes[
+            chooser.applyAsInt(
+                createCandidates().selectPlans(indexes, request.getFrozenSlotCount()))]);
+  }
+
+  /**
+   * Returns the plans with the frozen slots of plan {@code followedIndex} and of {@code
+   * countedWatts} exchanged. Exactly the plans that agreed with the former then agree with the
+   * latter.
+   */
+  PlanSet alignFrozenSlots(int followedIndex, int[] countedWatts) {
+    int count = request.getFrozenSlotCount();
+    int[] followedWatts = stored.getWatts(followedIndex);
+    return stored.mapWatts(
+        watts -> {
+          if (Arrays.equals(watts, 0, count, followedWatts, 0, count)) {
+            System.arraycopy(countedWatts, 0, watts, 0, count);
+          } else if (Arrays.equals(watts, 0, count, countedWatts, 0, count)) {
+            System.arraycopy(followedWatts, 0, watts, 0, count);
+          }
+          return watts;
+        });
   }
 
   /**
    * Returns the candidates that equal the stored plan {@code followedWatts} in all frozen slots.
    */
   int[] findAgreeingPlans(int[] followedWatts) {
-    int frozenCount = request.search().objective().frozenSlotCount();
+    int frozenCount = request.getFrozenSlotCount();
     int dayEnd = request.getDaySlotCount();
     int end =
         request.amendment().filter(Amendment::freezesNextDay).isPresent()

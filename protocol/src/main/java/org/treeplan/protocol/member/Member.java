@@ -51,6 +51,7 @@ public final class Member {
   private final AgentContext context;
   private final AgentIdentity identity;
   private final PlanSource source;
+  private final BaseResult baseResult;
   private final SelectionKey key;
   private final ReplyMasker masker;
   private final Message.Announcement announcement;
@@ -65,14 +66,20 @@ public final class Member {
 
   private @Nullable LoadedPlans working;
   private @Nullable LoadedPlans latest;
+
+  /** The submitted form of {@link #latest}, once that has been aligned. */
+  private @Nullable PlanSet unalignedLatest;
+
   private boolean isLatestCurrent;
   private boolean withholdsLatest;
   private boolean wasLatestOpened;
 
-  public Member(AgentContext context, AgentIdentity identity, PlanSource source) {
+  public Member(
+      AgentContext context, AgentIdentity identity, PlanSource source, BaseResult baseResult) {
     this.context = context;
     this.identity = identity;
     this.source = source;
+    this.baseResult = baseResult;
     request = context.getRequest();
     key = new SelectionKey(identity, context.getSpec().key(), context.getRequest().getAncestors());
     masker = new ReplyMasker(context);
@@ -151,7 +158,8 @@ public final class Member {
     if (!isLatestCurrent) {
       isLatestCurrent = true;
       wasLatestOpened = false;
-      Token initial = context.getInitialToken();
+      unalignedLatest = null;
+      Token initial = baseResult.getToken(context.getIndex());
       if (initial.isJoined()) {
         inheritedWatts =
             key.findPlans(source.getVersions(identity.getNumber(), request.date()), initial)
@@ -206,22 +214,55 @@ public final class Member {
     return latest == null ? MemberStatus.ACTIVE : MemberStatus.READY;
   }
 
-  /** Applies the frozen slots. A revision is not offered if all its plans contradict them. */
+  /** Limits the candidates to those that agree with what the home does in the frozen slots. */
   private MemberStatus restrictCandidates(Token token, MemberStatus status) {
-    if (working == null || request.amendment().isEmpty()) {
+    if (request.amendment().isEmpty()
+        || (status != MemberStatus.READY && status != MemberStatus.ACTIVE)) {
       return status;
     }
-    int[] followedWatts = working.source().getStored().getWatts(key.decryptPlanIndex(token));
-    working = working.withCandidates(working.source().findAgreeingPlans(followedWatts));
-    if (latest == null) {
-      return status;
+    int[] countedWatts;
+    if (working == null) {
+      countedWatts = baseResult.computeProfile(context.getIndex());
+    } else {
+      PlanSet counted = working.source().getStored();
+      countedWatts = counted.getWatts(key.decryptPlanIndex(token));
+      working = working.withCandidates(working.source().findAgreeingPlans(countedWatts));
+      if (latest == null) {
+        return status;
+      }
+      if (status == MemberStatus.ACTIVE
+          || counted.equalsFrom(latest.source().getStored(), request.getFrozenSlotCount())) {
+        latest = working;
+        return MemberStatus.ACTIVE;
+      }
     }
-    int[] agreeing = latest.source().findAgreeingPlans(followedWatts);
-    if (agreeing.length == 0) {
-      return MemberStatus.ACTIVE;
+    if (countedWatts.length > 0) {
+      alignLatestPlans(countedWatts);
     }
-    latest = latest.withCandidates(agreeing);
     return status;
+  }
+
+  /**
+   * No other home can cover a change in a frozen slot, so a join keeps {@code countedWatts} there.
+   * See journal/0231-joins-during-the-day.md.
+   */
+  private void alignLatestPlans(int[] countedWatts) {
+    LoadedPlans set = Objects.requireNonNull(latest);
+    if (unalignedLatest == null) {
+      unalignedLatest = set.source().getStored();
+      int index =
+          set.source()
+              .toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), unalignedLatest));
+      PlanSet aligned = set.source().alignFrozenSlots(index, countedWatts);
+      if (!aligned.equalsFrom(unalignedLatest, 0)) {
+        set = LoadedPlans.load(aligned, key, request, inheritedWatts);
+      }
+      latest = set.withCandidates(set.source().findAgreeingPlans(aligned.getWatts(index)));
+    }
+    if (!set.source().getStored().equalsFrom(unalignedLatest, 0)) {
+      source.storeAlignedVersion(
+          identity.getNumber(), request.date(), unalignedLatest, set.source().getStored());
+    }
   }
 
   private Optional<MaskedReply> createReply(MemberPoll poll, Token token, MemberStatus status) {

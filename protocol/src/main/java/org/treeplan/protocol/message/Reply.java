@@ -1,6 +1,5 @@
 package org.treeplan.protocol.message;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +9,6 @@ import org.treeplan.protocol.registry.HostRecord;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /** The ledger's answer to a {@link Request}. */
@@ -32,20 +30,17 @@ public sealed interface Reply {
    * @param seedCommitment see {@link Grant}
    * @param inheritingAgents in an amendment, the roster indexes of the host's agents
    * @param inheritedTokens their tokens in the result that is amended
+   * @param dailyWattHours with {@code fallbackWatts}, what their standard profiles follow from
    */
   record Spec(
       RunSpec spec,
       int firstEnrolledHost,
       byte[] seedCommitment,
       int[] inheritingAgents,
-      TokenTable inheritedTokens)
-      implements Reply {
-    /** Returns the token with which the agent at roster {@code index} starts the run. */
-    public Token getInitialToken(int index) {
-      int row = Arrays.binarySearch(inheritingAgents, index);
-      return row < 0 ? Token.STANDARD_PROFILE : inheritedTokens.get(row);
-    }
-  }
+      TokenTable inheritedTokens,
+      long[] dailyWattHours,
+      int[] fallbackWatts)
+      implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 

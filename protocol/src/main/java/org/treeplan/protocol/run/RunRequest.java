@@ -109,6 +109,10 @@ public record RunRequest(
     return copyWith(newStartAtMillis, profileShape, newSearch, waitsForStart);
   }
 
+  public int getFrozenSlotCount() {
+    return search.objective().frozenSlotCount();
+  }
+
   public RunRequest withFrozenSlotCount(int count) {
     return withSearch(
         search.withObjective(search.objective().withFrozenSlotCount(count)), startAtMillis);

@@ -18,6 +18,7 @@ import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -28,7 +29,6 @@ import org.treeplan.protocol.run.TestSpecs;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.RecordingNetwork;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
 
@@ -140,8 +140,8 @@ class HostedRunTest {
             cryptography,
             new SplittableRandom(1),
             AgentFaults.NONE,
-            drops,
-            index -> Token.STANDARD_PROFILE),
+            drops),
+        BaseResult.NONE,
         new Uplink(scheduler, network, HOST, () -> {}),
         (agent, date) -> List.of(),
         List.of(new AgentIdentity(AGENT, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true)),

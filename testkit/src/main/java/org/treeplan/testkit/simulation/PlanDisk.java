@@ -1,10 +1,14 @@
 package org.treeplan.testkit.simulation;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
@@ -19,6 +23,31 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private boolean damaged;
+  private final Set<PlanSet> alignedVersions = new HashSet<>();
+  private final @Nullable PlanDisk mirror;
+
+  PlanDisk(@Nullable PlanDisk mirror) {
+    this.mirror = mirror;
+  }
+
+  @Override
+  public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
+    return getVersions(agent, date).stream()
+        .filter(plans -> !alignedVersions.contains(plans))
+        .findFirst();
+  }
+
+  /** The checkers read the version from the {@link #mirror}, which is never damaged. */
+  @Override
+  public void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
+    if (getVersions(agent, date).stream().noneMatch(plans -> plans.equalsFrom(aligned, 0))) {
+      alignedVersions.add(aligned);
+      addVersion(agent, date, aligned);
+    }
+    if (mirror != null) {
+      mirror.storeAlignedVersion(agent, date, submitted, aligned);
+    }
+  }
 
   @Override
   public void storeEnrolledKeys(EnrolledKeys keys) {

@@ -1,16 +1,20 @@
 package org.treeplan.testkit.simulation;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.host.HostEnvironment;
 import org.treeplan.protocol.host.HostNode;
+import org.treeplan.protocol.host.Instruction;
+import org.treeplan.protocol.host.InstructionFinder;
+import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Message;
 
 /** A machine that runs the real {@link HostNode}. */
 public final class SimulatedHost extends Machine {
-  private final PlanDisk disk = new PlanDisk();
+  private final PlanDisk disk = new PlanDisk(simulation.getPopulation().getSubmittedPlans());
   private @Nullable HostNode node;
 
   SimulatedHost(Simulation simulation, int host) {
@@ -23,6 +27,12 @@ public final class SimulatedHost extends Machine {
 
   public HostNode getNode() {
     return Objects.requireNonNull(node);
+  }
+
+  public Optional<Instruction> findInstruction(AgentIdentity identity, String date) {
+    KnownRounds rounds = disk.getRounds(date);
+    return new InstructionFinder(identity, disk, date, rounds)
+        .findInstruction(rounds.findInForce(simulation.getWallClockMillis()));
   }
 
   public IntStream streamAgents() {

@@ -21,6 +21,7 @@ import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.authority.RunAuthority;
 import org.treeplan.protocol.authority.SignedGrant;
+import org.treeplan.protocol.member.BaseResult;
 import org.treeplan.protocol.member.Member;
 import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.message.CohortPoll;
@@ -104,8 +105,7 @@ final class CohortFixture {
             cryptography,
             new SplittableRandom(1),
             agent -> 0,
-            drops,
-            index -> Token.STANDARD_PROFILE);
+            drops);
     topology = authority.getTopology(0);
     team = topology.streamCandidates(Role.HOLDER, 0).limit(3).mapToObj(this::getParty).toList();
     holders =
@@ -147,7 +147,8 @@ final class CohortFixture {
                   new Member(
                       getContext(agent),
                       population.getIdentity(agent),
-                      population.getSubmittedPlans());
+                      population.getSubmittedPlans(),
+                      BaseResult.NONE);
               assertThat(
                       pollMember(
                           created, IterationKind.ROLL_CALL, SCOPE.iteration() - 1, List.of()))

@@ -7,6 +7,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.Amendment;
@@ -107,22 +109,41 @@ class AmendmentTest {
   }
 
   @Test
-  void admitsOnlyRevisionsThatAgreeWithTheFrozenSlots() {
-    RunTruth first = executeFirstRun(AGENT_COUNT);
-    int[][] revised = new int[2][];
-    for (int agent = 0; agent < 2; agent++) {
-      revised[agent] = first.getWatts(first.getLatestRound().number(), agent).clone();
-      revised[agent][FROZEN_SLOT_COUNT - agent] += 100;
-      simulation.submitPlans(
-          agent,
-          first.getRequest().date(),
-          new PlanSet(new int[][] {revised[agent]}, new long[1], 0));
+  void joinsAndRevisionsChangeNoFrozenSlotOfTheTotalOrOfAnInstruction() {
+    PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+    RunTruth first = executeFirstRun(AGENT_COUNT - 10);
+    int[][] watts = new int[3][SLOT_COUNT];
+    for (int index = 0; index < watts.length; index++) {
+      Arrays.fill(watts[index], 123);
     }
+    Arrays.fill(watts[0], 32, 48, 4000);
+    watts[1][2] = 4000;
+    Arrays.fill(watts[2], 36, 48, 4000);
+    int[] agents = IntStream.range(AGENT_COUNT - 20, AGENT_COUNT).toArray();
+    for (int agent : agents) {
+      simulation.submitPlans(agent, first.getRequest().date(), new PlanSet(watts, new long[3], 0));
+    }
+    simulation.getEvents().runFor(5 * SECOND);
+    simulation.getAgentFaults().crashAgent(agents[0], AgentFaultTable.PERMANENT_NANOS);
+    List<Instruction> before = listInstructions(agents);
+    assertThat(before).anyMatch(instruction -> instruction.plan().planIndex() == 1);
 
-    RunTruth second = executeRun(createAmendment(PEAK));
+    for (int amendment = 0; amendment < 2; amendment++) {
+      RunTruth run =
+          executeRun(createAmendment(PEAK).withFrozenSlotCount(FROZEN_SLOT_COUNT + amendment));
+      simulation.getEvents().runFor(5 * SECOND);
 
-    assertThat(second.getWatts(second.getLatestRound().number(), 0)).isEqualTo(revised[0]);
-    assertThat(AmendmentChecker.streamChangedAgents(second)).doesNotContain(1);
+      assertThat(run.getLatestRound().total())
+          .startsWith(Arrays.copyOf(first.getLatestRound().total(), FROZEN_SLOT_COUNT));
+      List<Instruction> after = listInstructions(agents);
+      for (int row = 0; row < agents.length; row++) {
+        assertThat(after.get(row).source())
+            .isEqualTo(row == 0 ? Instruction.Source.RECOMMENDATION : Instruction.Source.SELECTION);
+        assertThat(after.get(row).plan().watts())
+            .startsWith(Arrays.copyOf(before.get(row).plan().watts(), FROZEN_SLOT_COUNT));
+      }
+    }
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
   }
 
   @Test
@@ -264,5 +285,19 @@ class AmendmentTest {
         Arrays.stream(run.getLatestRound().total(), firstSlot, firstSlot + 4).sum() / 4;
     Arrays.fill(upperWatts, firstSlot, firstSlot + 4, meanWatts * 98 / 100);
     return PEAK.withLimits(new Limits(new long[0], upperWatts));
+  }
+
+  private List<Instruction> listInstructions(int[] agents) {
+    return Arrays.stream(agents)
+        .mapToObj(
+            agent ->
+                simulation
+                    .getHosts()
+                    .get(simulation.getShape().getHost(agent))
+                    .findInstruction(
+                        simulation.getPopulation().getIdentity(agent),
+                        cluster.getLatestRun().getRequest().date())
+                    .orElseThrow())
+        .toList();
   }
 }

@@ -142,11 +142,10 @@ class InstructionTest {
     assertFollowsCountedPlan(AGENT);
 
     assertThat(
-            Instruction.find(
-                run.simulation.getPopulation().createIdentityWithWrongSecret(AGENT),
-                run.getHost(AGENT).getDisk(),
-                run.request.date(),
-                findRound(AGENT)))
+            run.getHost(AGENT)
+                .findInstruction(
+                    run.simulation.getPopulation().createIdentityWithWrongSecret(AGENT),
+                    run.request.date()))
         .isEmpty();
   }
 
@@ -193,11 +192,8 @@ class InstructionTest {
   }
 
   private Instruction getInstruction(int agent) {
-    return Instruction.find(
-            run.simulation.getPopulation().getIdentity(agent),
-            run.getHost(agent).getDisk(),
-            run.request.date(),
-            findRound(agent))
+    return run.getHost(agent)
+        .findInstruction(run.simulation.getPopulation().getIdentity(agent), run.request.date())
         .orElseThrow();
   }
 }

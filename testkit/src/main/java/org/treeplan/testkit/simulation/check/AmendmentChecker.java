@@ -36,14 +36,13 @@ public final class AmendmentChecker {
         () -> "run " + run.getId() + " differs from its base in " + changedCount + " agents");
   }
 
-  /** An agent without a selection has followed its default plan. */
+  /** Without a base, an agent has followed its default plan. */
   private static void checkFrozenSlots(RunTruth run, int agent) {
     int count = run.getRequest().search().objective().frozenSlotCount();
     Selection selection = run.getLatestSelection(agent);
     int[] expected =
         run.findBase()
             .map(base -> base.getLatestSelection(agent))
-            .filter(earlier -> earlier.kind() == Selection.Kind.PLAN)
             .map(Selection::watts)
             .or(() -> selection.plans().map(plans -> plans.getWatts(plans.getDefaultIndex())))
             .orElse(selection.watts());

@@ -1,0 +1,56 @@
+package org.treeplan.protocol.host;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.BaseResult;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/**
+ * The {@link BaseResult} from a run's definition and the host's disk. {@code identities} is by
+ * agent number.
+ */
+record InheritedResult(
+    Reply.Spec definition,
+    RosterIndex roster,
+    Map<Integer, AgentIdentity> identities,
+    HostEnvironment environment)
+    implements BaseResult {
+  @Override
+  public Token getToken(int index) {
+    int row = findRow(index);
+    return row < 0 ? Token.STANDARD_PROFILE : definition.inheritedTokens().get(row);
+  }
+
+  @Override
+  public int[] computeProfile(int index) {
+    int row = findRow(index);
+    return row < 0
+        ? new int[0]
+        : definition
+            .spec()
+            .request()
+            .computeProfile(definition.dailyWattHours()[row], definition.fallbackWatts());
+  }
+
+  @Override
+  public int findFollowedIndex(int index, PlanSet plans) {
+    RunRequest request = definition.spec().request();
+    AgentIdentity identity = Objects.requireNonNull(identities.get(roster.getAgentNumber(index)));
+    return new InstructionFinder(
+            identity,
+            environment.plans(),
+            request.date(),
+            environment.rounds().getRounds(request.date()))
+        .findIndexBefore(request, plans);
+  }
+
+  private int findRow(int index) {
+    return Arrays.binarySearch(definition.inheritingAgents(), index);
+  }
+}

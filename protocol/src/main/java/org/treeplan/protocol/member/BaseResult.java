@@ -1,0 +1,26 @@
+package org.treeplan.protocol.member;
+
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * What a host's agents, by roster index, had in the result that a run amends. The defaults describe
+ * no result.
+ */
+public interface BaseResult {
+  BaseResult NONE = new BaseResult() {};
+
+  default Token getToken(int index) {
+    return Token.STANDARD_PROFILE;
+  }
+
+  /** Returns the agent's standard profile; empty without a result. */
+  default int[] computeProfile(int index) {
+    return new int[0];
+  }
+
+  /** Returns the index of the one of {@code plans} that the agent is instructed to follow. */
+  default int findFollowedIndex(int index, PlanSet plans) {
+    return plans.getDefaultIndex();
+  }
+}
