@@ -69,6 +69,36 @@ public final class CoverChooser {
         .orElseThrow();
   }
 
+  /**
+   * Returns the plan that lies furthest in a random direction. With the same seed, similar plan
+   * sets thus give similar plans.
+   */
+  public static int chooseExtremePlan(PlanSet plans, int workingIndex, long directionSeed) {
+    if (!mayMove(plans)) {
+      return workingIndex;
+    }
+    double[] direction =
+        new SplittableRandom(directionSeed).doubles(plans.getSlotCount(), -1, 1).toArray();
+    int bestIndex = workingIndex;
+    double bestProjection = computeProjection(plans.getWatts(workingIndex), direction);
+    for (int index = 0; index < plans.getPlanCount(); index++) {
+      double projection = computeProjection(plans.getWatts(index), direction);
+      if (projection > bestProjection) {
+        bestProjection = projection;
+        bestIndex = index;
+      }
+    }
+    return bestIndex;
+  }
+
+  private static double computeProjection(int[] watts, double[] direction) {
+    double projection = 0;
+    for (int slot = 0; slot < watts.length; slot++) {
+      projection += direction[slot] * watts[slot];
+    }
+    return projection;
+  }
+
   private static boolean mayMove(PlanSet plans) {
     return plans.getBeta().orElse(0.0) < 1;
   }

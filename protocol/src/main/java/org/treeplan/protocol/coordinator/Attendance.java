@@ -159,6 +159,10 @@ final class Attendance {
     return isFaulty(agent) || accusations.isAccuser(agent);
   }
 
+  boolean isJoinPostponed(int agent) {
+    return rejectedJoins.containsAgent(agent);
+  }
+
   boolean isFaulty(int agent) {
     return statuses[agent] == MemberStatus.FAULTY;
   }

@@ -97,7 +97,8 @@ final class CheckStep {
                         sum,
                         cohort.holders(),
                         countMasks,
-                        new SumSize(hidingCount, 0, countJoins(sum)).add(movers))),
+                        new SumSize(hidingCount, 0, countJoins(sum), 0, countLateReplies(sum))
+                            .add(movers))),
             () -> suspectHolders(cohort));
   }
 
@@ -143,6 +144,14 @@ final class CheckStep {
   private void excludeFaulty(int agent, String cause) {
     context.run().environment.drops().recordDrop(DropReason.CHECKSUM);
     attendance.excludeFaulty(agent, cause);
+  }
+
+  private int countLateReplies(CohortSum sum) {
+    return (int)
+        IntStream.range(0, sum.agents().length)
+            .filter(row -> sum.tokens().iterations()[row] < context.poll().iteration())
+            .filter(row -> context.run().rosterPolicy.hidesOthers(sum.agents()[row]))
+            .count();
   }
 
   private int countJoins(CohortSum sum) {

@@ -253,7 +253,7 @@ final class Epoch {
             hasRounds,
             order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
             order.minGainWatts(),
-            joinGate.createCovers(order.kind(), hasRounds));
+            joinGate.createCovers(order.kind(), hasRounds, new LateJoiners(run, tokens)));
     IterationContext context =
         new IterationContext(
             run,

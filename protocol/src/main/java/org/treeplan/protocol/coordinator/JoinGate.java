@@ -46,7 +46,7 @@ final class JoinGate {
   }
 
   /** Returns the {@link Poll#covers} of the next iteration. */
-  List<ZoneCover> createCovers(IterationKind kind, boolean hasRounds) {
+  List<ZoneCover> createCovers(IterationKind kind, boolean hasRounds, LateJoiners joiners) {
     boolean isJoin = kind == IterationKind.JOIN;
     BitSet shortZones =
         isJoin && !hasRounds && run.spec.request().includesLookahead()
@@ -58,7 +58,8 @@ final class JoinGate {
                 zone ->
                     new ZoneCover(
                         isJoin ? computeCoverShare(zone, hasRounds) : 0,
-                        shortZones.get(zone) ? 0 : run.lookaheadGates.get(zone).getFactor(kind)))
+                        shortZones.get(zone) ? 0 : run.lookaheadGates.get(zone).getFactor(kind),
+                        joiners.createCover(zone, kind, hasRounds)))
             .toList();
     return covers.stream().allMatch(ZoneCover.NONE::equals) ? List.of() : covers;
   }

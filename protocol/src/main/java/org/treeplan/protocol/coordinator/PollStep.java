@@ -103,9 +103,11 @@ final class PollStep {
     holdersByCohort.put(cohort, holders);
     List<IntStream.Builder> agentsByGateway =
         Stream.generate(IntStream::builder).limit(gateways.length).toList();
+    LateJoiners joiners = new LateJoiners(run, context.tokens());
     for (int agent : context.layout().getMembers(cohort)) {
       int gateway = run.getGateway(agent);
       if (gateway != Routes.NONE
+          && !joiners.lacksCover(poll, agent)
           && run.attendance.beginPoll(agent, gateway, poll.kind(), startNanos)) {
         agentsByGateway.get(Arrays.binarySearch(gateways, gateway)).add(agent);
       }

@@ -58,7 +58,12 @@ final class ReleaseStep {
         pools.stream()
             .filter(
                 pool ->
-                    context.run().openingPolicy.canOpenStatistics(Batch.sumSizes(pool.batches())))
+                    context
+                        .run()
+                        .openingPolicy
+                        .canOpenStatistics(
+                            Batch.sumSizes(pool.batches()),
+                            getParticipantCount(pool.batches().get(0))))
             .toList(),
         this::assignRelease,
         RoleResult.SealedOutput.class,

@@ -25,6 +25,7 @@ public final class AgentIdentity {
   private final byte[] secret;
   private final int minMoversFloor;
   private final int powerLimitWatts;
+  private volatile long coverKey;
   private final boolean acceptsExposure;
 
   /**
@@ -89,6 +90,14 @@ public final class AgentIdentity {
   /** Returns a secret seed that keeps this agent's recommendation in {@code run} stable. */
   public long deriveRecommendationSeed(long run) {
     return ByteBuffer.wrap(deriveKey("recommendation", run)).getLong();
+  }
+
+  /** Returns the secret that decides, in every run, which joiners this agent covers and how. */
+  public long getCoverKey() {
+    if (coverKey == 0) {
+      coverKey = ByteBuffer.wrap(deriveKey("cover")).getLong();
+    }
+    return coverKey;
   }
 
   int getPowerLimitWatts() {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.optimize.CoverChooser;
@@ -72,11 +73,16 @@ final class Candidates {
         : index;
   }
 
-  int chooseCover(MemberSignal signal, int workingIndex, double share, long seed) {
+  /** Returns the persistent cover for {@code directionSeed}, or else random cover. */
+  int chooseCover(
+      MemberSignal signal, int workingIndex, double share, long seed, OptionalLong directionSeed) {
     Subset subset = isInherited(workingIndex) ? agreeing : getChangedPlans();
-    return subset
-        .indexes()[
-        CoverChooser.chooseMove(subset.plans(), signal, subset.getRank(workingIndex), share, seed)];
+    int rank = subset.getRank(workingIndex);
+    int chosenRank =
+        directionSeed.isPresent()
+            ? CoverChooser.chooseExtremePlan(subset.plans(), rank, directionSeed.getAsLong())
+            : CoverChooser.chooseMove(subset.plans(), signal, rank, share, seed);
+    return subset.indexes()[chosenRank];
   }
 
   /**

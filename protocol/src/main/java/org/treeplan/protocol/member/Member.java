@@ -3,6 +3,7 @@ package org.treeplan.protocol.member;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -307,7 +308,11 @@ public final class Member {
         poll.kind() == IterationKind.JOIN
             ? set.candidates()
                 .chooseCover(
-                    signal, current.index(), computeOwnCoverShare(poll, set), randomness.seed())
+                    signal,
+                    current.index(),
+                    computeOwnCoverShare(poll, set),
+                    randomness.seed(),
+                    findCoverSeed(poll))
             : set.candidates()
                 .chooseMove(
                     signal, poll.minGainWatts(), current.index(), randomness.seed(), statistics);
@@ -357,9 +362,19 @@ public final class Member {
     return Math.min(1, factor * getCoverShare(poll));
   }
 
-  /** A change that the operator can compute hides nobody. */
   private double getCoverShare(Poll poll) {
-    return context.getRosterPolicy().hidesOthers(context.getIndex()) ? getCover(poll).share() : 0;
+    return hidesOthers() ? getCover(poll).share() : 0;
+  }
+
+  private OptionalLong findCoverSeed(Poll poll) {
+    return hidesOthers()
+        ? getCover(poll).persistent().findDirectionSeed(identity.getCoverKey())
+        : OptionalLong.empty();
+  }
+
+  /** A change that the operator can compute hides nobody. */
+  private boolean hidesOthers() {
+    return context.getRosterPolicy().hidesOthers(context.getIndex());
   }
 
   private ZoneCover getCover(Poll poll) {
@@ -395,15 +410,23 @@ public final class Member {
         new Token(lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest(), 0);
     long[] words = createWords();
     if (current == null || token.hasOtherPlansThan(base) || next.index() != current.index()) {
-      next.set().plans().addTo(words, next.index(), 1);
+      addPlan(words, next, 1);
       if (current != null) {
-        current.set().plans().addTo(words, current.index(), -1);
+        addPlan(words, current, -1);
       }
     }
     long checksumChange =
         next.set().checksums()[Byte.toUnsignedInt(token.ciphertext()) ^ randomness.pad()]
             - (current == null ? 0 : current.set().checksums()[current.index()]);
     return maskReply(base, token, words, checksumChange, statistics, moved, movedLookahead);
+  }
+
+  private void addPlan(long[] words, Plan plan, int sign) {
+    PlanSet plans = plan.set().plans();
+    plans.addTo(words, plan.index(), sign);
+    if (hidesOthers()) {
+      ReplyLayout.addToSketch(words, key.hashLoad(plans.getWatts(plan.index())), sign);
+    }
   }
 
   private MaskedReply maskReply(
@@ -415,9 +438,8 @@ public final class Member {
       boolean moved,
       boolean movedLookahead) {
     long blindingChange = context.getRandom().nextLong();
-    boolean hidesOthers = context.getRosterPolicy().hidesOthers(context.getIndex());
     ReplyLayout.complete(
-        words, blindingChange, statistics, moved && hidesOthers, movedLookahead && hidesOthers);
+        words, blindingChange, statistics, moved && hidesOthers(), movedLookahead && hidesOthers());
     long[] maskResiduals = masker.addMasks(words, token.iteration());
     return new MaskedReply(
         MaskedReply.computeBasis(masker.getTeamId(), base),

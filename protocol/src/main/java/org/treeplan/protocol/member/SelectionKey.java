@@ -16,6 +16,7 @@ import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.util.Pack;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.token.Token;
@@ -61,6 +62,11 @@ final class SelectionKey {
     function.update(Pack.longToLittleEndian(iteration), 0, Long.BYTES);
     long bits = function.doFinal();
     return new Randomness((int) bits & 0xFF, bits >>> Byte.SIZE);
+  }
+
+  /** Returns a hash that nobody else can compute. No poll has iteration 0. */
+  long hashLoad(int[] watts) {
+    return SplitMix.mix(deriveRandomness(0).seed(), Arrays.hashCode(watts));
   }
 
   int decryptPlanIndex(Token token) {

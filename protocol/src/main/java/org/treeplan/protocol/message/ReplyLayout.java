@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -13,12 +14,13 @@ import org.treeplan.protocol.token.Token;
  * verified by itself.
  *
  * <pre>
- * delta:      | an Aggregate | change of the token's blinding |   its checksum follows from the tokens
+ * delta:      | an Aggregate | SelectionSketch | blinding |       its checksum follows from the tokens
  * statistics: | statistics | mover flags | check word |           its checksum is zero
  * count:      | mover flags * COUNT_FACTOR |                      it decodes to a possible count
  * </pre>
  *
- * <p>The flags are bit 0 for a mover and bit 32 for a lookahead mover; see {@link SumSize}.
+ * <p>The flags are bit 0 for a mover and bit 32 for a lookahead mover; see {@link SumSize}. The
+ * blinding word is the change of the token's blinding, less the checksum of the sketch.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -31,15 +33,29 @@ public final class ReplyLayout {
   private ReplyLayout() {}
 
   public static int getWidth(int slotCount) {
-    return Aggregate.getWidth(slotCount) + 1 + STATISTICS_WIDTH + 1;
+    return getDeltaWidth(slotCount) + STATISTICS_WIDTH + 1;
   }
 
-  /** Sets every word that follows the aggregate. */
+  public static int getDeltaWidth(int slotCount) {
+    return Aggregate.getWidth(slotCount) + SelectionSketch.WIDTH + 1;
+  }
+
+  /** Adds {@code sign} (1 or -1) times the load with {@code loadHash} to the sketch. */
+  public static void addToSketch(long[] words, long loadHash, int sign) {
+    int blindingIndex = getStatisticsStart(words) - 1;
+    int position = SelectionSketch.getPosition(loadHash);
+    int index = blindingIndex - SelectionSketch.WIDTH + position / Long.SIZE;
+    long term = (long) sign << (position % Long.SIZE);
+    words[index] += term;
+    words[blindingIndex] -= LinearChecksum.getCoefficient(index) * term;
+  }
+
+  /** Sets every word that follows the sketch. */
   public static void complete(
       long[] words, long blindingChange, long[] statistics, boolean moved, boolean movedLookahead) {
     int start = getStatisticsStart(words);
     int countIndex = words.length - 1;
-    words[start - 1] = blindingChange;
+    words[start - 1] += blindingChange;
     System.arraycopy(statistics, 0, words, start, statistics.length);
     words[countIndex - 2] = (moved ? 1 : 0) + (movedLookahead ? 1L << Integer.SIZE : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
@@ -78,11 +94,16 @@ public final class ReplyLayout {
   }
 
   public static long[] getAggregate(long[] deltaSection) {
-    return Arrays.copyOf(deltaSection, deltaSection.length - 1);
+    return Arrays.copyOf(deltaSection, deltaSection.length - 1 - SelectionSketch.WIDTH);
+  }
+
+  public static long[] getSketch(long[] deltaSection) {
+    int end = deltaSection.length - 1;
+    return Arrays.copyOfRange(deltaSection, end - SelectionSketch.WIDTH, end);
   }
 
   public static long getBlindingChange(long[] deltaSection) {
-    return deltaSection[deltaSection.length - 1];
+    return computeChecksum(deltaSection) - LinearChecksum.compute(getAggregate(deltaSection));
   }
 
   public static long[] getStatisticsSection(long[] words) {
@@ -109,7 +130,7 @@ public final class ReplyLayout {
     int lookaheadMoverCount = (int) (counts >> Integer.SIZE);
     return Integer.compareUnsigned(moverCount, memberCount) <= 0
             && Integer.compareUnsigned(lookaheadMoverCount, memberCount) <= 0
-        ? Optional.of(new SumSize(0, moverCount, 0, lookaheadMoverCount))
+        ? Optional.of(new SumSize(0, moverCount, 0, lookaheadMoverCount, 0))
         : Optional.empty();
   }
 

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.message;
 
+import org.treeplan.core.optimize.PersistentCover;
+
 /**
  * What a poll asks of one zone's members so that the zone's sum can be opened.
  *
@@ -7,6 +9,6 @@ package org.treeplan.protocol.message;
  * @param lookaheadFactor 0 forbids any change to the lookahead. Otherwise a member with plans past
  *     midnight multiplies {@code share} by it
  */
-public record ZoneCover(double share, double lookaheadFactor) {
-  public static final ZoneCover NONE = new ZoneCover(0, 1);
+public record ZoneCover(double share, double lookaheadFactor, PersistentCover persistent) {
+  public static final ZoneCover NONE = new ZoneCover(0, 1, PersistentCover.NONE);
 }

@@ -29,8 +29,13 @@ public record OpeningPolicy(int minMovers) {
     return minMovers > 1;
   }
 
-  public boolean canOpenStatistics(SumSize size) {
-    return size.memberCount() >= minMovers;
+  /**
+   * Slow homes are a known group, so their late replies do not count as members of a sum. The joins
+   * of round 0, with a {@code participantCount} of 0, are kept for a retry and are never late.
+   */
+  public boolean canOpenStatistics(SumSize size, int participantCount) {
+    boolean isFirstJoin = participantCount == 0 && size.joinCount() >= size.memberCount();
+    return size.memberCount() - (isPrivate() && !isFirstJoin ? size.lateCount() : 0) >= minMovers;
   }
 
   public boolean canOpenDelta(SumSize size, int participantCount) {

@@ -7,12 +7,14 @@ package org.treeplan.protocol.privacy;
  * @param joinCount the members that join or revise their plans
  * @param lookaheadMoverCount the members whose delta in the lookahead does not follow from their
  *     delta in the delivery day
+ * @param lateCount those of {@code memberCount} whose reply answers an earlier poll
  */
-public record SumSize(int memberCount, int moverCount, int joinCount, int lookaheadMoverCount) {
+public record SumSize(
+    int memberCount, int moverCount, int joinCount, int lookaheadMoverCount, int lateCount) {
   public static final SumSize EMPTY = new SumSize(0, 0, 0);
 
   public SumSize(int memberCount, int moverCount, int joinCount) {
-    this(memberCount, moverCount, joinCount, 0);
+    this(memberCount, moverCount, joinCount, 0, 0);
   }
 
   public SumSize add(SumSize other) {
@@ -20,6 +22,7 @@ public record SumSize(int memberCount, int moverCount, int joinCount, int lookah
         memberCount + other.memberCount,
         moverCount + other.moverCount,
         joinCount + other.joinCount,
-        lookaheadMoverCount + other.lookaheadMoverCount);
+        lookaheadMoverCount + other.lookaheadMoverCount,
+        lateCount + other.lateCount);
   }
 }

@@ -2,7 +2,9 @@ package org.treeplan.protocol.root;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +23,7 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
@@ -33,8 +36,7 @@ import org.treeplan.protocol.tree.Collector;
  */
 final class Search {
   private static final Logger LOG = LoggerFactory.getLogger(Search.class);
-  private static final Codec<Controller.Checkpoint> CHECKPOINT =
-      Codec.of(Controller.Checkpoint.class);
+  private static final Codec<RootCheckpoint> CHECKPOINT = Codec.of(RootCheckpoint.class);
 
   private final RunSpec spec;
   private final RunRequest request;
@@ -59,6 +61,10 @@ final class Search {
   private boolean isMarkedConverged;
 
   private final Reserve reserve = new Reserve();
+  private PublicationGuard guard;
+
+  /** Also counts the reserve's round as published. */
+  private PublicationGuard reserveGuard;
 
   /** Whether the working total could be committed, but the reserve holds it back. */
   private boolean isDeferred;
@@ -74,7 +80,15 @@ final class Search {
     iterationCount = committed.iterationCount();
     bound = committed.certificate();
     proposed = committed;
-    controller = restoreController(committed);
+    Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
+    controller = createController(checkpoint.map(RootCheckpoint::search));
+    int zoneCount = spec.getGrid().getZoneCount();
+    guard =
+        checkpoint
+            .map(RootCheckpoint::guard)
+            .filter(saved -> saved.zones().size() == zoneCount)
+            .orElse(PublicationGuard.create(zoneCount, baseline.isInherited()));
+    reserveGuard = guard;
     threshold = createThreshold();
   }
 
@@ -184,7 +198,7 @@ final class Search {
 
   void applyJoins(List<SealedContent.Proposal> joins) {
     if (!joins.isEmpty()) {
-      joins.forEach(this::addProposal);
+      addProposals(joins);
       hasUncommittedJoins = true;
       bound = Optional.empty();
       resume();
@@ -199,7 +213,7 @@ final class Search {
   /** Applies an iteration, and returns whether every active member has answered its signal. */
   boolean applyMoves(Collector.Outcome sums, Census census) {
     SealedContent.Report report = sums.report();
-    report.proposals().forEach(this::addProposal);
+    addProposals(report.proposals());
     iterationCount++;
     IterationOutcome outcome =
         new IterationOutcome(
@@ -241,7 +255,9 @@ final class Search {
 
     boolean mayRaiseCost = isInherited() && hasUncommittedJoins && isConverged();
     boolean advances =
-        (hasUncommittedJoins || hasUncommittedMoves()) && (mayRaiseCost || canCommit(totals));
+        (hasUncommittedJoins || hasUncommittedMoves())
+            && (mayRaiseCost || canCommit(totals))
+            && guard.canPublish(request.tree().toOpeningPolicy());
     double saving = computeSaving(totals);
     isDeferred =
         advances
@@ -249,7 +265,7 @@ final class Search {
             && !(hasUncommittedJoins
                 && Reserve.isNegligible(saving, computeSaving(new WorkingTotals(spec, proposed))));
     if (isDeferred) {
-      Optional<RoundProposal> earlier = reserve.deferRound(createWorkingRound(), saving);
+      Optional<RoundProposal> earlier = deferWorkingRound(saving);
       // The reserve compares savings, but the violation of node limits ranks before them.
       if (earlier.isPresent() && canCommit(new WorkingTotals(spec, earlier.get()))) {
         return recordProposal(earlier.get(), Optional.empty());
@@ -257,8 +273,10 @@ final class Search {
       advances = false;
     } else if (advances) {
       reserve.discardRound();
+      guard = guard.addPublication();
+      reserveGuard = guard;
     }
-    RoundProposal round = advances ? createWorkingRound() : proposed;
+    RoundProposal round = advances ? createWorkingRound(guard) : proposed;
     hasUncommittedJoins &= !advances;
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
@@ -282,9 +300,27 @@ final class Search {
     return controller.computeSaving(candidate.sumUnfrozenSlots());
   }
 
-  private RoundProposal createWorkingRound() {
+  private Optional<RoundProposal> deferWorkingRound(double saving) {
+    if (!reserveGuard.canPublish(request.tree().toOpeningPolicy())) {
+      return Optional.empty();
+    }
+    PublicationGuard nextGuard = reserveGuard.addPublication();
+    RoundProposal round = createWorkingRound(nextGuard);
+    Optional<RoundProposal> earlier = reserve.deferRound(round, saving);
+    if (earlier.isPresent()) {
+      guard = reserveGuard;
+    }
+    if (reserve.getDeferredBlinding() == round.blinding()) {
+      reserveGuard = nextGuard;
+    }
+    return earlier;
+  }
+
+  private RoundProposal createWorkingRound(PublicationGuard nextGuard) {
     return totals.createRound(
-        iterationCount, Optional.empty(), CHECKPOINT.encode(controller.getCheckpoint()));
+        iterationCount,
+        Optional.empty(),
+        CHECKPOINT.encode(new RootCheckpoint(controller.getCheckpoint(), nextGuard)));
   }
 
   private Optional<RoundProposal> recordProposal(
@@ -295,8 +331,17 @@ final class Search {
     return Optional.of(proposed);
   }
 
-  private void addProposal(SealedContent.Proposal proposal) {
-    totals.addDelta(getZone(proposal), proposal.words());
+  private void addProposals(List<SealedContent.Proposal> proposals) {
+    proposals.forEach(proposal -> totals.addDelta(getZone(proposal), proposal.words()));
+    Map<Integer, List<long[]>> sketchesByZone =
+        proposals.stream()
+            .collect(
+                Collectors.groupingBy(
+                    this::getZone,
+                    Collectors.mapping(
+                        proposal -> ReplyLayout.getSketch(proposal.words()), Collectors.toList())));
+    guard = guard.addIteration(sketchesByZone);
+    reserveGuard = reserveGuard.addIteration(sketchesByZone);
   }
 
   private int getZone(SealedContent.Proposal proposal) {
@@ -304,19 +349,18 @@ final class Search {
   }
 
   /** The checkpoint may be from another version, or from a faulty root. The search needs none. */
-  private Controller restoreController(RoundProposal committed) {
+  private Optional<RootCheckpoint> readCheckpoint(RoundProposal committed) {
     if (committed.checkpoint().length > 0) {
       try {
-        Optional<Controller.Checkpoint> checkpoint =
-            Optional.of(CHECKPOINT.decode(committed.checkpoint()));
-        createController(checkpoint)
+        RootCheckpoint checkpoint = CHECKPOINT.decode(committed.checkpoint());
+        createController(Optional.of(checkpoint.search()))
             .createSignal(totals.copyUnfrozenSlots(), totals.copyUnfrozenSlots());
-        return createController(checkpoint);
+        return Optional.of(checkpoint);
       } catch (RuntimeException e) {
         LOG.info("Run {} continues without its search checkpoint: {}", spec.id(), e.toString());
       }
     }
-    return createController(Optional.empty());
+    return Optional.empty();
   }
 
   private Controller createController(Optional<Controller.Checkpoint> checkpoint) {

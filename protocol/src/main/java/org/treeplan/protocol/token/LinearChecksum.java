@@ -4,6 +4,7 @@ import java.util.stream.LongStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.privacy.SelectionSketch;
 
 /**
  * A dot product modulo 2^64 with fixed odd coefficients, so the checksum of a sum is the sum of the
@@ -12,11 +13,15 @@ import org.treeplan.protocol.crypto.SplitMix;
  */
 public final class LinearChecksum {
   private static final long[] COEFFICIENTS =
-      LongStream.range(0, Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT))
+      LongStream.range(0, Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT) + SelectionSketch.WIDTH)
           .map(index -> SplitMix.mix(0, index) | 1)
           .toArray();
 
   private LinearChecksum() {}
+
+  public static long getCoefficient(int index) {
+    return COEFFICIENTS[index];
+  }
 
   public static long compute(long[] words) {
     return compute(words, 0, words.length);

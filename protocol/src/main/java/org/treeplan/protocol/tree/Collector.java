@@ -46,7 +46,7 @@ public final class Collector {
   private final RoleTask.Collect task;
   private final IntConsumer onFaulty;
   private final Topology topology;
-  private final int aggregateWidth;
+  private final int deltaWidth;
   private final Map<Integer, Long> checksumsByPool = new HashMap<>();
   private final List<SealedContent.Proposal> proposals = new ArrayList<>();
   private final long[] statistics = new long[ReplyLayout.STATISTICS_WIDTH];
@@ -57,7 +57,7 @@ public final class Collector {
     this.task = task;
     this.onFaulty = onFaulty;
     topology = context.getAuthority().getTopology(task.scope().layout());
-    aggregateWidth = Aggregate.getWidth(context.getRequest().getSlotCount());
+    deltaWidth = ReplyLayout.getDeltaWidth(context.getRequest().getSlotCount());
     task.checksums().forEach(pool -> checksumsByPool.put(pool.pool(), pool.checksum()));
   }
 
@@ -171,7 +171,7 @@ public final class Collector {
         expectedChecksum += checksum;
       }
       if (proposal.pools().length == 0
-          || proposal.words().length != aggregateWidth + 1
+          || proposal.words().length != deltaWidth
           || ReplyLayout.computeChecksum(proposal.words()) != expectedChecksum) {
         return false;
       }

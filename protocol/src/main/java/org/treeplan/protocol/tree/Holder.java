@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
@@ -84,7 +85,14 @@ public final class Holder {
         new SumSize(
                 (int) Arrays.stream(list.offsets()).filter(hidingMembers::get).count(),
                 0,
-                list.joinCount())
+                list.joinCount(),
+                0,
+                (int)
+                    IntStream.range(0, list.offsets().length)
+                        .filter(
+                            row ->
+                                list.nonceAges()[row] > 0 && hidingMembers.get(list.offsets()[row]))
+                        .count())
             .add(movers.get());
     long[] words = own.masks().clone();
     long residual = Arrays.stream(own.result().residuals()).sum();
@@ -142,9 +150,10 @@ public final class Holder {
     OpeningPolicy policy = context.getRequest().tree().toOpeningPolicy();
     return switch (task.release()) {
       case FORWARD -> task.parts().isEmpty();
-      case STATISTICS -> policy.canOpenStatistics(size);
+      case STATISTICS -> policy.canOpenStatistics(size, task.participantCount());
       case DELTA ->
-          policy.canOpenStatistics(size) && policy.canOpenDelta(size, task.participantCount());
+          policy.canOpenStatistics(size, task.participantCount())
+              && policy.canOpenDelta(size, task.participantCount());
     };
   }
 

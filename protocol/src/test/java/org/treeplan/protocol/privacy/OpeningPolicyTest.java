@@ -35,4 +35,15 @@ class OpeningPolicyTest {
             policy.canOpenDelta(new SumSize(1000, requiredCount - 1, joinCount), participantCount))
         .isFalse();
   }
+
+  @ParameterizedTest
+  @CsvSource({"68, 0, 500, true", "69, 0, 500, false", "100, 100, 500, false", "100, 100, 0, true"})
+  void lateRepliesNeedMinMoversPunctualOnes(
+      int lateCount, int joinCount, int participantCount, boolean expected) {
+    assertThat(
+            new OpeningPolicy(32)
+                .canOpenStatistics(
+                    new SumSize(100, 100, joinCount, 0, lateCount), participantCount))
+        .isEqualTo(expected);
+  }
 }

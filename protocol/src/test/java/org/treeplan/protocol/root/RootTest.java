@@ -44,7 +44,9 @@ class RootTest {
     assertThat(decideKind(createLoadTask(false, READY))).isEqualTo(IterationKind.JOIN);
     long[] total = createTotal();
     SealedContent.Proposal joins =
-        new SealedContent.Proposal(Arrays.copyOf(total, total.length + 1), new int[] {0, 1});
+        new SealedContent.Proposal(
+            Arrays.copyOf(total, ReplyLayout.getDeltaWidth(Aggregate.getSlotCount(total))),
+            new int[] {0, 1});
     SealedContent.Report report =
         new SealedContent.Report(
             List.of(joins), new long[ReplyLayout.STATISTICS_WIDTH], AGENT_COUNT);

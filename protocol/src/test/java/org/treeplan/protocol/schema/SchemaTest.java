@@ -29,7 +29,7 @@ class SchemaTest {
     "protocol.message.Message, Message",
     "protocol.message.SealedContent, SealedContent",
     "protocol.message.Command, Command",
-    "core.optimize.Controller$Checkpoint, ControllerCheckpoint",
+    "protocol.root.RootCheckpoint, RootCheckpoint",
     "protocol.ledger.LedgerFormat$Head, LedgerFormatHead"
   })
   void encodesTheBytesOfStandardProtobuf(String className, String messageName) throws Exception {

@@ -38,6 +38,17 @@ public final class SimulatedField {
   private final RunRequest request;
 
   public SimulatedField(long seed, List<PlanSet> plans) {
+    this(
+        seed,
+        plans,
+        TreeSettings.create(
+            TreeSettings.DEFAULT_FANOUT,
+            TreeSettings.DEFAULT_COHORT_SIZE,
+            TreeSettings.DEFAULT_MIN_MOVERS,
+            seed));
+  }
+
+  public SimulatedField(long seed, List<PlanSet> plans, TreeSettings tree) {
     this.plans = plans;
     conditions = FieldConditions.draw(seed, plans);
     int agentCount = plans.size();
@@ -53,15 +64,7 @@ public final class SimulatedField {
     simulation.getNetwork().setJitterNanos(FieldConditions.JITTER_MILLIS * MILLISECOND);
     request =
         cluster.createRequest(
-            TreeSettings.create(
-                TreeSettings.DEFAULT_FANOUT,
-                TreeSettings.DEFAULT_COHORT_SIZE,
-                TreeSettings.DEFAULT_MIN_MOVERS,
-                seed),
-            SearchSettings.create(Objective.of("peak")),
-            toNanos(0),
-            CUTOFF_NANOS,
-            false);
+            tree, SearchSettings.create(Objective.of("peak")), toNanos(0), CUTOFF_NANOS, false);
   }
 
   public CheckedCluster getCluster() {

@@ -2,6 +2,7 @@ package org.treeplan.testkit.privacy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.core.optimize.PersistentCover;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CohortSum;
@@ -24,8 +26,19 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Records the opened sums of one run that contain joins. The operator knows who joins in each. */
 final class JoinSums implements Observer {
-  /** The homes that join in a sum, and its other nonzero changes. */
-  record JoinSum(boolean isLate, int[] joiners, List<long[]> cover) {}
+  /**
+   * The homes that join in a sum.
+   *
+   * @param cover its other nonzero changes, without the persistent cover
+   * @param persistentShare 0 unless the poll has named every joiner
+   * @param punctualAgents the joined homes that have answered the poll in time
+   */
+  record JoinSum(
+      boolean isLate,
+      int[] joiners,
+      List<long[]> cover,
+      double persistentShare,
+      BitSet punctualAgents) {}
 
   private final CheckedCluster cluster;
   private final List<JoinSum> sums = new ArrayList<>();
@@ -33,6 +46,7 @@ final class JoinSums implements Observer {
   private final Map<Integer, List<CohortSum>> relayedByGateway = new HashMap<>();
   private long iteration;
   private boolean isLate;
+  private PersistentCover persistentCover = PersistentCover.NONE;
 
   JoinSums(CheckedCluster cluster) {
     this.cluster = cluster;
@@ -52,6 +66,7 @@ final class JoinSums implements Observer {
       }
       iteration = relay.poll().iteration();
       isLate = relay.poll().hasRounds();
+      persistentCover = relay.poll().getCover(0).persistent();
       for (CohortPoll cohort : relay.cohorts()) {
         IntStream.range(0, cohort.agents().length)
             .forEach(row -> polledTokens.put(cohort.agents()[row], cohort.tokens().get(row)));
@@ -78,6 +93,7 @@ final class JoinSums implements Observer {
             .collect(Collectors.toSet());
     RunTruth run = cluster.getLatestRun();
     IntStream.Builder joiners = IntStream.builder();
+    BitSet punctualAgents = new BitSet();
     List<long[]> cover = new ArrayList<>();
     for (CohortSum sum :
         relayedByGateway.values().stream()
@@ -93,11 +109,22 @@ final class JoinSums implements Observer {
         }
         int[] previous = run.resolveToken(agent, polled).countedWatts();
         int[] chosen = run.resolveToken(agent, sum.tokens().get(row)).countedWatts();
-        if (!Arrays.equals(previous, chosen)) {
+        punctualAgents.set(agent, sum.tokens().get(row).iteration() == iteration);
+        long coverKey = cluster.getSimulation().getPopulation().getIdentity(agent).getCoverKey();
+        if (!Arrays.equals(previous, chosen)
+            && persistentCover.findDirectionSeed(coverKey).isEmpty()) {
           cover.add(ReplyTruth.subtractWatts(chosen, previous));
         }
       }
     }
-    sums.add(new JoinSum(isLate, joiners.build().toArray(), cover));
+    int[] members = joiners.build().toArray();
+    boolean namesAll =
+        Arrays.stream(members)
+            .map(cluster.getSimulation().getCryptography()::derivePseudonym)
+            .allMatch(
+                pseudonym -> Arrays.binarySearch(persistentCover.pseudonyms(), pseudonym) >= 0);
+    sums.add(
+        new JoinSum(
+            isLate, members, cover, namesAll ? persistentCover.share() : 0, punctualAgents));
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,6 +86,14 @@ final class Knowledge {
                 .formatted(Parties.describeParty(party), memberCount));
   }
 
+  /** The joins of round 0 are exempt: a retry sums them again. */
+  void checkPunctualReplies(List<ReplyTruth> summed, Predicate<ReplyTruth> isPunctual) {
+    long punctualCount = summed.stream().filter(this::isSecret).filter(isPunctual).count();
+    requireInvariant(
+        minMovers == 1 || punctualCount >= minMovers || summed.stream().noneMatch(this::isSecret),
+        () -> "late replies are opened with " + punctualCount + " punctual ones");
+  }
+
   void checkJoinCover(List<ReplyTruth> summed, int participantCount) {
     List<ReplyTruth> movers = listMovers(summed.stream());
     requireInvariant(
@@ -125,6 +134,7 @@ final class Knowledge {
             sums.add(new OpenedSum(party, movers));
           }
         });
+    checkRoundDifferences();
     sums.sort(Comparator.comparingInt(sum -> sum.movers().get(sum.movers().size() - 1).index()));
     return sums;
   }
@@ -132,6 +142,27 @@ final class Knowledge {
   void requireInvariant(boolean condition, Supplier<String> message) {
     Violation.require(
         condition, Violation.Invariant.PRIVATE, () -> "run " + run.getId() + ": " + message.get());
+  }
+
+  private void checkRoundDifferences() {
+    for (int later = 1; later < run.getRounds().size(); later++) {
+      for (int earlier = 0; earlier < later; earlier++) {
+        checkRoundDifference(earlier, later);
+      }
+    }
+  }
+
+  private void checkRoundDifference(int earlier, int later) {
+    long homeCount =
+        IntStream.range(0, run.getLatestRound().agentCount())
+            .filter(agent -> !parties.isKnownToOperator(agent))
+            .filter(
+                agent -> !Arrays.equals(run.getWatts(earlier, agent), run.getWatts(later, agent)))
+            .limit(minMovers)
+            .count();
+    requireInvariant(
+        homeCount == 0 || homeCount == minMovers,
+        () -> "rounds %d and %d differ in %d homes".formatted(earlier, later, homeCount));
   }
 
   private void addDeltas(int party, List<ReplyTruth> summed) {

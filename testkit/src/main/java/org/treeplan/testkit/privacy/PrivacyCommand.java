@@ -18,6 +18,7 @@ import org.treeplan.node.http.Json;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.field.SimulatedField;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
@@ -46,6 +47,12 @@ public final class PrivacyCommand implements Runnable {
       description = "Instead, extrapolate a year's exposure from a run under field conditions.")
   private boolean extrapolatesYear;
 
+  @Option(names = "--field", description = "Audit a run under field conditions.")
+  private boolean usesFieldConditions;
+
+  @Option(names = "--holders", description = "Mask holders per cohort, or 0 for the default.")
+  private int holderCount;
+
   @Option(names = "--cohort-size", description = "Agents per tree node.")
   private int cohortSize = TreeSettings.DEFAULT_COHORT_SIZE;
 
@@ -64,7 +71,7 @@ public final class PrivacyCommand implements Runnable {
           directory ->
               output.println(
                   Json.format(
-                      new YearlyExposure(seed, Workload.readPlanSets(directory))
+                      new YearlyExposure(seed, Workload.readPlanSets(directory), createTree())
                           .computeFigures())));
       return;
     }
@@ -88,7 +95,24 @@ public final class PrivacyCommand implements Runnable {
     }
   }
 
+  private TreeSettings createTree() {
+    return new TreeSettings(
+        TreeSettings.DEFAULT_FANOUT,
+        cohortSize,
+        minMovers,
+        seed,
+        false,
+        holderCount,
+        TreeSettings.DEFAULT_CLOSE_FRACTION);
+  }
+
   private Map<String, Exposure> measureRun(List<PlanSet> plans) {
+    if (usesFieldConditions) {
+      SimulatedField field = new SimulatedField(seed, plans, createTree());
+      PrivacyAudit audit = PrivacyAudit.observeCluster(field.getCluster());
+      field.execute();
+      return decodeTranscript(field.getCluster(), audit);
+    }
     ClusterShape shape =
         new ClusterShape(
                 plans.size(),
@@ -102,7 +126,7 @@ public final class PrivacyCommand implements Runnable {
     PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
     RunRequest request =
         cluster.createRequest(
-            TreeSettings.create(TreeSettings.DEFAULT_FANOUT, cohortSize, minMovers, seed),
+            createTree(),
             SearchSettings.create(Objective.of("peak")),
             60 * SECOND,
             300 * SECOND,
@@ -113,7 +137,13 @@ public final class PrivacyCommand implements Runnable {
     cluster.openRun(request, 0);
     cluster.getSimulation().startMachines();
     cluster.awaitFinalRuns();
-    TranscriptAnalysis analysis = new TranscriptAnalysis(audit.verifyOpenableSums(), shape);
+    return decodeTranscript(cluster, audit);
+  }
+
+  private static Map<String, Exposure> decodeTranscript(
+      CheckedCluster cluster, PrivacyAudit audit) {
+    TranscriptAnalysis analysis =
+        new TranscriptAnalysis(audit.verifyOpenableSums(), cluster.getSimulation().getShape());
     Map<String, Exposure> exposures = new LinkedHashMap<>();
     exposures.put("opened sums", analysis.decodeSums());
     exposures.put("differences of opened sums", analysis.decodeDifferences());

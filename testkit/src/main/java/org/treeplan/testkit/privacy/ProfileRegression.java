@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 
 /**
@@ -15,23 +16,44 @@ import org.treeplan.core.plan.Aggregate;
  * day.
  */
 final class ProfileRegression {
-  private static final int SOLVER_ITERATION_COUNT = 25;
+  private static final int SOLVER_ITERATION_COUNT = 100;
 
-  /** One sum of each day: indexes into the profiles, and the number of changes that cover them. */
-  record DailySum(int[] members, int coverCount) {}
+  /**
+   * One sum of each day.
+   *
+   * @param members indexes into the profiles
+   * @param coverCount the independent changes that cover them
+   * @param offsetCount how many of each member's persistent offsets the sum contains
+   */
+  record DailySum(int[] members, int coverCount, int offsetCount) {}
 
-  private final double[][] profiles;
+  /** The profiles, and then each list of offsets. */
+  private final double[][] unknowns;
+
+  private final int homeCount;
   private final List<int[]> rows = new ArrayList<>();
   private final List<double[]> noises = new ArrayList<>();
 
-  private ProfileRegression(List<long[]> profiles) {
-    this.profiles = subtractMean(profiles);
+  private ProfileRegression(List<long[]> profiles, List<List<long[]>> offsets) {
+    homeCount = profiles.size();
+    unknowns =
+        Stream.concat(Stream.of(profiles), offsets.stream())
+            .flatMap(vectors -> Arrays.stream(subtractMean(vectors)))
+            .toArray(double[][]::new);
   }
 
-  /** Returns the share of the variance between {@code profiles} that the estimates explain. */
+  /**
+   * Returns the share of the variance between {@code profiles} that the estimates explain. Each
+   * list in {@code offsets} has one more unknown vector per home.
+   */
   static double computeRSquared(
-      List<long[]> profiles, List<DailySum> sums, List<long[]> cover, int dayCount, Random random) {
-    ProfileRegression regression = new ProfileRegression(profiles);
+      List<long[]> profiles,
+      List<List<long[]>> offsets,
+      List<DailySum> sums,
+      List<long[]> cover,
+      int dayCount,
+      Random random) {
+    ProfileRegression regression = new ProfileRegression(profiles, offsets);
     double[][] changes = subtractMean(cover);
     List<Integer> homes = new ArrayList<>(IntStream.range(0, profiles.size()).boxed().toList());
     int slotCount = profiles.get(0).length;
@@ -42,39 +64,50 @@ final class ProfileRegression {
         for (int remaining = sum.coverCount(); remaining > 0; remaining--) {
           addMultiple(noise, 1, changes[random.nextInt(changes.length)]);
         }
-        regression.rows.add(Arrays.stream(sum.members()).map(homes::get).toArray());
+        regression.rows.add(
+            Arrays.stream(sum.members())
+                .flatMap(
+                    member ->
+                        IntStream.rangeClosed(0, sum.offsetCount())
+                            .map(block -> block * homes.size() + homes.get(member)))
+                .toArray());
         regression.noises.add(noise);
       }
     }
     return 1
         - IntStream.range(0, slotCount).mapToDouble(regression::computeSquaredError).sum()
-            / Arrays.stream(regression.profiles)
+            / Arrays.stream(regression.unknowns, 0, homes.size())
                 .mapToDouble(profile -> multiply(profile, profile))
                 .sum();
   }
 
   private double computeSquaredError(int slot) {
-    double[] truth = Arrays.stream(profiles).mapToDouble(profile -> profile[slot]).toArray();
+    double[] truth = Arrays.stream(unknowns).mapToDouble(vector -> vector[slot]).toArray();
     double[] noise = noises.stream().mapToDouble(vector -> vector[slot]).toArray();
-    double variance = multiply(truth, truth) / truth.length;
-    if (variance == 0) {
-      return 0;
+    double[] deviations = new double[truth.length];
+    for (int start = 0; start < truth.length; start += homeCount) {
+      double[] block = Arrays.copyOfRange(truth, start, start + homeCount);
+      Arrays.fill(
+          deviations, start, start + homeCount, Math.sqrt(multiply(block, block) / homeCount));
     }
     double[] error =
         solveNormalEquations(
-            projectSums(truth, noise), multiply(noise, noise) / noise.length / variance);
+            scale(projectSums(truth, noise), deviations),
+            deviations,
+            multiply(noise, noise) / noise.length);
     addMultiple(error, -1, truth);
-    return multiply(error, error);
+    return Arrays.stream(error, 0, homeCount).map(watts -> watts * watts).sum();
   }
 
-  /** Uses conjugate gradients. */
-  private double[] solveNormalEquations(double[] residual, double penalty) {
+  /** Uses conjugate gradients, on the unknowns divided by their standard {@code deviations}. */
+  private double[] solveNormalEquations(double[] residual, double[] deviations, double penalty) {
     double[] estimate = new double[residual.length];
     double[] direction = residual.clone();
     double norm = multiply(residual, residual);
-    double tolerance = 1e-8 * norm;
+    double tolerance = 1e-10 * norm;
     for (int step = 0; step < SOLVER_ITERATION_COUNT && norm > tolerance; step++) {
-      double[] image = projectSums(direction, new double[rows.size()]);
+      double[] image =
+          scale(projectSums(scale(direction, deviations), new double[rows.size()]), deviations);
       addMultiple(image, penalty, direction);
       double length = norm / multiply(direction, image);
       addMultiple(estimate, length, direction);
@@ -83,7 +116,13 @@ final class ProfileRegression {
       Arrays.setAll(direction, home -> residual[home] + ratio * direction[home]);
       norm *= ratio;
     }
-    return estimate;
+    return scale(estimate, deviations);
+  }
+
+  private static double[] scale(double[] vector, double[] factors) {
+    return IntStream.range(0, vector.length)
+        .mapToDouble(index -> vector[index] * factors[index])
+        .toArray();
   }
 
   /**

@@ -46,6 +46,10 @@ final class ReplyLog {
         () -> "agent " + agent + " has sent no reply with nonce " + nonce);
   }
 
+  boolean answersPoll(ReplyTruth reply, long iteration) {
+    return reply.equals(getEntries(repliesByNonce, iteration).get(reply.agent()));
+  }
+
   void recordPoll(Message.HostPoll message) {
     Poll poll = message.poll();
     for (CohortPoll cohort : message.cohorts()) {

@@ -156,6 +156,9 @@ final class RunTranscript {
     int recipient = getRecipient(ciphertext);
     if (content instanceof SealedContent.ReleasedMasks) {
       knowledge.checkStatistics(recipient, summed);
+      if (Objects.requireNonNull(pollsByIteration.get(id.iteration())).hasRounds()) {
+        knowledge.checkPunctualReplies(summed, reply -> replies.answersPoll(reply, id.iteration()));
+      }
     }
     knowledge.requireInvariant(
         masks.checksum() != 0 || task.release() == RoleTask.Release.STATISTICS,

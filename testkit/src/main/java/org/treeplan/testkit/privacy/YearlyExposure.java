@@ -1,5 +1,6 @@
 package org.treeplan.testkit.privacy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.field.SimulatedField;
 import org.treeplan.testkit.privacy.JoinSums.JoinSum;
@@ -23,9 +25,9 @@ final class YearlyExposure {
   private final SimulatedField field;
   private final Random random;
 
-  YearlyExposure(long seed, List<PlanSet> plans) {
+  YearlyExposure(long seed, List<PlanSet> plans, TreeSettings tree) {
     this.plans = plans;
-    field = new SimulatedField(seed, plans);
+    field = new SimulatedField(seed, plans, tree);
     random = new Random(seed);
   }
 
@@ -35,9 +37,8 @@ final class YearlyExposure {
     JoinSums joins = new JoinSums(field.getCluster());
     simulation.addObserver(holders);
     simulation.addObserver(joins);
-    field.execute();
+    Map<String, Number> figures = new LinkedHashMap<>(field.execute());
 
-    Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("mean_holder_sets", (float) holders.summarizeSetCounts().getAverage());
     figures.put("max_holder_sets", holders.summarizeSetCounts().getMax());
     for (int percent : new int[] {0, 1, 5}) {
@@ -62,6 +63,7 @@ final class YearlyExposure {
           "sums_per_latecomer",
           late.stream().mapToInt(sum -> sum.joiners().length).sum() / (float) latecomers.length);
       figures.put("latecomer_r_squared", regressLatecomers(late, latecomers));
+      figures.put("latecomer_r_squared_from_rounds", regressOnRounds(latecomers));
     }
     return figures;
   }
@@ -70,13 +72,16 @@ final class YearlyExposure {
   private float regressPunctualHomes(List<JoinSum> sums) {
     return regressProfiles(
         IntStream.range(0, plans.size()),
-        sums.stream().map(sum -> new DailySum(listAbsentHomes(sum), 0)).toList(),
+        List.of(),
+        sums.stream().map(sum -> new DailySum(listAbsentHomes(sum), 0, 0)).toList(),
         List.of());
   }
 
   private float regressLatecomers(List<JoinSum> sums, int[] latecomers) {
+    CoverOffsets offsets = new CoverOffsets(field.getCluster(), plans, sums);
     return regressProfiles(
         Arrays.stream(latecomers),
+        offsets.computeOffsets(latecomers),
         sums.stream()
             .filter(sum -> sum.joiners().length > 0)
             .map(
@@ -85,9 +90,44 @@ final class YearlyExposure {
                         Arrays.stream(sum.joiners())
                             .map(agent -> Arrays.binarySearch(latecomers, agent))
                             .toArray(),
-                        sum.cover().size()))
+                        sum.cover().size(),
+                        offsets.countTiers(sum)))
             .toList(),
         sums.stream().flatMap(sum -> sum.cover().stream()).toList());
+  }
+
+  /**
+   * Uses the differences of the rounds that admit joins. All other changes count as independent.
+   */
+  private float regressOnRounds(int[] latecomers) {
+    List<RunTruth.CommittedRound> rounds = field.getCluster().getLatestRun().getRounds();
+    List<DailySum> sums = new ArrayList<>();
+    List<long[]> cover = new ArrayList<>();
+    for (int number = 1; number < rounds.size(); number++) {
+      RunTruth.CommittedRound before = rounds.get(number - 1);
+      RunTruth.CommittedRound after = rounds.get(number);
+      int[] members =
+          IntStream.range(0, latecomers.length)
+              .filter(
+                  rank ->
+                      before.planIndexes()[latecomers[rank]] < 0
+                          && after.planIndexes()[latecomers[rank]] >= 0)
+              .toArray();
+      if (members.length > 0) {
+        List<long[]> changes =
+            IntStream.range(0, plans.size())
+                .filter(
+                    agent ->
+                        before.planIndexes()[agent] >= 0
+                            && !Arrays.equals(before.watts()[agent], after.watts()[agent]))
+                .mapToObj(
+                    agent -> ReplyTruth.subtractWatts(after.watts()[agent], before.watts()[agent]))
+                .toList();
+        sums.add(new DailySum(members, changes.size(), 0));
+        cover.addAll(changes);
+      }
+    }
+    return regressProfiles(Arrays.stream(latecomers), List.of(), sums, cover);
   }
 
   private int[] listAbsentHomes(JoinSum sum) {
@@ -98,7 +138,8 @@ final class YearlyExposure {
   }
 
   /** Estimates what is not public: each default plan less the home's standard profile. */
-  private float regressProfiles(IntStream agents, List<DailySum> sums, List<long[]> cover) {
+  private float regressProfiles(
+      IntStream agents, List<List<long[]>> offsets, List<DailySum> sums, List<long[]> cover) {
     RunTruth run = field.getCluster().getLatestRun();
     List<long[]> profiles =
         agents
@@ -108,6 +149,7 @@ final class YearlyExposure {
                         plans.get(agent).getWatts(plans.get(agent).getDefaultIndex()),
                         run.resolveToken(agent, Token.STANDARD_PROFILE).watts()))
             .toList();
-    return (float) ProfileRegression.computeRSquared(profiles, sums, cover, DAY_COUNT, random);
+    return (float)
+        ProfileRegression.computeRSquared(profiles, offsets, sums, cover, DAY_COUNT, random);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.optimize.CoverChooser;
+import org.treeplan.core.optimize.PersistentCover;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.MemberStatus;
@@ -28,6 +31,7 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.testkit.privacy.AuditedCluster.RosterKind;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.Population;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Situations in which a sum, or the difference of two, would have only a few homes in it. */
@@ -133,6 +137,37 @@ class SmallSumTest {
                 sum.movers().stream().anyMatch(mover -> mover.kind() == ReplyTruth.Kind.REVISION))
         .isNotEmpty()
         .allMatch(sum -> sum.movers().size() > countHidingHomes(audited) / 3);
+  }
+
+  @Test
+  void lateJoinerGetsCoverThatDependsOnlyOnLongTermSecrets() {
+    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, 250);
+    audited.submitPlansExcept(1);
+    scheduleConstantLoad(audited, START_NANOS * 5 / 4, audited.lastAgent, -100_000);
+
+    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
+
+    PersistentCover cover =
+        PersistentCover.create(
+            IntStream.of(audited.simulation.getCryptography().derivePseudonym(audited.lastAgent)),
+            249);
+    Population population = audited.simulation.getPopulation();
+    int coveringCount = 0;
+    for (ReplyTruth mover : joins.get(0).movers()) {
+      OptionalLong seed =
+          cover.findDirectionSeed(population.getIdentity(mover.agent()).getCoverKey());
+      if (seed.isPresent()) {
+        PlanSet plans =
+            population
+                .getSubmittedPlans()
+                .getVersions(mover.agent(), audited.request.date())
+                .get(0);
+        assertThat(mover.chosenWatts())
+            .isEqualTo(plans.getWatts(CoverChooser.chooseExtremePlan(plans, 0, seed.getAsLong())));
+        coveringCount++;
+      }
+    }
+    assertThat(coveringCount).isPositive();
   }
 
   @Test

@@ -1,0 +1,31 @@
+package org.treeplan.protocol.privacy;
+
+/**
+ * A linear sketch of all homes' selections, which proves that two totals differ in many homes.
+ *
+ * <p>Each home adds one power of two, at a secret position that depends on its load. A home that
+ * differs thus adds at most two signed powers of two to the difference of two sketches, and no
+ * representation of a number has fewer of those than its non-adjacent form.
+ */
+public final class SelectionSketch {
+  public static final int WIDTH = 8;
+
+  /** The largest useful bound: that of unrelated sketches is about 85. */
+  public static final int MAX_DISTANCE = 64;
+
+  private SelectionSketch() {}
+
+  /** Returns the bit position of a load with the keyed hash {@code loadHash}. */
+  public static int getPosition(long loadHash) {
+    return Math.floorMod(loadHash, WIDTH * Long.SIZE);
+  }
+
+  /** Returns a lower bound on the number of homes whose loads differ between two sketches. */
+  public static int computeMinDistance(long[] difference) {
+    int termCount = 0;
+    for (long word : difference) {
+      termCount += Long.bitCount(word ^ (3 * word));
+    }
+    return (termCount + 1) / 2;
+  }
+}

@@ -1,0 +1,7 @@
+package org.treeplan.protocol.root;
+
+import org.treeplan.core.optimize.Controller;
+import org.treeplan.protocol.privacy.PublicationGuard;
+
+/** What a root stores with each round for its successor. */
+public record RootCheckpoint(Controller.Checkpoint search, PublicationGuard guard) {}
