@@ -21,9 +21,11 @@ final class ArrivalMonitor {
 
   /** Spreads the plans that are new in {@code census} evenly over the time since the last one. */
   void recordCensus(Census census, long censusMillis) {
+    // A run can start early, so the first census can precede time 0.
+    long intervalMillis = Math.max(0, censusMillis - nowMillis);
     int newCount = census.countPendingJoins() - pendingCount;
     for (int rank = Math.min(newCount, SAMPLE_COUNT) - 1; rank >= 0; rank--) {
-      arrivalMillis.add(censusMillis - (censusMillis - nowMillis) * rank / newCount);
+      arrivalMillis.add(censusMillis - intervalMillis * rank / newCount);
     }
     arrivalMillis.subList(0, Math.max(0, arrivalMillis.size() - SAMPLE_COUNT)).clear();
     pendingCount = Math.max(0, census.countPendingJoins() - census.openedJoinCount());

@@ -26,7 +26,7 @@ final class ReservePolicy {
 
   void recordIteration(RoleTask.Decide task, boolean wasJoin) {
     Census census = task.census();
-    arrivals.recordCensus(census, Math.max(0, -task.millisUntilStart()));
+    arrivals.recordCensus(census, -task.millisUntilStart());
     expectsArrivals = arrivals.expectsArrivals() && task.millisUntilFinal() > releaseMillis;
     boolean awaitsJoin = wasJoin ? census.canRetryJoin() : census.countPendingJoins() > 0;
     keepsReserve = expectsArrivals || (keepsReserve && awaitsJoin);
