@@ -73,7 +73,9 @@ public final class Member {
 
   private boolean isLatestCurrent;
   private boolean withholdsLatest;
-  private boolean wasLatestOpened;
+
+  /** The epoch in which the working token last named {@link #latest}, or 0. */
+  private int openedEpoch;
 
   public Member(
       AgentContext context, AgentIdentity identity, PlanSource source, BaseResult baseResult) {
@@ -122,6 +124,9 @@ public final class Member {
       invalidatePlans();
     }
     MemberStatus status = restrictCandidates(token, loadPlans(token));
+    if (status == MemberStatus.ACTIVE) {
+      openedEpoch = poll.poll().grant().grant().epoch();
+    }
     Optional<MaskedReply> reply = Optional.empty();
     if (status != MemberStatus.REFUSING) {
       masker.agreeKeys(poll);
@@ -158,7 +163,7 @@ public final class Member {
   private MemberStatus loadPlans(Token token) {
     if (!isLatestCurrent) {
       isLatestCurrent = true;
-      wasLatestOpened = false;
+      openedEpoch = 0;
       unalignedLatest = null;
       Token initial = baseResult.getToken(context.getIndex());
       if (initial.isJoined()) {
@@ -200,7 +205,7 @@ public final class Member {
     }
     if (latest != null && latest.digest() == token.digest()) {
       working = latest;
-      wasLatestOpened = true;
+
       return MemberStatus.ACTIVE;
     }
     if (working == null || working.digest() != token.digest()) {
@@ -275,9 +280,8 @@ public final class Member {
     Plan current = working == null ? null : new Plan(working, key.decryptPlanIndex(token));
     // A slow member can miss the poll that opens the joins, so its relay holds its join until then.
     // After a rejection, it goes on moving among its earlier plans instead.
-    boolean joins =
-        kind == IterationKind.JOIN
-            || (poll.poll().hasRounds() && (current == null || !wasLatestOpened));
+    boolean wasRejected = current != null && openedEpoch == poll.poll().grant().grant().epoch();
+    boolean joins = kind == IterationKind.JOIN || (poll.poll().hasRounds() && !wasRejected);
     if (status == MemberStatus.READY
         && joins
         && source.pinVersion(
