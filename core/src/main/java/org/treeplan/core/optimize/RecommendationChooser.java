@@ -24,6 +24,28 @@ public final class RecommendationChooser {
   private RecommendationChooser() {}
 
   /**
+   * Returns the cost of one more watt in each slot of {@code totalWatts}, scaled to a largest
+   * magnitude of 1. It ignores limits.
+   */
+  public static double[] computeRelativePrices(Objective objective, long[] totalWatts) {
+    double[] prices = new double[totalWatts.length];
+    objective
+        .getCostFunction()
+        .computeSurrogate(
+            Arrays.stream(totalWatts).asDoubleStream().toArray(),
+            computeSmoothing(totalWatts),
+            prices);
+    double maxMagnitude = Arrays.stream(prices).map(Math::abs).max().orElseThrow();
+    return maxMagnitude == 0
+        ? prices
+        : Arrays.stream(prices).map(price -> price / maxMagnitude).toArray();
+  }
+
+  private static double computeSmoothing(long[] totalWatts) {
+    return 1 + SMOOTHING_SHARE * Arrays.stream(totalWatts).map(Math::abs).max().orElse(0);
+  }
+
+  /**
    * Returns a plan index: the default plan's, unless another lowers the cost of {@code totalWatts}.
    */
   public static int choosePlan(
@@ -35,8 +57,7 @@ public final class RecommendationChooser {
     // At a flat peak every increase counts, but a decrease only if other homes lower the other
     // slots.
     double decreaseWeight = function.isPeak() ? random.nextDouble() : 1;
-    double smoothing =
-        1 + SMOOTHING_SHARE * Arrays.stream(totalWatts).map(Math::abs).max().orElse(0);
+    double smoothing = computeSmoothing(totalWatts);
     // One home's effect on the unfairness depends on the others' local costs, which are unknown.
     double localCostPrice =
         function.getScale(totalWatts.length, weights.unitWatts())

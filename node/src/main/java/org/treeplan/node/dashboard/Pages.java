@@ -1,6 +1,7 @@
 package org.treeplan.node.dashboard;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -18,8 +19,8 @@ import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 
 /**
- * Renders the live dashboard and the offline report. Each is one self-contained HTML file, and both
- * draw a run with {@code run.html} and {@code run.js}.
+ * Renders the operator's dashboard, the offline report and the household's page. Each is one
+ * self-contained HTML file.
  */
 public final class Pages {
   private static final String DIRECTORY = "/org/treeplan/node/dashboard/";
@@ -52,14 +53,25 @@ public final class Pages {
   /** Returns the dashboard, which holds no data: its script polls the ledger's API. */
   public static String renderDashboard() {
     return renderPage(
-        "dashboard", List.of("panels.js", "homes.js", "savings.js", "dashboard.js"), Map.of());
+        "dashboard",
+        List.of("session.js", "run.js", "panels.js", "homes.js", "savings.js", "dashboard.js"),
+        Map.of());
+  }
+
+  /** Returns the household's page, which holds no data: its script polls the host's API. */
+  public static String renderHousehold() {
+    return renderPage("household", List.of("session.js", "day.js", "household.js"), Map.of());
+  }
+
+  public static void sendPage(Context context, String page) {
+    context.header("X-Frame-Options", "DENY").contentType("text/html; charset=utf-8").result(page);
   }
 
   /** Returns {@code report.html} for the committed {@code rounds} of {@code run}, oldest first. */
   public static String renderReport(RunView run, List<RoundView> rounds, ReportOptions options) {
     return renderPage(
         "report",
-        List.of("report.js"),
+        List.of("run.js", "report.js"),
         Map.of(
             "run", Json.MAPPER.<ObjectNode>valueToTree(run).remove(LIVE_RUN_FIELDS),
             "rounds",
@@ -76,7 +88,6 @@ public final class Pages {
                 Resources.readText(UPLOT + ".iife.min.js"),
                 readAsset("format.js"),
                 readAsset("charts.js"),
-                readAsset("run.js"),
                 scriptNames.stream().map(Pages::readAsset).collect(Collectors.joining("\n")))
             // Browsers hash a script after they have normalized its line endings.
             .replace("\r\n", "\n");

@@ -2,6 +2,8 @@ package org.treeplan.node.hostapi;
 
 import io.javalin.http.Context;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.treeplan.node.config.AgentConfig;
@@ -15,7 +17,7 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 final class HostAccess {
   private static final int ALL_AGENTS = -1;
 
-  private final Map<String, AgentConfig> agentsById = new HashMap<>();
+  private final Map<String, AgentConfig> agentsById = new LinkedHashMap<>();
 
   /** Keyed by digest, so that lookup time reveals nothing about a token. */
   private final Map<String, Integer> agentNumbersByToken = new HashMap<>();
@@ -43,6 +45,15 @@ final class HostAccess {
       throw new RefusedException(Reason.NOT_FOUND, "agent " + id + " is not on this host");
     }
     return agent;
+  }
+
+  /** Returns the ids of the agents that the request's token covers, or responds 401. */
+  List<String> listAgentIds(Context context) {
+    int principal = authenticateToken(Requests.getBearerToken(context));
+    return agentsById.values().stream()
+        .filter(agent -> principal == ALL_AGENTS || agent.number() == principal)
+        .map(AgentConfig::id)
+        .toList();
   }
 
   /** Responds 401 or 403 unless the request has the host's token. */

@@ -7,20 +7,26 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.dashboard.Pages;
 import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
+import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.host.HostQueries;
 
 /** A host's HTTP API, through which households submit plans and read their selections. */
@@ -28,6 +34,7 @@ public final class HostApi implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(HostApi.class);
   private static final long MAX_CLOCK_SKEW_SECONDS = 60;
   public static final String PLANS_PATH = "/v1/agents/{agent}/plans/{date}";
+  private static final String OPT_OUT_PATH = "/v1/agents/{agent}/opt-out/{date}";
 
   /** {@code clockSkewSeconds} is local time minus ledger time; null until the ledger answers. */
   record Health(
@@ -37,6 +44,13 @@ public final class HostApi implements HttpApi {
       int damagedFileCount,
       List<String> warnings) {}
 
+  record Status(
+      List<String> agentIds,
+      boolean connected,
+      OffsetDateTime time,
+      ZoneId timeZone,
+      List<String> warnings) {}
+
   private final HostConfig config;
   private final HostQueries host;
   private final PlanStore store;
@@ -44,6 +58,7 @@ public final class HostApi implements HttpApi {
   private final HostAccess access;
   private final PlanRoutes plans;
   private final SelectionRoutes selections;
+  private final InstructionReader instructions;
 
   public HostApi(HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds) {
     this.config = config;
@@ -53,15 +68,53 @@ public final class HostApi implements HttpApi {
     access = new HostAccess(config);
     plans = new PlanRoutes(config.cluster(), host, store);
     selections = new SelectionRoutes(config.agents(), host, store);
+    instructions = new InstructionReader(config.cluster(), host, store, rounds);
+  }
+
+  public InstructionReader getInstructions() {
+    return instructions;
   }
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-
+    routes.get("/", context -> Pages.sendPage(context, Pages.renderHousehold()));
+    routes.get(
+        "/v1/status",
+        context ->
+            context.json(
+                new Status(
+                    access.listAgentIds(context),
+                    host.isConnected(),
+                    instructions.getCurrentTime().toOffsetDateTime(),
+                    config.cluster().timeZone(),
+                    listWarnings())));
+    var days = new DayViews(instructions, store);
+    routes.get(
+        "/v1/agents/{agent}/days",
+        context -> context.json(days.listDays(access.authorizeAgent(context))));
+    routes.get(
+        "/v1/agents/{agent}/days/{date}",
+        context ->
+            context.json(
+                days.describeDay(access.authorizeAgent(context), context.pathParam("date"))));
+    routes.get(
+        "/v1/agents/{agent}/schedule",
+        context ->
+            context.json(
+                Map.of(
+                    "slots",
+                    instructions.listSlots(
+                        access.authorizeAgent(context), instructions.getCurrentTime()))));
     routes.put(PLANS_PATH, this::putPlans);
     routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));
     routes.delete(
-        PLANS_PATH, context -> plans.deletePlans(context, access.authorizeAgent(context)));
+        PLANS_PATH,
+        context ->
+            revisePlans(
+                context,
+                latest -> latest.optOut().isPresent() ? latest : latest.withOptOut(false)));
+    routes.put(OPT_OUT_PATH, context -> revisePlans(context, latest -> latest.withOptOut(true)));
+    routes.delete(OPT_OUT_PATH, context -> revisePlans(context, Submission::withoutOptOut));
     routes.get(
         "/v1/runs/{id}/selections",
         context -> {
@@ -75,9 +128,12 @@ public final class HostApi implements HttpApi {
     plans.putPlans(context, access.authorizeAgent(context));
   }
 
+  private void revisePlans(Context context, UnaryOperator<Submission> revision) {
+    plans.revisePlans(context, access.authorizeAgent(context), revision);
+  }
+
   @Override
   public List<DirectRoute> createDirectRoutes() {
-    var instructions = new InstructionRoutes(config.cluster(), host, store, rounds);
     return List.of(
         new DirectRoute(
             "/v1/agents/{agent}/instruction/{date}",
@@ -86,8 +142,9 @@ public final class HostApi implements HttpApi {
                   access.authorizeAgent(token, Objects.requireNonNull(parameters.get("agent")));
               return CompletableFuture.supplyAsync(
                   () ->
-                      instructions.getInstruction(
-                          agent, Objects.requireNonNull(parameters.get("date"))),
+                      instructions
+                          .requireInstruction(agent, Objects.requireNonNull(parameters.get("date")))
+                          .view(),
                   executor);
             }),
         new DirectRoute(
@@ -107,17 +164,30 @@ public final class HostApi implements HttpApi {
   @Override
   public CompletableFuture<?> checkHealth() {
     Optional<Long> skew = computeClockSkewSeconds();
-    int damagedFileCount = store.getDamagedFiles().size();
-    var warnings = new ArrayList<String>();
+    List<String> warnings = listWarnings();
     if (skew.isEmpty()) {
-      warnings.add("the ledger has not answered yet");
-    } else if (Math.abs(skew.get()) > MAX_CLOCK_SKEW_SECONDS) {
+      warnings.add(0, "the ledger has not answered yet");
+    }
+    return CompletableFuture.completedFuture(
+        new Health(
+            warnings.isEmpty() ? "ok" : "degraded",
+            config.agents().size(),
+            skew.orElse(null),
+            store.getDamagedFiles().size(),
+            warnings));
+  }
+
+  /** Returns the problems of the host itself. */
+  private List<String> listWarnings() {
+    Optional<Long> skew = computeClockSkewSeconds();
+    var warnings = new ArrayList<String>();
+    if (skew.isPresent() && Math.abs(skew.get()) > MAX_CLOCK_SKEW_SECONDS) {
       warnings.add(
           "the local clock differs from the ledger's by "
               + skew.get()
               + " s; synchronize it before devices follow a schedule");
     }
-    if (damagedFileCount > 0) {
+    if (!store.getDamagedFiles().isEmpty()) {
       warnings.add(
           "stored plans are damaged; submit the plans again for the dates that the log names");
     }
@@ -127,13 +197,7 @@ public final class HostApi implements HttpApi {
     if (rounds.hasUnwrittenDates()) {
       warnings.add("instructions could not be synced to disk and would not survive a restart");
     }
-    return CompletableFuture.completedFuture(
-        new Health(
-            warnings.isEmpty() ? "ok" : "degraded",
-            config.agents().size(),
-            skew.orElse(null),
-            damagedFileCount,
-            warnings));
+    return warnings;
   }
 
   @Override

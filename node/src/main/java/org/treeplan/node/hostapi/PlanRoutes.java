@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +73,12 @@ final class PlanRoutes {
       int slotCount,
       int defaultIndex,
       String admission,
-      @Nullable Boolean nextRunOnly) {}
+      @Nullable Boolean nextRunOnly,
+      boolean optedOut) {}
+
+  private interface PlanWriter {
+    Submission writePlans() throws IOException;
+  }
 
   private final ClusterConfig cluster;
   private final HostQueries host;
@@ -113,12 +119,20 @@ final class PlanRoutes {
     context.json(PlanView.listPlans(getLatestSubmission(agent, day), day));
   }
 
-  /** Revises the plans to the default plan alone, so that the agent is counted but not moved. */
-  void deletePlans(Context context, AgentConfig agent) {
+  /** Replaces the agent's last submission with its {@code revision}, for every run. */
+  void revisePlans(Context context, AgentConfig agent, UnaryOperator<Submission> revision) {
     checkRate(context, agent);
     DeliveryDay day = parseDay(cluster, context.pathParam("date"));
-    Submission submission = getLatestSubmission(agent, day).withoutAlternatives();
-    context.future(() -> submitPlans(context, agent, day, submission));
+    String date = day.date().toString();
+    Submission stored =
+        storePlans(
+            agent,
+            date,
+            () ->
+                store
+                    .revisePlans(agent.number(), date, revision)
+                    .orElseThrow(() -> refuseMissingPlans(agent, day)));
+    context.future(() -> sendReceipt(context, agent, day, stored, true));
   }
 
   private Submission getLatestSubmission(AgentConfig agent, DeliveryDay day) {
@@ -138,7 +152,6 @@ final class PlanRoutes {
   private CompletableFuture<?> submitPlans(
       Context context, AgentConfig agent, DeliveryDay day, Submission submission) {
     String date = day.date().toString();
-    PlanSet plans = submission.plans();
     Executor executor = context.req().getAsyncContext()::start;
     CompletableFuture<Long> reservation =
         "true".equals(context.queryParam("next_run"))
@@ -153,39 +166,55 @@ final class PlanRoutes {
                   failure == null
                       ? openedAtMillis
                       : host.getLedgerTimeMillis().orElseGet(System::currentTimeMillis);
-              storePlans(agent, date, submission.withReservation(afterMillis));
-              return failure == null;
+              return storePlans(
+                  agent,
+                  date,
+                  () ->
+                      store.submitPlans(
+                          agent.number(), date, submission.withReservation(afterMillis)));
             },
             executor)
         .thenCompose(
-            isReachable ->
-                isReachable
-                    ? host.checkAdmission(agent.number(), date, plans)
-                        .completeOnTimeout(
-                            Admission.UNKNOWN, LEDGER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    : CompletableFuture.completedFuture(Admission.UNKNOWN))
-        .thenAcceptAsync(
-            admission ->
-                context.json(
-                    new Receipt(
-                        agent.id(),
-                        day.date(),
-                        plans.getPlanCount(),
-                        plans.getSlotCount(),
-                        plans.getDefaultIndex(),
-                        admission.name().toLowerCase(Locale.ROOT),
-                        switch (admission) {
-                          case AT_START, COUNTED -> false;
-                          case NEXT_RUN -> true;
-                          case IF_COST_ALLOWS, UNKNOWN -> null;
-                        })),
-            executor);
+            stored ->
+                sendReceipt(context, agent, day, stored, !reservation.isCompletedExceptionally()));
   }
 
-  private void storePlans(AgentConfig agent, String date, Submission submission) {
+  private CompletableFuture<Void> sendReceipt(
+      Context context,
+      AgentConfig agent,
+      DeliveryDay day,
+      Submission stored,
+      boolean queriesLedger) {
+    PlanSet plans = stored.plans();
+    CompletableFuture<Admission> query =
+        queriesLedger
+            ? host.checkAdmission(agent.number(), day.date().toString(), plans)
+                .completeOnTimeout(Admission.UNKNOWN, LEDGER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            : CompletableFuture.completedFuture(Admission.UNKNOWN);
+    return query.thenAcceptAsync(
+        admission ->
+            context.json(
+                new Receipt(
+                    agent.id(),
+                    day.date(),
+                    plans.getPlanCount(),
+                    plans.getSlotCount(),
+                    plans.getDefaultIndex(),
+                    admission.name().toLowerCase(Locale.ROOT),
+                    switch (admission) {
+                      case AT_START, COUNTED -> false;
+                      case NEXT_RUN -> true;
+                      case IF_COST_ALLOWS, UNKNOWN -> null;
+                    },
+                    stored.optOut().isPresent())),
+        context.req().getAsyncContext()::start);
+  }
+
+  private Submission storePlans(AgentConfig agent, String date, PlanWriter writer) {
     try {
-      store.submitPlans(agent.number(), date, submission);
+      Submission stored = writer.writePlans();
       host.notifyPlans(agent.number(), date);
+      return stored;
     } catch (IOException e) {
       LOG.error(
           "Cannot store plans for {}; check the data directory's disk: {}", date, e.toString());

@@ -16,7 +16,7 @@ import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 
 /** One plan of an agent, in the shape in which plans are submitted. */
-record SelectedPlan(
+public record SelectedPlan(
     boolean hasNewerPlans,
     @Nullable Integer planIndex,
     @Nullable String id,

@@ -75,13 +75,7 @@ public final class LedgerApi implements HttpApi, Closeable {
 
   @Override
   public void registerRoutes(RoutesConfig routes) {
-    routes.get(
-        "/",
-        context ->
-            context
-                .header("X-Frame-Options", "DENY")
-                .contentType("text/html; charset=utf-8")
-                .result(Pages.renderDashboard()));
+    routes.get("/", context -> Pages.sendPage(context, Pages.renderDashboard()));
     runRoutes.registerRoutes(routes);
     new AgentRoutes(ledger, clock).registerRoutes(routes);
     new SummaryRoutes(ledger, clock).registerRoutes(routes);

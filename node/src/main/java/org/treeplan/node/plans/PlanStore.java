@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,7 +120,7 @@ public final class PlanStore implements PlanSource {
   }
 
   private void writeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    synchronized (agentLocks[Math.floorMod(agent, agentLocks.length)]) {
+    synchronized (getLock(agent)) {
       Optional<Submission> original = findSubmission(agent, date, submitted);
       if (original.isPresent() && findSubmission(agent, date, aligned).isEmpty()) {
         try {
@@ -133,6 +136,22 @@ public final class PlanStore implements PlanSource {
               e.toString());
         }
       }
+    }
+  }
+
+  /** Returns the ISO dates that have plans of any agent, newest first. */
+  public List<String> listDates() {
+    return dates.keySet().stream().sorted(Comparator.reverseOrder()).toList();
+  }
+
+  /** Runs {@code reader}, and frees the memory of {@code date} if the reader had to load it. */
+  public <T> T scanDate(String date, Supplier<T> reader) {
+    Optional<DateStore> unloaded =
+        Optional.ofNullable(dates.get(date)).filter(store -> !store.retainIfLoaded());
+    try {
+      return reader.get();
+    } finally {
+      unloaded.ifPresent(DateStore::unloadVersions);
     }
   }
 
@@ -163,34 +182,60 @@ public final class PlanStore implements PlanSource {
   }
 
   /**
-   * Durably makes {@code submission} the agent's newest version. Repeating the newest version
-   * writes nothing, and a failure leaves the earlier versions in place. A first submission is not
-   * reserved, since the agent would have no plans for the current run.
+   * Durably makes {@code received} the agent's newest version. Repeating the newest version writes
+   * nothing, and a failure leaves the earlier versions in place. A first submission is not
+   * reserved, since the agent would have no plans for the current run. Returns it with any
+   * persistent opt-out applied.
    */
-  public void submitPlans(int agent, String date, Submission received) throws IOException {
-    DateStore store = openDate(date);
-    synchronized (agentLocks[Math.floorMod(agent, agentLocks.length)]) {
+  public Submission submitPlans(int agent, String date, Submission received) throws IOException {
+    synchronized (getLock(agent)) {
       Optional<Submission> latest = findLatestSubmission(agent, date);
-      Submission submission = latest.isEmpty() ? received.withReservation(0) : received;
-      if (latest.stream()
-          .anyMatch(
-              newest ->
-                  newest.hasPlans(submission.plans())
-                      && newest.reservedAfterMillis() <= submission.reservedAfterMillis()
-                      && newest.annotations().equals(submission.annotations()))) {
-        return;
-      }
-      if (store.countRetainedVersions(agent, submission) >= MAX_VERSION_COUNT) {
-        throw new RefusedException(
-            RefusedException.Reason.CONFLICT,
-            "The agent has reached the limit of "
-                + MAX_VERSION_COUNT
-                + " plan sets that runs for "
-                + date
-                + " may count; only one of those can be submitted again");
-      }
-      store.writeSegment(Map.of(agent, submission), false);
+      boolean isOptedOut =
+          latest.flatMap(Submission::optOut).filter(Submission.OptOut::isPersistent).isPresent();
+      return addVersion(
+          agent,
+          date,
+          (isOptedOut ? received.withOptOut(true) : received)
+              .withReservation(latest.isEmpty() ? 0 : received.reservedAfterMillis()));
     }
+  }
+
+  /**
+   * Like {@link #submitPlans}, for the {@code revision} of the last submission. Empty without one.
+   */
+  public Optional<Submission> revisePlans(
+      int agent, String date, UnaryOperator<Submission> revision) throws IOException {
+    synchronized (getLock(agent)) {
+      Optional<Submission> revised = findLatestSubmission(agent, date).map(revision);
+      return revised.isEmpty() ? revised : Optional.of(addVersion(agent, date, revised.get()));
+    }
+  }
+
+  private Object getLock(int agent) {
+    return agentLocks[Math.floorMod(agent, agentLocks.length)];
+  }
+
+  private Submission addVersion(int agent, String date, Submission submission) throws IOException {
+    DateStore store = openDate(date);
+    if (findLatestSubmission(agent, date)
+        .filter(
+            newest ->
+                newest.hasContentOf(submission)
+                    && newest.reservedAfterMillis() <= submission.reservedAfterMillis())
+        .isPresent()) {
+      return submission;
+    }
+    if (store.countRetainedVersions(agent, submission) >= MAX_VERSION_COUNT) {
+      throw new RefusedException(
+          RefusedException.Reason.CONFLICT,
+          "The agent has reached the limit of "
+              + MAX_VERSION_COUNT
+              + " plan sets that runs for "
+              + date
+              + " may count; only one of those can be submitted again");
+    }
+    store.writeSegment(Map.of(agent, submission), false);
+    return submission;
   }
 
   /**

@@ -24,13 +24,15 @@ import org.treeplan.node.storage.DurableFiles;
  * frame: | "TPS" (3) | format version (1) | entry length (4) | CRC-32C of entry (4) | entry |
  * entry: | entries in file (4) | agent (4) | plan count (4) | slot count (4) | default index (4) |
  *        | beta (8; NaN if absent) | reserved after (8; not in version 2) |
+ *        | opt-out (1; from version 4; 0: none, 1: until the next submission, 2: persistent) |
  *        | per plan: local cost (8), watts (4 each) | annotations, if any |
  * annotation: | id length (4; -1 if absent) | UTF-8 id | payload length (4) | UTF-8 payload |
  * </pre>
  */
 final class SegmentFile {
-  private static final int MAGIC_AND_VERSION = 0x54505303;
-  private static final int MAGIC_AND_VERSION_2 = 0x54505302;
+  private static final int MAGIC = 0x545053;
+  private static final int OLDEST_VERSION = 2;
+  private static final int VERSION = 4;
   private static final int HEADER_BYTES = 12;
 
   private SegmentFile() {}
@@ -43,7 +45,7 @@ final class SegmentFile {
           for (var submission : submissions.entrySet()) {
             byte[] entry =
                 encodeEntry(submissions.size(), submission.getKey(), submission.getValue());
-            output.writeInt(MAGIC_AND_VERSION);
+            output.writeInt(MAGIC << Byte.SIZE | VERSION);
             output.writeInt(entry.length);
             output.writeInt(computeChecksum(ByteBuffer.wrap(entry)));
             output.write(entry);
@@ -63,12 +65,12 @@ final class SegmentFile {
         offset++;
         continue;
       }
-      boolean hasReservation = content.getInt(offset) == MAGIC_AND_VERSION;
+      int version = content.get(offset + 3);
       int start = offset + HEADER_BYTES;
       offset = start + content.getInt(offset + 4);
       ByteBuffer entry = content.slice(start, offset - start);
       expectedCount = entry.getInt();
-      consumer.accept(entry.getInt(), decodeSubmission(entry, hasReservation));
+      consumer.accept(entry.getInt(), decodeSubmission(entry, version));
       readCount++;
     }
     return readCount == expectedCount;
@@ -76,7 +78,8 @@ final class SegmentFile {
 
   private static byte[] encodeEntry(int entryCount, int agent, Submission submission)
       throws IOException {
-    PlanSet plans = submission.plans();
+    Submission original = submission.withoutOptOut();
+    PlanSet plans = original.plans();
     var bytes = new ByteArrayOutputStream();
     var output = new DataOutputStream(bytes);
     for (int field :
@@ -87,6 +90,7 @@ final class SegmentFile {
     }
     output.writeDouble(plans.getBeta().orElse(Double.NaN));
     output.writeLong(submission.reservedAfterMillis());
+    output.writeByte(submission.optOut().map(optOut -> optOut.isPersistent() ? 2 : 1).orElse(0));
     byte[] row = new byte[Long.BYTES + Integer.BYTES * plans.getSlotCount()];
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       ByteBuffer.wrap(row)
@@ -95,18 +99,19 @@ final class SegmentFile {
           .put(plans.getWatts(plan));
       output.write(row);
     }
-    for (Submission.Annotation annotation : submission.annotations()) {
+    for (Submission.Annotation annotation : original.annotations()) {
       writeText(output, annotation.id());
       writeText(output, annotation.payload());
     }
     return bytes.toByteArray();
   }
 
-  private static Submission decodeSubmission(ByteBuffer entry, boolean hasReservation) {
+  private static Submission decodeSubmission(ByteBuffer entry, int version) {
     int[][] watts = new int[entry.getInt()][entry.getInt()];
     int defaultIndex = entry.getInt();
     Optional<Double> beta = Optional.of(entry.getDouble()).filter(value -> !value.isNaN());
-    long reservedAfterMillis = hasReservation ? entry.getLong() : 0;
+    long reservedAfterMillis = version >= 3 ? entry.getLong() : 0;
+    int optOut = version >= 4 ? entry.get() : 0;
     long[] localCosts = new long[watts.length];
     for (int plan = 0; plan < watts.length; plan++) {
       localCosts[plan] = entry.getLong();
@@ -117,10 +122,11 @@ final class SegmentFile {
     while (entry.hasRemaining()) {
       annotations.add(new Submission.Annotation(readText(entry), readText(entry)));
     }
-    return new Submission(
-        new PlanSet(watts, localCosts, defaultIndex, beta),
-        List.copyOf(annotations),
-        reservedAfterMillis);
+    var original =
+        new Submission(
+            new PlanSet(watts, localCosts, defaultIndex, beta), List.copyOf(annotations));
+    return (optOut == 0 ? original : original.withOptOut(optOut == 2))
+        .withReservation(reservedAfterMillis);
   }
 
   private static void writeText(DataOutputStream output, Optional<String> text) throws IOException {
@@ -141,8 +147,10 @@ final class SegmentFile {
 
   private static boolean isIntactFrame(ByteBuffer content, int offset) {
     int length = content.getInt(offset + 4);
-    int magic = content.getInt(offset);
-    return (magic == MAGIC_AND_VERSION || magic == MAGIC_AND_VERSION_2)
+    int version = content.get(offset + 3);
+    return content.getInt(offset) >>> Byte.SIZE == MAGIC
+        && version >= OLDEST_VERSION
+        && version <= VERSION
         && length > 0
         && length <= content.limit() - offset - HEADER_BYTES
         && content.getInt(offset + 8)

@@ -9,8 +9,20 @@ import org.treeplan.core.plan.PlanSet;
  *
  * @param annotations one per plan, or empty if the input format has none
  * @param reservedAfterMillis only runs that open after this time use the plans; 0 for every run
+ * @param optOut present if the owner has withdrawn all plans but the default
  */
-public record Submission(PlanSet plans, List<Annotation> annotations, long reservedAfterMillis) {
+public record Submission(
+    PlanSet plans,
+    List<Annotation> annotations,
+    long reservedAfterMillis,
+    Optional<OptOut> optOut) {
+  /**
+   * The plans that ending an opt-out restores.
+   *
+   * @param isPersistent whether the opt-out also applies to the date's later submissions
+   */
+  public record OptOut(Submission original, boolean isPersistent) {}
+
   /**
    * Client data that is returned with the selected plan.
    *
@@ -24,20 +36,33 @@ public record Submission(PlanSet plans, List<Annotation> annotations, long reser
     this(plans, annotations, 0);
   }
 
+  public Submission(PlanSet plans, List<Annotation> annotations, long reservedAfterMillis) {
+    this(plans, annotations, reservedAfterMillis, Optional.empty());
+  }
+
   public Submission withReservation(long afterMillis) {
-    return new Submission(plans, annotations, afterMillis);
+    return new Submission(plans, annotations, afterMillis, optOut);
   }
 
   /** Returns the default plan alone, for every run. */
-  public Submission withoutAlternatives() {
+  public Submission withOptOut(boolean isPersistent) {
     int index = plans.getDefaultIndex();
     return new Submission(
-        new PlanSet(
-            new int[][] {plans.getWatts(index)},
-            new long[] {plans.getLocalCost(index)},
-            0,
-            plans.getBeta()),
-        List.of(getAnnotation(index)));
+        plans.selectPlans(new int[] {index}, 0),
+        List.of(getAnnotation(index)),
+        0,
+        Optional.of(new OptOut(withoutOptOut().withReservation(0), isPersistent)));
+  }
+
+  public Submission withoutOptOut() {
+    return optOut.map(OptOut::original).orElse(this);
+  }
+
+  /** Returns whether {@code other} differs at most in its reservation. */
+  boolean hasContentOf(Submission other) {
+    return withoutOptOut().hasPlans(other.withoutOptOut().plans)
+        && withoutOptOut().annotations.equals(other.withoutOptOut().annotations)
+        && optOut.map(OptOut::isPersistent).equals(other.optOut.map(OptOut::isPersistent));
   }
 
   public Annotation getAnnotation(int planIndex) {

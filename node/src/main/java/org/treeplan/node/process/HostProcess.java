@@ -1,6 +1,7 @@
 package org.treeplan.node.process;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -8,11 +9,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.MqttConfig;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.hostapi.HostApi;
+import org.treeplan.node.mqtt.MqttPublisher;
 import org.treeplan.node.transport.EventLoopScheduler;
 
-/** Wires a host process: a {@link HostRuntime}, its HTTP server and its maintenance timer. */
+/**
+ * Wires a host process: a {@link HostRuntime}, its HTTP server, its maintenance timer and its MQTT
+ * publisher.
+ */
 public final class HostProcess {
   private static final Logger LOG = LoggerFactory.getLogger(HostProcess.class);
   private static final long MAINTENANCE_INTERVAL_MINUTES = 10;
@@ -39,6 +45,16 @@ public final class HostProcess {
                   settings.dataDirectory(),
                   new EventLoopScheduler(),
                   importer);
+          Optional<MqttConfig> mqtt = MqttConfig.readIfPresent(settings.configDirectory());
+          if (mqtt.isPresent()) {
+            process.addService(
+                MqttPublisher.start(
+                    mqtt.get(),
+                    settings.configDirectory(),
+                    host.getConfig(),
+                    host.getQueries(),
+                    host.getApi().getInstructions()));
+          }
           new HostProcess(settings, host).startApi(process, host.getApi());
         });
   }

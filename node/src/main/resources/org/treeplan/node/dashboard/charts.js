@@ -14,7 +14,8 @@ const BOUND_STYLE = { label: "Lower bound", stroke: COLORS.bound, dash: [5, 5], 
 const charts = new Map();
 
 function getChartSize(id) {
-  return { width: getElement(id).clientWidth, height: CHART_HEIGHT };
+  const { clientWidth, dataset } = getElement(id);
+  return { width: clientWidth, height: Number(dataset.height ?? CHART_HEIGHT) };
 }
 
 function computeAxisWidth(_plot, labels) {
@@ -77,21 +78,28 @@ function createLimitSeries(label, watts) {
   return { label, points: [...watts, null], stroke: COLORS.limit, paths };
 }
 
+/** A step covers its whole slot, so the last value is repeated at the end of the day. */
+function extendToDayEnd(values) {
+  return [...values, values.at(-1)];
+}
+
+function createSlotAxis(slotCount, { slotLabel, formatSlot }) {
+  return {
+    label: slotLabel,
+    values: Array.from({ length: slotCount + 1 }, (_, slot) => slot),
+    increments: [1, 2, 4, 8, 12, 24, 48, 120, 240, 480],
+    format: formatSlot,
+    findIndex: (position) => Math.max(0, Math.min(Math.floor(position), slotCount - 1)),
+  };
+}
+
 function drawLoadChart(run, first, latest, display) {
-  // A step covers its whole slot, so the last value is repeated at the end of the day.
-  const extendToDayEnd = (watts) => [...watts, watts.at(-1)];
   const after = extendToDayEnd(latest.total_watts);
   const paths = uPlot.paths.stepped({ align: 1 });
   const bound = { ...BOUND_STYLE, points: after.map(() => latest.lower_bound_watts) };
   const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];
   drawChart("load-chart", run.id, {
-    x: {
-      label: display.slotLabel,
-      values: after.map((_, slot) => slot),
-      increments: [1, 2, 4, 8, 12, 24, 48, 120, 240, 480],
-      format: display.formatSlot,
-      findIndex: (position) => Math.max(0, Math.min(Math.floor(position), after.length - 2)),
-    },
+    x: createSlotAxis(latest.total_watts.length, display),
     series: [
       { label: "Before", points: extendToDayEnd(first.total_watts), stroke: COLORS.before, paths },
       { label: "After", points: after, stroke: COLORS.after, fill: `${COLORS.after}14`, paths },

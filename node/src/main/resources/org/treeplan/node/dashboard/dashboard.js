@@ -2,43 +2,17 @@
 
 const ACTIVE_POLL_MILLIS = 1000;
 const IDLE_POLL_MILLIS = 2000;
-const SLOW_POLL_MILLIS = 2500;
-const REQUEST_TIMEOUT_MILLIS = 15000;
 const RUN_PAGE_SIZE = 14;
-const TOKEN_KEY = "treeplan-token";
+const TOKEN_STORAGE = sessionStorage;
 const NO_RESPONSE = "this replica does not respond; open the dashboard of another replica";
-
-const emptyContent = getElement("content").cloneNode(true);
 
 /** All that was fetched with the current token. Signing out replaces it. */
 let session = createSession();
-let clockOffsetMillis = 0;
 let pollTimer;
 let pollGeneration = 0;
 
 function createSession() {
   return { runLimit: RUN_PAGE_SIZE, homeLimit: HOME_PAGE_SIZE, replicas: [], replicaWarnings: [] };
-}
-
-async function fetchResponse(path) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-    cache: "no-store",
-  }).catch(() => {
-    throw new Error(NO_RESPONSE);
-  });
-  if (!response.ok) {
-    throw Object.assign(new Error((await response.json()).detail), { status: response.status });
-  }
-  // The ledger's clock decides the cutoff, not the browser's. The header has whole seconds.
-  const offsetMillis = Date.parse(response.headers.get("Date")) - Date.now();
-  if (Math.abs(offsetMillis - clockOffsetMillis) > 1500) clockOffsetMillis = offsetMillis;
-  return response;
-}
-
-async function fetchJson(path) {
-  return (await fetchResponse(path)).json();
 }
 
 function getRunPath(id) {
@@ -94,26 +68,12 @@ function createLiveDisplay(run) {
   };
 }
 
-function showError(message) {
-  updateChildren("error", [message]);
-  getElement("error").hidden = !message;
-}
-
-/** Marks the figures as outdated because of `cause`, or as current without one. */
-function showStaleness(cause) {
-  showError(cause ? `Not up to date: ${cause}.` : "");
-  getElement("content").classList.toggle("stale", Boolean(cause));
-}
-
 /** Starts a polling loop, which supersedes the previous one. */
 async function pollLedger() {
   clearTimeout(pollTimer);
   const generation = ++pollGeneration;
-  const isSignedIn = sessionStorage.getItem(TOKEN_KEY) !== null;
-  getElement("sign-in").hidden = isSignedIn;
-  getElement("sign-out").hidden = !isSignedIn;
   getElement("follow").hidden = !location.hash;
-  if (!isSignedIn) return;
+  if (!renderSignIn()) return;
 
   refreshReplicas();
   if (getElement("error").hidden) {
@@ -163,12 +123,8 @@ function updateCountdown() {
 }
 
 function signOut(message) {
-  sessionStorage.removeItem(TOKEN_KEY);
+  clearSession(message);
   session = createSession();
-  destroyCharts();
-  getElement("content").replaceWith(emptyContent.cloneNode(true));
-  document.title = "Treeplan";
-  showError(message);
   pollLedger();
 }
 
@@ -186,13 +142,7 @@ const ACTIONS = {
 };
 document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value));
 document.addEventListener("input", ({ target }) => target.closest("#home-list") && filterHomes());
-getElement("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
-  event.target.reset();
-  showError("");
-  pollLedger();
-});
+listenForSignIn(pollLedger);
 addEventListener("hashchange", () => {
   session.hasNavigated = true;
   pollLedger();

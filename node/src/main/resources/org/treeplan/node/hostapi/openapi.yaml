@@ -26,7 +26,7 @@ paths:
     delete:
       operationId: deletePlans
       summary: Opt out of moving on a delivery day
-      description: Revises the plans to the default plan alone.
+      description: Revises the plans to the default plan alone, until the next submission.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
@@ -108,6 +108,91 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/SelectedPlan"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/opt-out/{date}:
+    put:
+      operationId: putOptOut
+      summary: Keep the default plan on a delivery day, also after later submissions
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The opt-out is synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteOptOut
+      summary: End an opt-out, and offer all plans of the last submission again
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The plans are synced to the host's disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Receipt"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/schedule:
+    get:
+      operationId: getSchedule
+      summary: Read the planned power from the current slot through tomorrow's instruction
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+      responses:
+        "200":
+          description: The slots in order. Those without an instruction are absent.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Schedule"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/days:
+    get:
+      operationId: listDays
+      summary: Summarize the instruction of each date with stored plans
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+      responses:
+        "200":
+          description: The dates, newest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Days"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/days/{date}:
+    get:
+      operationId: getDay
+      summary: Read an instruction with its alternatives and the day's prices
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The day, from the host's own disk.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Day"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read the host's connection state and the agents that the token covers
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      operationId: getPage
+      summary: Read the household's page, which holds no data
+      security: []
+      responses:
+        "200": {description: HTML.}
   /v1/runs/{id}/selections:
     get:
       operationId: listSelections
@@ -174,6 +259,58 @@ components:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
   schemas:
+    Status:
+      type: object
+      properties:
+        agent_ids: {type: array, items: {type: string}}
+        connected: {type: boolean, description: The host's gateway is in touch with the ledger's leader.}
+        time: {type: string, format: date-time, description: "The ledger's, or the host's until the ledger has answered."}
+        time_zone: {type: string}
+        warnings: {type: array, items: {type: string}}
+    Schedule:
+      type: object
+      properties:
+        slots:
+          type: array
+          items:
+            type: object
+            properties:
+              start: {type: string, format: date-time}
+              end: {type: string, format: date-time}
+              watts: {type: integer}
+    Day:
+      type: object
+      properties:
+        instruction: {$ref: "#/components/schemas/Instruction"}
+        opted_out: {type: boolean}
+        plans:
+          type: array
+          description: Includes the plans that an opt-out has withdrawn. Empty if the host has lost them.
+          items: {$ref: "#/components/schemas/Plan"}
+        chosen_index: {type: integer, nullable: true, description: The instruction's index in plans.}
+        cutoff: {type: string, format: date-time, nullable: true}
+        cost: {type: string, nullable: true, description: What the run minimizes.}
+        initial_prices: {type: array, description: "Like prices, for round 0.", items: {type: number}}
+        prices:
+          type: array
+          description: The cost of one more watt in each slot, scaled to a largest magnitude of 1. Ignores limits. Empty if unknown.
+          items: {type: number}
+    Days:
+      type: object
+      properties:
+        days:
+          type: array
+          items:
+            type: object
+            properties:
+              date: {type: string, format: date}
+              source: {type: string, enum: [selection, recommendation, default]}
+              final: {type: boolean}
+              opted_out: {type: boolean}
+              plan_index: {type: integer, nullable: true}
+              id: {type: string, nullable: true}
+              default: {type: boolean, nullable: true}
+              burden: {type: number, nullable: true, minimum: 0, maximum: 1}
     Unit: {type: string, enum: [W, kW, MW, Wh, kWh, MWh], description: Mean power or energy per step.}
     Plans:
       type: object
@@ -228,6 +365,7 @@ components:
           type: string
           enum: [at_start, counted, if_cost_allows, next_run, unknown]
           description: What the date's newest run does with these plans.
+        opted_out: {type: boolean, description: An opt-out has withdrawn all plans but the default.}
         next_run_only:
           type: boolean
           nullable: true

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
@@ -63,6 +64,7 @@ class HostApiTest {
   private static final String SELECTION_PATH = "/v1/agents/a/selection/" + DATE;
   private static final long OPENED_AT_MILLIS = 1_000_000;
   private static final String INSTRUCTION_PATH = "/v1/agents/a/instruction/" + DATE;
+  private static final String OPT_OUT_PATH = "/v1/agents/a/opt-out/" + DATE;
   private static final String LIST_PATH = "/v1/runs/run-1/selections";
 
   private static final RunRequest REQUEST =
@@ -263,6 +265,63 @@ class HostApiTest {
   }
 
   @Test
+  void anOptOutOutlastsSubmissionsAndRestartsUntilItIsUndone() throws Exception {
+    parseResponse(server.sendRequest("PUT", OPT_OUT_PATH, "a-token", ""), 404);
+    putTwoPlans(1);
+    parseResponse(server.sendRequest("PUT", OPT_OUT_PATH, "a-token", ""), 200);
+    assertThat(putTwoPlans(2).toString()).contains("\"opted_out\":true", "\"plan_count\":1");
+    stopServer();
+    startServer();
+    assertThat(getJson(PLANS_PATH, "a-token", 200).findValuesAsText("id")).containsExactly("usual");
+    JsonNode day = getJson("/v1/agents/a/days/" + DATE, "a-token", 200);
+    assertThat(day.get("plans").get(day.get("chosen_index").asInt()).get("id").asText())
+        .isEqualTo("usual");
+
+    parseResponse(server.sendRequest("DELETE", OPT_OUT_PATH, "a-token", ""), 200);
+
+    PlanSet restored = new PlanStore(directory).findLatestVersion(0, DATE, 1).orElseThrow();
+    assertThat(restored.getDefaultIndex()).isEqualTo(1);
+    assertThat(restored.getWatts(0)).containsOnly(2000);
+  }
+
+  @Test
+  void deletedPlansReturnWithAnUndoOrTheNextSubmission() throws Exception {
+    putTwoPlans(1);
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
+    assertThat(
+            parseResponse(server.sendRequest("DELETE", OPT_OUT_PATH, "a-token", ""), 200)
+                .get("plan_count")
+                .asInt())
+        .isEqualTo(2);
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
+    assertThat(putTwoPlans(1).get("plan_count").asInt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET,days",
+    "GET,days/" + DATE,
+    "GET,schedule",
+    "PUT,opt-out/" + DATE,
+    "DELETE,opt-out/" + DATE
+  })
+  void householdRoutesRequireTheAgentsToken(String method, String route) throws Exception {
+    putTwoPlans(1);
+    parseResponse(server.sendRequest(method, "/v1/agents/a/" + route, "unknown", ""), 401);
+    parseResponse(server.sendRequest(method, "/v1/agents/a/" + route, "b-token", ""), 403);
+    parseResponse(server.sendRequest(method, "/v1/agents/a/" + route, "a-token", ""), 200);
+  }
+
+  @Test
+  void theStatusListsOnlyTheTokensAgents() throws Exception {
+    getJson("/v1/status", "unknown", 401);
+    assertThat(getJson("/v1/status", "b-token", 200).get("agent_ids"))
+        .map(JsonNode::asText)
+        .containsExactly("b");
+    assertThat(getJson("/v1/status", "host-token", 200).get("agent_ids")).hasSize(2);
+  }
+
+  @Test
   void servesTheInstructionAfterARestartWithoutTheLedger() throws Exception {
     host.hasQuorum = false;
     getJson(INSTRUCTION_PATH, "a-token", 404);
@@ -454,7 +513,8 @@ class HostApiTest {
             new long[0],
             new int[] {0},
             tokens,
-            List.of());
+            List.of(),
+            new long[0]);
     rounds.updateRounds(DATE, unused -> new KnownRounds(List.of(round)));
     rounds.close();
   }
@@ -487,6 +547,23 @@ class HostApiTest {
                         "payload",
                         Map.of("mode", mode)))));
     return parseResponse(server.sendRequest("PUT", path, "a-token", body), expectedStatus);
+  }
+
+  /** Submits a plan of {@code kilowatts}, followed by the default plan. */
+  private JsonNode putTwoPlans(int kilowatts) throws IOException {
+    ObjectNode other =
+        Json.MAPPER
+            .createObjectNode()
+            .put("start", DAY.getStart().toString())
+            .put("duration", "P1D")
+            .put("unit", "kW");
+    ObjectNode usual =
+        other.deepCopy().put("id", "usual").put("default", true).putPOJO("values", new int[25]);
+    other.putPOJO("values", Collections.nCopies(25, kilowatts));
+    return parseResponse(
+        server.sendRequest(
+            "PUT", PLANS_PATH, "a-token", Json.format(Map.of("plans", List.of(other, usual)))),
+        200);
   }
 
   private JsonNode getJson(String path, String token, int expectedStatus) throws Exception {

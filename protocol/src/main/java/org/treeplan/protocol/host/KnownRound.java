@@ -15,6 +15,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param totalWatts the total that determines the prices; empty if it is unknown
  * @param agents ascending agent numbers, one per token
  * @param restoredPlans the backups of agents that have lost the plans that their tokens name
+ * @param initialTotalWatts the total of round 0; empty if it is unknown
  */
 public record KnownRound(
     long run,
@@ -25,7 +26,8 @@ public record KnownRound(
     long[] totalWatts,
     int[] agents,
     TokenTable tokens,
-    List<RestoredPlan> restoredPlans) {
+    List<RestoredPlan> restoredPlans,
+    long[] initialTotalWatts) {
   /** The ledger's statement, at {@code timeMillis} on its clock, that the tokens are committed. */
   public record Confirmation(int round, boolean isFinal, long timeMillis) {}
 
@@ -61,7 +63,8 @@ public record KnownRound(
         totalWatts,
         agents,
         tokens,
-        newRestoredPlans);
+        newRestoredPlans,
+        initialTotalWatts);
   }
 
   /**

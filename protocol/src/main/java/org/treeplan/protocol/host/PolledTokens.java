@@ -52,6 +52,7 @@ final class PolledTokens {
         IntStream.range(0, forecast.length).mapToLong(slot -> (long) forecast[slot]).toArray(),
         agents,
         tokens.copy(),
-        List.of());
+        List.of(),
+        new long[0]);
   }
 }

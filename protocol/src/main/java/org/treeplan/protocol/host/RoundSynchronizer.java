@@ -202,7 +202,8 @@ final class RoundSynchronizer {
         tokens.totalWatts(),
         tokens.agents(),
         tokens.tokens(),
-        restored);
+        restored,
+        tokens.initialTotalWatts());
   }
 
   private void storeRound(KnownRound round) {

@@ -244,7 +244,8 @@ final class HostRequests {
         Aggregate.getWatts(round.total()),
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
         backedUpRows,
-        numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts());
+        numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
+        Aggregate.getWatts(run.getFirstRound().total()));
   }
 
   private AgentRecord getAgent(int number) {

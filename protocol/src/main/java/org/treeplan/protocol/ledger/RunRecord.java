@@ -484,6 +484,11 @@ final class RunRecord {
                 NOT_FOUND, "run " + spec.id() + " has no round " + number.orElse(0)));
   }
 
+  /** Requires a committed round. */
+  Round getFirstRound() {
+    return history.entries().get(0).round();
+  }
+
   TokenTable getTokens(Round round, int[] rosterIndexes) {
     return round.number() == findLatestRound().orElseThrow().number()
         ? tokens.select(rosterIndexes)

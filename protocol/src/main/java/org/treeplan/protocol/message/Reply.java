@@ -56,6 +56,7 @@ public sealed interface Reply {
    *
    * @param isLast whether no round can follow this one
    * @param backedUpRows the indexes into {@code agents} that have a backup of the last round
+   * @param initialTotalWatts the total of round 0
    */
   record Tokens(
       long run,
@@ -70,7 +71,8 @@ public sealed interface Reply {
       long[] totalWatts,
       boolean isLast,
       BitSet backedUpRows,
-      int[] fallbackWatts)
+      int[] fallbackWatts,
+      long[] initialTotalWatts)
       implements Reply {}
 
   /**

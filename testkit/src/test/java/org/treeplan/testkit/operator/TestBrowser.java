@@ -17,15 +17,15 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One page in the system's Chromium. Skips the test if there is none. */
-final class TestBrowser implements AutoCloseable {
+public final class TestBrowser implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 120_000;
 
-  final Page page;
-  final List<String> scriptErrors = new ArrayList<>();
-  final List<String> requestedUrls = new ArrayList<>();
+  public final Page page;
+  public final List<String> scriptErrors = new ArrayList<>();
+  public final List<String> requestedUrls = new ArrayList<>();
   private final Playwright playwright;
 
-  TestBrowser() {
+  public TestBrowser() {
     Optional<Path> chromium =
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .map(directory -> Path.of(directory, "chromium"))
@@ -51,23 +51,23 @@ final class TestBrowser implements AutoCloseable {
   }
 
   /** Waits until the element that matches {@code selector} is visible and contains {@code text}. */
-  void assertText(String selector, String text) {
+  public void assertText(String selector, String text) {
     PlaywrightAssertions.assertThat(page.locator(selector)).containsText(text);
     PlaywrightAssertions.assertThat(page.locator(selector)).isVisible();
   }
 
-  void signIn(String token) {
+  public void signIn(String token) {
     page.fill("#token", token);
     page.press("#token", "Enter");
   }
 
   /** Resizes the page to a phone, and waits until it needs no horizontal scrolling. */
-  void usePhoneViewport() {
+  public void usePhoneViewport() {
     page.setViewportSize(390, 800);
     page.waitForCondition(() -> page.evaluate("document.documentElement.scrollWidth").equals(390));
   }
 
-  void saveScreenshot(String name) {
+  public void saveScreenshot(String name) {
     page.screenshot(
         new Page.ScreenshotOptions()
             .setFullPage(true)

@@ -1,0 +1,73 @@
+package org.treeplan.node.config;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.validation.Arguments;
+
+/**
+ * The optional file {@code mqtt.json} in a host's configuration directory.
+ *
+ * @param url {@code mqtt://HOST[:PORT]}, or {@code mqtts://} for TLS
+ * @param caFile a PEM certificate that replaces the JVM's trusted ones, relative to the
+ *     configuration directory
+ */
+public record MqttConfig(
+    int version,
+    URI url,
+    @Nullable String username,
+    @Nullable String password,
+    @Nullable String caFile,
+    String discoveryPrefix) {
+  public static final String FILE_NAME = "mqtt.json";
+  private static final int PLAIN_PORT = 1883;
+  private static final int TLS_PORT = 8883;
+
+  public MqttConfig {
+    Arguments.requirePresent("url", url);
+    // The message omits the value, which may hold a password.
+    if (!url.toString().matches("mqtts?://[^@/?#]+/?") || url.getHost() == null) {
+      throw new IllegalArgumentException(
+          "url is invalid, expected mqtt://HOST[:PORT] or mqtts://HOST[:PORT]");
+    }
+    if (url.getPort() >= 0) {
+      Arguments.requireRange("the port of url", url.getPort(), 1, 65_535);
+    }
+    if (password != null && username == null) {
+      throw new IllegalArgumentException("password requires a username");
+    }
+    if (caFile != null && url.getScheme().equals("mqtt")) {
+      throw new IllegalArgumentException("ca_file requires a url that starts with mqtts://");
+    }
+    discoveryPrefix = Objects.requireNonNullElse(discoveryPrefix, "homeassistant");
+    if (!discoveryPrefix.matches("[^#+\\x00]+")) {
+      throw new IllegalArgumentException(
+          "discovery_prefix is '" + discoveryPrefix + "', expected a topic without wildcards");
+    }
+  }
+
+  public static Optional<MqttConfig> readIfPresent(Path configDirectory) throws IOException {
+    Path file = configDirectory.resolve(FILE_NAME);
+    return Files.exists(file)
+        ? Optional.of(ConfigFiles.readFile(file, MqttConfig.class))
+        : Optional.empty();
+  }
+
+  public boolean usesTls() {
+    return url.getScheme().equals("mqtts");
+  }
+
+  public int getPort() {
+    return url.getPort() >= 0 ? url.getPort() : usesTls() ? TLS_PORT : PLAIN_PORT;
+  }
+
+  /** Omits the password. */
+  @Override
+  public String toString() {
+    return "MqttConfig[" + url + "]";
+  }
+}

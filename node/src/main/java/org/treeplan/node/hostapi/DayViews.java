@@ -1,0 +1,134 @@
+package org.treeplan.node.hostapi;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.optimize.RecommendationChooser;
+import org.treeplan.core.plan.Burden;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.hostapi.InstructionReader.InstructionView;
+import org.treeplan.node.hostapi.InstructionReader.Resolved;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.run.RunRequest;
+
+/** Describes an agent's days for the household's page, from the host's own disk. */
+final class DayViews {
+  /**
+   * An instruction with its alternatives and its reasons.
+   *
+   * @param plans includes those that an opt-out has withdrawn; empty if the host has lost them
+   * @param chosenIndex the instruction's index in {@code plans}
+   * @param initialPrices like {@code prices}, for round 0
+   * @param prices see {@link RecommendationChooser#computeRelativePrices}; empty if unknown
+   */
+  record Day(
+      InstructionView instruction,
+      boolean optedOut,
+      List<PlanView> plans,
+      @Nullable Integer chosenIndex,
+      @Nullable Instant cutoff,
+      @Nullable String cost,
+      double[] initialPrices,
+      double[] prices) {}
+
+  /** {@code burden} is null if the host has lost the plans. */
+  record Summary(
+      String date,
+      String source,
+      @JsonProperty("final") boolean isFinal,
+      boolean optedOut,
+      @Nullable Integer planIndex,
+      @Nullable String id,
+      @JsonProperty("default") @Nullable Boolean isDefault,
+      @Nullable Double burden) {}
+
+  record Listing(List<Summary> days) {}
+
+  private final InstructionReader instructions;
+  private final PlanStore store;
+
+  DayViews(InstructionReader instructions, PlanStore store) {
+    this.instructions = instructions;
+    this.store = store;
+  }
+
+  Day describeDay(AgentConfig agent, String date) {
+    Resolved resolved = instructions.requireInstruction(agent, date);
+    Optional<Submission> submission = findSubmission(resolved.selection(), date);
+    DeliveryDay day = instructions.parseDay(date);
+    Optional<RunRequest> request = resolved.round().map(KnownRound::request);
+    return new Day(
+        resolved.view(),
+        submission.flatMap(Submission::optOut).isPresent(),
+        submission
+            .map(stored -> PlanView.listPlans(stored.withoutOptOut(), day).plans())
+            .orElse(List.of()),
+        submission
+            .map(
+                stored ->
+                    stored.optOut().isPresent()
+                        ? stored.withoutOptOut().plans().getDefaultIndex()
+                        : resolved.selection().planIndex())
+            .orElse(null),
+        request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
+        request.map(known -> known.search().objective().name()).orElse(null),
+        computePrices(resolved.round(), KnownRound::initialTotalWatts),
+        computePrices(resolved.round(), KnownRound::totalWatts));
+  }
+
+  private static double[] computePrices(
+      Optional<KnownRound> round, Function<KnownRound, long[]> getTotalWatts) {
+    return round
+        .filter(known -> getTotalWatts.apply(known).length == known.request().getSlotCount())
+        .map(
+            known ->
+                RecommendationChooser.computeRelativePrices(
+                    known.request().search().objective(), getTotalWatts.apply(known)))
+        .orElse(new double[0]);
+  }
+
+  /** Synchronized to bound memory: it loads every stored date in turn. */
+  synchronized Listing listDays(AgentConfig agent) {
+    return new Listing(
+        store.listDates().stream()
+            .flatMap(
+                date ->
+                    store
+                        .scanDate(
+                            date,
+                            () ->
+                                instructions
+                                    .resolveInstruction(agent, date)
+                                    .map(resolved -> summarizeDay(resolved, date)))
+                        .stream())
+            .toList());
+  }
+
+  private Summary summarizeDay(Resolved resolved, String date) {
+    InstructionView view = resolved.view();
+    Selection selection = resolved.selection();
+    return new Summary(
+        date,
+        view.source(),
+        view.isFinal(),
+        findSubmission(selection, date).flatMap(Submission::optOut).isPresent(),
+        view.plan().planIndex(),
+        view.plan().id(),
+        view.plan().isDefault(),
+        selection
+            .plans()
+            .map(plans -> Burden.computeBurden(plans, selection.planIndex()))
+            .orElse(null));
+  }
+
+  private Optional<Submission> findSubmission(Selection selection, String date) {
+    return selection.plans().flatMap(plans -> store.findSubmission(selection.agent(), date, plans));
+  }
+}

@@ -1,0 +1,165 @@
+package org.treeplan.node.mqtt;
+
+import com.hivemq.client.mqtt.MqttClientSslConfig;
+import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.lifecycle.MqttClientDisconnectedContext;
+import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
+import com.hivemq.client.mqtt.mqtt3.Mqtt3Client;
+import com.hivemq.client.mqtt.mqtt3.message.auth.Mqtt3SimpleAuth;
+import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.tls.Pem;
+
+/** An MQTT 3.1.1 connection that reconnects until it is closed. Thread-safe. */
+final class BrokerConnection implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerConnection.class);
+  private static final long MAX_RECONNECT_DELAY_SECONDS = 30;
+  private static final long CLOSE_TIMEOUT_SECONDS = 2;
+
+  private final MqttConfig config;
+  private final Mqtt3Publish will;
+  private final Mqtt3AsyncClient client;
+  private volatile String lastFailure = "";
+  private volatile boolean isClosed;
+
+  /** The broker sets {@code availabilityTopic} to offline when the connection ends. */
+  BrokerConnection(
+      MqttConfig config,
+      Path configDirectory,
+      String clientId,
+      String availabilityTopic,
+      Runnable onConnected)
+      throws IOException {
+    this.config = config;
+    will = createMessage(availabilityTopic, Entity.OFFLINE, true);
+    client =
+        Mqtt3Client.builder()
+            .identifier(clientId)
+            .serverHost(config.url().getHost())
+            .serverPort(config.getPort())
+            .sslConfig(config.usesTls() ? createSslConfig(configDirectory, config.caFile()) : null)
+            .simpleAuth(createAuthentication(config.username(), config.password()))
+            .willPublish(will)
+            .executorConfig()
+            .nettyThreads(1)
+            .applyExecutorConfig()
+            .automaticReconnect()
+            .maxDelay(MAX_RECONNECT_DELAY_SECONDS, TimeUnit.SECONDS)
+            .applyAutomaticReconnect()
+            .addConnectedListener(
+                context -> {
+                  LOG.info("Connected to the MQTT broker {}", config.url());
+                  lastFailure = "";
+                  onConnected.run();
+                })
+            .addDisconnectedListener(this::handleDisconnect)
+            .buildAsync();
+  }
+
+  /** Does not wait for the broker. */
+  void connect() {
+    var unused = client.connect();
+  }
+
+  boolean isConnected() {
+    return client.getState().isConnected();
+  }
+
+  /** The subscription outlasts reconnections. {@code listener} must not block. */
+  void subscribeTopic(String topic, Runnable listener) {
+    var unused =
+        client
+            .subscribeWith()
+            .topicFilter(topic)
+            .qos(MqttQos.AT_MOST_ONCE)
+            .callback(message -> listener.run())
+            .executor(Runnable::run)
+            .send();
+  }
+
+  /**
+   * Drops the message while there is no connection, because it would be outdated when it is sent.
+   */
+  void publishMessage(String topic, String payload, boolean isRetained) {
+    if (isConnected()) {
+      var unused = client.publish(createMessage(topic, payload, isRetained));
+    }
+  }
+
+  /** Publishes the will, which the broker discards on a clean disconnect. */
+  @Override
+  public void close() {
+    isClosed = true;
+    if (isConnected()) {
+      client
+          .publish(will)
+          .thenCompose(sent -> client.disconnect())
+          .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .exceptionally(failure -> null)
+          .join();
+    }
+  }
+
+  private void handleDisconnect(MqttClientDisconnectedContext context) {
+    Throwable cause = context.getCause();
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    String failure = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (isClosed) {
+      var unused = context.getReconnector().reconnect(false);
+    } else if (!failure.equals(lastFailure)) {
+      lastFailure = failure;
+      LOG.warn("No connection to the MQTT broker {}; retrying: {}", config.url(), failure);
+    }
+  }
+
+  private static Mqtt3Publish createMessage(String topic, String payload, boolean isRetained) {
+    return Mqtt3Publish.builder()
+        .topic(topic)
+        .payload(payload.getBytes(StandardCharsets.UTF_8))
+        .retain(isRetained)
+        .build();
+  }
+
+  private static @Nullable Mqtt3SimpleAuth createAuthentication(
+      @Nullable String username, @Nullable String password) {
+    if (username == null) {
+      return null;
+    }
+    var builder = Mqtt3SimpleAuth.builder().username(username);
+    return (password == null
+            ? builder
+            : builder.password(password.getBytes(StandardCharsets.UTF_8)))
+        .build();
+  }
+
+  private static MqttClientSslConfig createSslConfig(Path configDirectory, @Nullable String caFile)
+      throws IOException {
+    if (caFile == null) {
+      return MqttClientSslConfig.builder().build();
+    }
+    try {
+      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      authorities.setCertificateEntry(
+          "authority", Pem.readCertificate(configDirectory.resolve(caFile)));
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(authorities);
+      return MqttClientSslConfig.builder().trustManagerFactory(factory).build();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("ca_file " + caFile + " cannot be used as a trust anchor", e);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.treeplan.node.mqtt;
+
+import java.time.ZonedDateTime;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.hostapi.InstructionReader;
+import org.treeplan.node.hostapi.InstructionReader.InstructionView;
+import org.treeplan.node.hostapi.SelectedPlan;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** The current payloads of one agent's entities. An entity without a value is unavailable. */
+final class EntityStates {
+  private final AgentConfig agent;
+  private final Map<String, String> payloadsByTopic = new LinkedHashMap<>();
+
+  private EntityStates(AgentConfig agent) {
+    this.agent = agent;
+  }
+
+  /**
+   * Returns the payloads by topic. A value precedes its availability, so that no older value
+   * becomes available.
+   */
+  static Map<String, String> readPayloads(
+      AgentConfig agent, InstructionReader instructions, boolean isConnected) {
+    var states = new EntityStates(agent);
+    states.putState(Entity.CONNECTION, Optional.of(formatBoolean(isConnected)));
+    try {
+      ZonedDateTime now = instructions.getCurrentTime();
+      states.putState(
+          Entity.PLANNED_POWER,
+          instructions.listSlots(agent, now).stream()
+              .findFirst()
+              .filter(slot -> !slot.start().isAfter(now.toInstant()))
+              .map(slot -> Integer.toString(slot.watts())));
+      states.putPlan(Entity.PLAN_TODAY, instructions.findInstruction(agent, now.toLocalDate()));
+      Optional<InstructionView> tomorrow =
+          instructions.findInstruction(agent, now.toLocalDate().plusDays(1));
+      states.putPlan(Entity.PLAN_TOMORROW, tomorrow);
+      states.putState(Entity.TOMORROW_FINAL, tomorrow.map(view -> formatBoolean(view.isFinal())));
+    } catch (RefusedException wrongSecret) {
+      EnumSet.complementOf(EnumSet.of(Entity.CONNECTION))
+          .forEach(entity -> states.putState(entity, Optional.empty()));
+    }
+    return states.payloadsByTopic;
+  }
+
+  private void putPlan(Entity entity, Optional<InstructionView> instruction) {
+    instruction.ifPresent(
+        view -> payloadsByTopic.put(entity.getTopic(agent, Entity.ATTRIBUTES), Json.format(view)));
+    putState(entity, instruction.map(view -> formatPlanName(view.plan())));
+  }
+
+  private void putState(Entity entity, Optional<String> state) {
+    state.ifPresent(value -> payloadsByTopic.put(entity.getTopic(agent, Entity.STATE), value));
+    payloadsByTopic.put(
+        entity.getTopic(agent, Entity.AVAILABILITY),
+        state.isPresent() ? Entity.ONLINE : Entity.OFFLINE);
+  }
+
+  private static String formatPlanName(SelectedPlan plan) {
+    String id = plan.id();
+    return id == null || id.isEmpty() ? "plan " + plan.planIndex() : id;
+  }
+
+  private static String formatBoolean(boolean value) {
+    return value ? "ON" : "OFF";
+  }
+}

@@ -1,0 +1,133 @@
+package org.treeplan.node.mqtt;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.hostapi.InstructionReader;
+import org.treeplan.protocol.host.HostQueries;
+
+/**
+ * Publishes a host's instructions for Home Assistant. States are not retained, so a subscriber
+ * never receives an old one. Without {@code mqtt.json}, no class of this package or of the MQTT
+ * client is loaded.
+ */
+public final class MqttPublisher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MqttPublisher.class);
+  private static final int POLL_SECONDS = 2;
+  private static final int POLLS_PER_REPEAT = Entity.EXPIRY_SECONDS / 3 / POLL_SECONDS;
+
+  private final List<AgentConfig> agents;
+  private final InstructionReader instructions;
+  private final HostQueries host;
+  private final String discoveryPrefix;
+  private final String availabilityTopic;
+  private final BrokerConnection broker;
+  private final AtomicBoolean needsDiscovery = new AtomicBoolean();
+  private final Map<String, String> publishedPayloads = new HashMap<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-publisher"));
+  private int pollsUntilRepeat;
+
+  private MqttPublisher(
+      MqttConfig config,
+      Path configDirectory,
+      HostConfig hostConfig,
+      HostQueries host,
+      InstructionReader instructions)
+      throws IOException {
+    this.host = host;
+    this.instructions = instructions;
+    agents = hostConfig.agents();
+    discoveryPrefix = config.discoveryPrefix();
+    availabilityTopic = "treeplan/host-" + hostConfig.number() + "/" + Entity.AVAILABILITY;
+    broker =
+        new BrokerConnection(
+            config,
+            configDirectory,
+            "treeplan-" + hostConfig.number(),
+            availabilityTopic,
+            () -> needsDiscovery.set(true));
+  }
+
+  /** Returns at once, whether or not the broker is reachable. */
+  public static AutoCloseable start(
+      MqttConfig config,
+      Path configDirectory,
+      HostConfig hostConfig,
+      HostQueries host,
+      InstructionReader instructions)
+      throws IOException {
+    var publisher = new MqttPublisher(config, configDirectory, hostConfig, host, instructions);
+    // Home Assistant announces each of its restarts there.
+    publisher.broker.subscribeTopic(
+        config.discoveryPrefix() + "/status", () -> publisher.needsDiscovery.set(true));
+    publisher.broker.connect();
+    var unused =
+        publisher.timer.scheduleWithFixedDelay(
+            publisher::pollInstructions, POLL_SECONDS, POLL_SECONDS, TimeUnit.SECONDS);
+    return publisher;
+  }
+
+  @Override
+  public synchronized void close() {
+    timer.shutdown();
+    broker.close();
+  }
+
+  private synchronized void pollInstructions() {
+    if (!broker.isConnected()) {
+      return;
+    }
+    try {
+      if (needsDiscovery.getAndSet(false)) {
+        publishDiscovery();
+        publishStates(true);
+        broker.publishMessage(availabilityTopic, Entity.ONLINE, true);
+        // Home Assistant subscribes to an entity's topics only after it has discovered the entity.
+        pollsUntilRepeat = 1;
+      } else {
+        publishStates(--pollsUntilRepeat <= 0);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("Cannot publish to the MQTT broker; report this stack trace as a bug", e);
+    }
+  }
+
+  private void publishDiscovery() {
+    for (AgentConfig agent : agents) {
+      for (Entity entity : Entity.values()) {
+        broker.publishMessage(
+            entity.getDiscoveryTopic(agent, discoveryPrefix),
+            entity.formatDiscovery(agent, availabilityTopic),
+            true);
+      }
+    }
+  }
+
+  private void publishStates(boolean includesUnchanged) {
+    if (includesUnchanged) {
+      publishedPayloads.clear();
+      pollsUntilRepeat = POLLS_PER_REPEAT;
+    }
+    for (AgentConfig agent : agents) {
+      EntityStates.readPayloads(agent, instructions, host.isConnected())
+          .forEach(
+              (topic, payload) -> {
+                if (!payload.equals(publishedPayloads.put(topic, payload))) {
+                  broker.publishMessage(topic, payload, false);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,119 @@
+// One day of a household: its instruction, its other plans and the prices.
+
+const PRICE_NOTES = {
+  peak: "These prices are not money: they are high when all homes together use the most.",
+  price: "These are the prices that the operator set for the day.",
+};
+const GENERIC_PRICE_NOTE = "These prices are not money: they are high when more load harms the operator's goal.";
+
+function formatPlanName(plan, index) {
+  return plan.id || (plan.default ? "Default plan" : `Plan ${index}`);
+}
+
+function describeSource({ instruction, opted_out: isOptedOut, plans }) {
+  if (isOptedOut) return "You opted out, so you follow your default plan.";
+  if (instruction.source === "selection") return "The cooperative counts on you to follow this plan.";
+  if (instruction.source === "recommendation") {
+    return "The cooperative has not counted your latest plans. Your host recommends this one at the day's prices.";
+  }
+  return plans.length === 1 ? "This is your only plan." : "Your host knows no result, so your default plan applies.";
+}
+
+function describeFinality({ instruction, cutoff }, status) {
+  if (instruction.final) return `Confirmed ${formatTime(instruction.confirmed_at, status.time_zone)}.`;
+  if (!cutoff) return "";
+  return Date.parse(cutoff) > Date.parse(status.time)
+    ? `The result can change until ${formatTime(cutoff, status.time_zone)}.`
+    : "Your host has not received the final result.";
+}
+
+/** Returns each plan's price minus the default plan's, as a share of the default plan's gross price. */
+function computePriceChanges(plans, prices) {
+  const base = plans.find((plan) => plan.default)?.values ?? [];
+  const sumSlots = (getTerm) =>
+    prices.slice(0, base.length).reduce((sum, price, slot) => sum + getTerm(price, slot), 0);
+  const gross = sumSlots((price, slot) => Math.abs(price * base[slot]));
+  return plans.map(({ values }) => sumSlots((price, slot) => price * (values[slot] - base[slot])) / gross);
+}
+
+function describePriceChange(day) {
+  if (day.opted_out || day.plans.length === 1) return "The prices had no effect on your plan.";
+  // A recommendation responds to the result, and a selection to the prices that led to it.
+  const isInitial = day.instruction.source === "selection" && day.initial_prices.length > 0;
+  const percentages = computePriceChanges(day.plans, isInitial ? day.initial_prices : day.prices)
+    .map((change) => Math.round(100 * change));
+  const chosen = percentages[day.chosen_index];
+  if (!Number.isFinite(chosen)) return "";
+  const context = `At the prices ${isInitial ? "before" : "after"} the homes moved`;
+  if (chosen < 0) return `${context}, this plan costs ${-chosen}% less than your default plan.`;
+  if (!day.instruction.default) {
+    return `${context}, this plan is not cheaper than your default. Prices shift as homes move, and homes move in groups to hide each other's plans.`;
+  }
+  return Math.min(...percentages) < 0
+    ? `${context}, another plan is cheaper. You keep your default, because other homes' moves, your discomfort and your recent burden count too.`
+    : `${context}, none of your plans is cheaper than your default.`;
+}
+
+function createCandidateRows(day, comparedIndex) {
+  const columns = [day.initial_prices, day.prices].map((prices) => computePriceChanges(day.plans, prices));
+  return day.plans.map((plan, index) => {
+    const isChosen = index === day.chosen_index;
+    const marks = [isChosen && "chosen", plan.default && plan.id && "default"].filter(Boolean);
+    const name = createElement("span", {},
+      formatPlanName(plan, index), createElement("p", { className: "note" }, marks.join(", ")));
+    const radio = createElement("input",
+      { type: "radio", name: "compared", value: index, defaultChecked: index === comparedIndex });
+    return createElement("tr", { ariaCurrent: String(isChosen) }, ...[
+      createElement("label", {}, radio, name),
+      formatQuantity(plan.cost),
+      ...columns.map((changes) => formatNumber(changes[index], { style: "percent", signDisplay: "exceptZero" })),
+    ].map((cell) => createElement("td", {}, cell)));
+  });
+}
+
+function drawDayCharts({ instruction, plans, prices, initial_prices: initialPrices }, timeZone, comparedIndex) {
+  const display = {
+    slotLabel: "Time",
+    formatSlot: (slot) =>
+      formatClockTime(Date.parse(instruction.start) + slot * instruction.slot_seconds * 1000, timeZone),
+  };
+  const createSeries = (label, values, stroke, style) =>
+    ({ label, points: extendToDayEnd(values), stroke, paths: uPlot.paths.stepped({ align: 1 }), ...style });
+  const defaultPlan = plans.find((plan) => plan.default);
+  const compared = plans[comparedIndex];
+  const series = [
+    createSeries("Your plan", instruction.values, COLORS.after, { fill: `${COLORS.after}22` }),
+    defaultPlan && createSeries("Default", defaultPlan.values, COLORS.before, { dash: [6, 4] }),
+    compared && createSeries(formatPlanName(compared, comparedIndex), compared.values, COLORS.limit),
+  ].filter(Boolean);
+  const key = JSON.stringify([instruction.start, instruction.slot_seconds, series.map((line) => line.label)]);
+  drawChart("plan-chart", key,
+    { x: createSlotAxis(instruction.values.length, display), series, formatValue: formatPower });
+  if (prices.length === 0) return;
+  drawChart("price-chart", key + initialPrices.length, {
+    x: createSlotAxis(prices.length, display),
+    series: [
+      ...(initialPrices.length > 0 ? [createSeries("Price before", initialPrices, COLORS.before)] : []),
+      createSeries("Price after", prices, COLORS.after),
+    ],
+    formatValue: (price) => formatPercent(price, 0),
+  });
+}
+
+/** `comparedIndex` is the plan that the chart shows in addition, if any. */
+function renderDay(day, status, comparedIndex) {
+  const { instruction } = day;
+  updateChildren("plan-name", [formatPlanName(instruction, instruction.plan_index)]);
+  updateChildren("state", [createBadge(day.opted_out ? "opted_out" : instruction.final ? "final" : "provisional")]);
+  updateChildren("explanation", [[
+    describeSource(day),
+    day.opted_out ? "" : describeFinality(day, status),
+    instruction.has_newer_plans ? "Your newer plans are stored for a repeat run." : "",
+  ].join(" ")]);
+  getElement("prices").hidden = day.prices.length === 0;
+  updateChildren("price-explanation", [describePriceChange(day)]);
+  updateChildren("price-note", [PRICE_NOTES[day.cost] ?? GENERIC_PRICE_NOTE]);
+  getElement("candidates").hidden = day.plans.length === 0;
+  updateChildren("candidate-rows", createCandidateRows(day, comparedIndex));
+  drawDayCharts(day, status.time_zone, comparedIndex);
+}

@@ -1,0 +1,114 @@
+package org.treeplan.testkit.household;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ClusterSpec;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.cli.local.LocalCluster;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.fault.Polling;
+import org.treeplan.testkit.fault.ProcessFaults;
+import org.treeplan.testkit.local.TestClusters;
+
+/** A local cluster with plans from two days ago until tomorrow, seen from one of its homes. */
+final class HouseholdCluster {
+  /** A zone in which it is about noon, so that the date does not change during a test. */
+  private final ZoneId timeZone =
+      ZoneId.of(
+          String.format(Locale.ROOT, "Etc/GMT%+d", LocalTime.now(ZoneOffset.UTC).getHour() - 12));
+
+  final LocalDate today = LocalDate.now(timeZone);
+  final LocalDate tomorrow = today.plusDays(1);
+  final ProcessFaults faults;
+  final List<ProcessEntry> replicas;
+  final ProcessEntry host;
+  final Path configDirectory;
+  final AgentConfig agent;
+  private final LocalCluster cluster;
+
+  HouseholdCluster(Path directory, ExitCleanup cleanup) throws Exception {
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            new ClusterSpec(
+                TestClusters.writeHomes(directory, 150),
+                new DeliveryDay(today.minusDays(2), timeZone, 900),
+                4,
+                3,
+                1,
+                TreeSettings.DEFAULT_MIN_MOVERS,
+                false,
+                List.of()),
+            cleanup);
+    faults = cleanup.addResource(new ProcessFaults(cluster));
+    replicas = cluster.getManifest().listProcesses(ClusterManifest.Role.LEDGER);
+    host = cluster.getManifest().listProcesses(ClusterManifest.Role.HOST).get(0);
+    configDirectory = Path.of(host.dataDirectory()).resolveSibling("config");
+    agent = HostConfig.read(configDirectory).agents().get(0);
+  }
+
+  /** Sends a request to {@code route} below the home's path. */
+  JsonNode sendRequest(String method, String route, @Nullable Object body) throws Exception {
+    return cluster
+        .getClient(host)
+        .sendJson(method, "/v1/agents/" + agent.id() + "/" + route, body, JsonNode.class);
+  }
+
+  /**
+   * Submits one plan per id. They charge a car from 18:00, which is the default, 02:00 and 19:00.
+   */
+  void submitPlans(LocalDate date, int baseWatts, String... ids) throws Exception {
+    int[] startHours = {18, 2, 19};
+    var plans = new ArrayList<Map<String, Object>>();
+    for (int index = 0; index < ids.length; index++) {
+      int[] watts = new int[24];
+      Arrays.fill(watts, baseWatts);
+      Arrays.fill(watts, startHours[index], startHours[index] + 3, baseWatts + 7400);
+      plans.add(
+          Map.of(
+              "id",
+              ids[index],
+              "cost",
+              0.25 * index,
+              "start",
+              date.atStartOfDay(timeZone).toOffsetDateTime(),
+              "duration",
+              "P1D",
+              "unit",
+              "W",
+              "values",
+              watts));
+    }
+    sendRequest("PUT", "plans/" + date, Map.of("plans", plans));
+  }
+
+  void runUntilFinal(LocalDate date) throws Exception {
+    var runs = new RunClient(cluster.getLedgerClient());
+    var request = new OpenRunBody();
+    request.date = date;
+    request.startAt = OffsetDateTime.now(timeZone).plusMinutes(2);
+    request.cutoff = request.startAt.plusMinutes(2);
+    request.finalize = OpenRunBody.Finalization.CONVERGED;
+    request.maxIterations = 20;
+    String id = runs.openRun(request);
+    Polling.waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
+  }
+}

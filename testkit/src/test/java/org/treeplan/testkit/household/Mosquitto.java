@@ -1,0 +1,125 @@
+package org.treeplan.testkit.household;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.treeplan.cli.local.PortBlock;
+import org.treeplan.node.tls.CertificateAuthority;
+import org.treeplan.node.tls.Credentials;
+import org.treeplan.testkit.fault.Polling;
+
+/** The system's Mosquitto on loopback, with a password and TLS. Skips the test if there is none. */
+final class Mosquitto implements Closeable {
+  static final String USERNAME = "home";
+  static final String PASSWORD = "test password";
+  private static final String BROKER = "/usr/sbin/mosquitto";
+
+  final Path caFile;
+  final int plainPort;
+  final int tlsPort;
+  private final Path directory;
+  private final PortBlock ports;
+  private final List<Process> processes = new ArrayList<>();
+
+  Mosquitto(Path directory) throws IOException {
+    assumeTrue(Files.isExecutable(Path.of(BROKER)), "MQTT test skipped: " + BROKER + " is missing");
+    this.directory = Files.createDirectories(directory);
+    ports = PortBlock.reserveAnyBlock();
+    plainPort = ports.allocateAddress().port();
+    tlsPort = ports.allocateAddress().port();
+    CertificateAuthority.create().issueCredentials(0, List.of()).write(directory);
+    caFile = directory.resolve(Credentials.AUTHORITY_FILE);
+    Files.write(
+        directory.resolve("mosquitto.conf"),
+        List.of(
+            "user " + System.getProperty("user.name"),
+            "password_file passwords",
+            "listener " + plainPort + " 127.0.0.1",
+            "listener " + tlsPort + " 127.0.0.1",
+            "certfile " + Credentials.CERTIFICATE_FILE,
+            "keyfile " + Credentials.KEY_FILE));
+    startProcess(
+            "passwd.log", List.of("mosquitto_passwd", "-b", "-c", "passwords", USERNAME, PASSWORD))
+        .onExit()
+        .join();
+  }
+
+  /** Starts the broker without any retained message, and a subscriber. */
+  void restartBroker() throws Exception {
+    stopProcesses();
+    startProcess("broker.log", List.of(BROKER, "-c", "mosquitto.conf"));
+    Polling.waitUntil("the broker accepts connections", () -> publishMessage("probe", "broker"));
+    replaceSubscriber();
+  }
+
+  /** Discards the messages received so far, and subscribes to all topics again. */
+  void replaceSubscriber() throws Exception {
+    Files.deleteIfExists(directory.resolve("messages"));
+    startProcess("messages", createClientCommand("mosquitto_sub", "-v", "-t", "#"));
+    Polling.waitUntil(
+        "the subscription is active",
+        () -> publishMessage("probe", "subscriber") && readPayloads().containsKey("probe"));
+  }
+
+  /** Returns whether the broker has accepted the message. */
+  boolean publishMessage(String topic, String payload) throws IOException, InterruptedException {
+    return startProcess(
+                "publisher.log", createClientCommand("mosquitto_pub", "-t", topic, "-m", payload))
+            .waitFor()
+        == 0;
+  }
+
+  /** Returns the subscriber's last payload of each topic. */
+  Map<String, String> readPayloads() throws IOException {
+    String text = Files.readString(directory.resolve("messages"));
+    return text.substring(0, text.lastIndexOf('\n') + 1)
+        .lines()
+        .map(line -> line.split(" ", 2))
+        .collect(
+            Collectors.toMap(fields -> fields[0], fields -> fields[1], (older, newer) -> newer));
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopProcesses();
+    ports.close();
+  }
+
+  private void stopProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  private List<String> createClientCommand(String... arguments) {
+    return Stream.concat(
+            Stream.of(arguments),
+            Stream.of(
+                "-h",
+                "127.0.0.1",
+                "-p",
+                Integer.toString(plainPort),
+                "-u",
+                USERNAME,
+                "-P",
+                PASSWORD))
+        .toList();
+  }
+
+  private Process startProcess(String outputFileName, List<String> command) throws IOException {
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(outputFileName).toFile())
+            .start();
+    processes.add(process);
+    return process;
+  }
+}
