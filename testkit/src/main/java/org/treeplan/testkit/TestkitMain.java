@@ -10,6 +10,7 @@ import org.treeplan.testkit.field.FieldCommand;
 import org.treeplan.testkit.field.FleetFieldCommand;
 import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.privacy.PrivacyCommand;
+import org.treeplan.testkit.search.BurdenCommand;
 import org.treeplan.testkit.search.SearchCommand;
 import org.treeplan.testkit.simulation.command.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -32,6 +33,7 @@ public final class TestkitMain {
                 new SimulateCommand(),
                 new FieldCommand(),
                 new SearchCommand(),
+                new BurdenCommand(),
                 new PrivacyCommand(),
                 new CheckCommand(),
                 new RosterCommand(),

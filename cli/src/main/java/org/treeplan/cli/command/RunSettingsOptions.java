@@ -52,6 +52,13 @@ public final class RunSettingsOptions {
   private @Nullable Integer maxIterations;
 
   @Option(
+      names = "--burden-weight",
+      paramLabel = "W",
+      description =
+          "From 0 (the default) to 1. Each home rests on a share of the days: W times its recent burden.")
+  private @Nullable Double burdenWeight;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Seed for cohorts and tree roles (default: random).")
@@ -70,6 +77,7 @@ public final class RunSettingsOptions {
     options.cohortSize = cohortSize;
     options.minMovers = minMovers;
     options.maxIterations = maxIterations;
+    options.burdenWeight = burdenWeight;
     options.seed = seed;
   }
 }

@@ -9,9 +9,18 @@ import org.treeplan.core.validation.Arguments;
  *
  * @param maxIterations the iteration limit, counted from the start or the last resumption
  * @param comfortPhase whether to lower the local costs once the peak is nearly optimal
+ * @param burdenWeight each agent rests on a share of the days: this times its recent {@link
+ *     org.treeplan.core.plan.Burden}. At 0.1, about 1% or fewer of the homes are burdened on every
+ *     day of a month, instead of 13% to 66%. It is 0 by default because that costs 1% to 7% of the
+ *     peak saved. Turn it on where members object to moving daily and the grid has that margin
+ *     (journal/0235-rest-days.md)
  */
 public record SearchSettings(
-    Objective objective, int maxIterations, boolean comfortPhase, Method method) {
+    Objective objective,
+    int maxIterations,
+    boolean comfortPhase,
+    Method method,
+    double burdenWeight) {
   public static final int DEFAULT_MAX_ITERATIONS = 200;
 
   /** How members choose and collectors approve. */
@@ -32,6 +41,18 @@ public record SearchSettings(
 
   public SearchSettings {
     Arguments.requirePositive("max_iterations", maxIterations);
+    if (!(burdenWeight >= 0 && burdenWeight <= 1)) {
+      throw new IllegalArgumentException("burden_weight is " + burdenWeight + ", expected 0 to 1");
+    }
+    if (burdenWeight > 0 && method != Method.PRIVATE) {
+      throw new IllegalArgumentException(
+          "burden_weight is " + burdenWeight + ", expected 0 in a classic run");
+    }
+  }
+
+  public SearchSettings(
+      Objective objective, int maxIterations, boolean comfortPhase, Method method) {
+    this(objective, maxIterations, comfortPhase, method, 0);
   }
 
   public SearchSettings(Objective objective, int maxIterations, boolean comfortPhase) {
@@ -54,6 +75,6 @@ public record SearchSettings(
   }
 
   public SearchSettings withObjective(Objective newObjective) {
-    return new SearchSettings(newObjective, maxIterations, comfortPhase, method);
+    return new SearchSettings(newObjective, maxIterations, comfortPhase, method, burdenWeight);
   }
 }

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.optimize.RecommendationChooser;
-import org.treeplan.core.plan.Burden;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
@@ -122,10 +121,7 @@ final class DayViews {
         view.plan().planIndex(),
         view.plan().id(),
         view.plan().isDefault(),
-        selection
-            .plans()
-            .map(plans -> Burden.computeBurden(plans, selection.planIndex()))
-            .orElse(null));
+        selection.computeBurden().orElse(null));
   }
 
   private Optional<Submission> findSubmission(Selection selection, String date) {

@@ -23,6 +23,7 @@ public class RunOptions extends DailyInputs {
   public @Nullable Integer maxIterations;
   public @Nullable Long seed;
   public @Nullable Boolean comfortPhase;
+  public @Nullable Double burdenWeight;
   public @Nullable Boolean subtreeFeedback;
   public @Nullable Integer holderCount;
 
@@ -61,7 +62,8 @@ public class RunOptions extends DailyInputs {
         defaults.objective(),
         requireNonNullElse(maxIterations, defaults.maxIterations()),
         requireNonNullElse(comfortPhase, defaults.comfortPhase()),
-        selectMethod());
+        selectMethod(),
+        requireNonNullElse(burdenWeight, defaults.burdenWeight()));
   }
 
   private Weights createWeights() {

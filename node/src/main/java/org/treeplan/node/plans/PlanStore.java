@@ -76,13 +76,30 @@ public final class PlanStore implements PlanSource {
     if (store == null || store.retainIfLoaded()) {
       return CompletableFuture.completedFuture(date);
     }
-    var loaded = new CompletableFuture<String>();
+    return runOnLoader(store::preloadVersions, scheduler);
+  }
+
+  @Override
+  public CompletableFuture<?> scanDateAsync(String date, Runnable reader, Executor scheduler) {
+    return runOnLoader(
+        () ->
+            scanDate(
+                date,
+                () -> {
+                  reader.run();
+                  return date;
+                }),
+        scheduler);
+  }
+
+  private CompletableFuture<?> runOnLoader(Runnable task, Executor scheduler) {
+    var loaded = new CompletableFuture<Boolean>();
     loader.execute(
         () -> {
           try {
-            store.preloadVersions();
+            task.run();
           } finally {
-            scheduler.execute(() -> loaded.complete(date));
+            scheduler.execute(() -> loaded.complete(true));
           }
         });
     return loaded;

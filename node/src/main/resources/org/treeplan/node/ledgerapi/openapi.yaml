@@ -580,6 +580,7 @@ components:
         min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum.}
         max_iterations: {type: integer, minimum: 1}
         seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
+        burden_weight: {type: number, minimum: 0, maximum: 1, default: 0, description: "Each agent rests on a share of the days: this times its recent burden."}
         comfort_phase: {type: boolean, description: Prefer low local costs among near-optimal peaks.}
         subtree_feedback: {type: boolean, description: Members decide after their subtree.}
         holder_count: {type: integer, maximum: 8, description: "Mask holders per cohort, at least 3 with enrolled homes. 0 selects 3, or 2 on up to four stand-in hosts."}

@@ -26,6 +26,11 @@ public final class AgentContext {
     return index;
   }
 
+  /** Returns whether this agent has a rest day: see {@link org.treeplan.core.plan.Burden}. */
+  public boolean isResting() {
+    return run.restingAgentNumbers().contains(run.rosterPolicy().roster().getAgentNumber(index));
+  }
+
   public RunSpec getSpec() {
     return run.spec();
   }

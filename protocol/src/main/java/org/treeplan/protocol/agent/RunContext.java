@@ -1,5 +1,6 @@
 package org.treeplan.protocol.agent;
 
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.authority.DropCounter;
@@ -19,7 +20,8 @@ public record RunContext(
     Cryptography cryptography,
     RandomGenerator random,
     AgentFaults faults,
-    DropCounter drops) {
+    DropCounter drops,
+    Set<Integer> restingAgentNumbers) {
   public RunSpec spec() {
     return authority.getSpec();
   }

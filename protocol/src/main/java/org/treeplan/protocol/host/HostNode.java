@@ -274,24 +274,25 @@ public final class HostNode implements HostQueries {
   }
 
   private void loadPlans(long key, Reply reply) {
-    if (reply instanceof Reply.Spec loaded) {
-      CompletableFuture<?> loading = loadDate(loaded.spec());
-      if (!loading.isDone()) {
-        // A separate task, so that the future does not hide its exceptions.
-        var unused =
-            loading.whenComplete(
-                (result, failure) -> scheduler.execute(() -> finishLoading(key, reply)));
-        return;
-      }
+    CompletableFuture<Set<Integer>> restingAgents =
+        reply instanceof Reply.Spec loaded
+            ? RestDays.findRestingAgents(environment, identities, loaded.spec())
+                .thenCombine(loadDate(loaded.spec()), (agents, unused) -> agents)
+            : CompletableFuture.completedFuture(Set.of());
+    Runnable finish = () -> finishLoading(key, reply, restingAgents.join());
+    if (restingAgents.isDone()) {
+      finish.run();
+    } else {
+      // A separate task, so that the future does not hide its exceptions.
+      var unused = restingAgents.whenComplete((agents, failure) -> scheduler.execute(finish));
     }
-    finishLoading(key, reply);
   }
 
   private CompletableFuture<?> loadDate(RunSpec spec) {
     return environment.plans().loadDate(spec.request().date(), scheduler);
   }
 
-  private void finishLoading(long key, Reply reply) {
+  private void finishLoading(long key, Reply reply, Set<Integer> restingAgents) {
     List<Consumer<HostedRun>> queued = Objects.requireNonNull(loadingRuns.remove(key));
     if (reply instanceof Reply.Spec loaded) {
       RunSpec spec = loaded.spec();
@@ -307,7 +308,8 @@ public final class HostNode implements HostQueries {
               environment.cryptography(),
               environment.random(),
               environment.faults(),
-              environment.drops());
+              environment.drops(),
+              restingAgents);
       HostedRun run =
           new HostedRun(
               context,

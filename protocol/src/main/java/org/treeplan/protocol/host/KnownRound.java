@@ -95,6 +95,7 @@ public record KnownRound(
         priced.map(KnownRound::totalWatts).orElse(totalWatts),
         agents,
         tokens,
-        restoredPlans);
+        restoredPlans,
+        initialTotalWatts);
   }
 }

@@ -44,7 +44,12 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
     SearchSettings search = request.search();
     return request
         .withSearch(
-            new SearchSettings(search.objective(), search.maxIterations(), false, search.method()),
+            new SearchSettings(
+                search.objective(),
+                search.maxIterations(),
+                false,
+                search.method(),
+                search.burdenWeight()),
             request.startAtMillis())
         .withAmendment(new Amendment(ancestors, baseRequest.countsUnderPrices(), isNextDayFinal))
         .withLookaheadIncluded(baseRequest.includesLookahead())

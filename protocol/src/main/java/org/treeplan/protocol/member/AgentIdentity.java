@@ -3,6 +3,7 @@ package org.treeplan.protocol.member;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
@@ -98,6 +99,11 @@ public final class AgentIdentity {
       coverKey = ByteBuffer.wrap(deriveKey("cover")).getLong();
     }
     return coverKey;
+  }
+
+  /** Returns a secret constant from 0 to 1 that determines on which days this agent rests. */
+  public double deriveRestPhase() {
+    return new SplittableRandom(ByteBuffer.wrap(deriveKey("rest")).getLong()).nextDouble();
   }
 
   int getPowerLimitWatts() {

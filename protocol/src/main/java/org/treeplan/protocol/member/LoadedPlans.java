@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.Burden;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -15,9 +16,16 @@ import org.treeplan.protocol.token.LinearChecksum;
  */
 record LoadedPlans(
     HorizonPlans source, PlanSet plans, long digest, long[] checksums, Candidates candidates) {
-  /** Loads {@code stored} for a home that follows its default plan. */
+  /**
+   * Loads {@code stored} for a home that follows its default plan. {@code isResting} affects only
+   * the choice: sums, checksums and the digest keep the submitted local costs.
+   */
   static LoadedPlans load(
-      PlanSet stored, SelectionKey key, RunRequest request, int[] inheritedWatts) {
+      PlanSet stored,
+      SelectionKey key,
+      RunRequest request,
+      int[] inheritedWatts,
+      boolean isResting) {
     HorizonPlans source = new HorizonPlans(stored, request);
     PlanSet plans = source.createCandidates();
     long[] checksums = new long[plans.getPlanCount()];
@@ -33,7 +41,7 @@ record LoadedPlans(
         key.computeDigest(stored),
         checksums,
         new Candidates(
-            plans,
+            isResting ? Burden.createRestingPlans(plans) : plans,
             source.findAgreeingPlans(stored.getWatts(stored.getDefaultIndex())),
             request.search(),
             inheritedWatts));

@@ -193,7 +193,9 @@ public final class Member {
       latest =
           stored
               .filter(plans -> !withholdsLatest)
-              .map(plans -> LoadedPlans.load(plans, key, request, inheritedWatts))
+              .map(
+                  plans ->
+                      LoadedPlans.load(plans, key, request, inheritedWatts, context.isResting()))
               .orElse(null);
     }
     if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
@@ -211,7 +213,9 @@ public final class Member {
     if (working == null || working.digest() != token.digest()) {
       working =
           key.findPlans(source.getVersions(identity.getNumber(), request.date()), token)
-              .map(plans -> LoadedPlans.load(plans, key, request, inheritedWatts))
+              .map(
+                  plans ->
+                      LoadedPlans.load(plans, key, request, inheritedWatts, context.isResting()))
               .orElse(null);
     }
     if (working == null) {
@@ -261,7 +265,7 @@ public final class Member {
               .toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), unalignedLatest));
       PlanSet aligned = set.source().alignFrozenSlots(index, countedWatts);
       if (!aligned.equalsFrom(unalignedLatest, 0)) {
-        set = LoadedPlans.load(aligned, key, request, inheritedWatts);
+        set = LoadedPlans.load(aligned, key, request, inheritedWatts, context.isResting());
       }
       latest = set.withCandidates(set.source().findAgreeingPlans(aligned.getWatts(index)));
     }

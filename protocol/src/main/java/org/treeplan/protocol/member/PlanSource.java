@@ -24,6 +24,15 @@ public interface PlanSource {
   }
 
   /**
+   * Runs {@code reader}, which may read {@code date} from disk, in the background, and does not
+   * keep that date in memory. The result completes like that of {@link #loadDate}.
+   */
+  default CompletableFuture<?> scanDateAsync(String date, Runnable reader, Executor scheduler) {
+    reader.run();
+    return CompletableFuture.completedFuture(date);
+  }
+
+  /**
    * Returns the plan set for the run that opened at {@code openedAtMillis}: the last one that was
    * submitted and not reserved for later runs, unless it is lost.
    */

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.member;
 
 import java.util.Optional;
+import org.treeplan.core.plan.Burden;
 import org.treeplan.core.plan.PlanSet;
 
 /**
@@ -18,6 +19,11 @@ public record Selection(
   /** Creates a selection whose {@code watts} span the horizon. */
   public Selection(int agent, Kind kind, int planIndex, int[] watts, Optional<PlanSet> plans) {
     this(agent, kind, planIndex, watts, plans, watts);
+  }
+
+  /** Returns the plan's {@link Burden}, unless its plan set is lost. */
+  public Optional<Double> computeBurden() {
+    return plans.map(set -> Burden.computeBurden(set, planIndex));
   }
 
   /** {@code UNRESOLVED}: the agent is counted at a plan of a set that it no longer has. */

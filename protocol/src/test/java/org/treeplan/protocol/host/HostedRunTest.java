@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.optimize.ZoneSignal;
@@ -140,7 +141,8 @@ class HostedRunTest {
             cryptography,
             new SplittableRandom(1),
             AgentFaults.NONE,
-            drops),
+            drops,
+            Set.of()),
         BaseResult.NONE,
         new Uplink(scheduler, network, HOST, () -> {}),
         (agent, date) -> List.of(),

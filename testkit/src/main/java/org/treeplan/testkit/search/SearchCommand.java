@@ -84,10 +84,7 @@ public final class SearchCommand implements Callable<Integer> {
         "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost |");
     output.println("| --- ".repeat(9) + "|");
     for (Path directory : directories) {
-      List<PlanSet> distinct =
-          PlanFiles.listFiles(directory).values().parallelStream()
-              .map(file -> PlanFiles.readPlans(file, PlanFileWriter.WATTS_PER_UNIT))
-              .toList();
+      List<PlanSet> distinct = readPlans(directory);
       double bound =
           copyCount * PeakBound.computeBound(distinct.stream().map(Workload::listWatts).toList());
       List<PlanSet> plans =
@@ -98,6 +95,18 @@ public final class SearchCommand implements Callable<Integer> {
           .forEachOrdered(output::println);
     }
     return 0;
+  }
+
+  static List<PlanSet> readPlans(Path directory) {
+    return PlanFiles.listFiles(directory).values().parallelStream()
+        .map(file -> PlanFiles.readPlans(file, PlanFileWriter.WATTS_PER_UNIT))
+        .toList();
+  }
+
+  static long computeDefaultPeakWatts(List<PlanSet> plans) {
+    long[] total = new long[Aggregate.getWidth(plans.get(0).getSlotCount())];
+    plans.forEach(planSet -> planSet.addTo(total, planSet.getDefaultIndex(), 1));
+    return Aggregate.getPeakWatts(total);
   }
 
   private String measureRun(List<PlanSet> plans, double bound, int seed) {
@@ -130,9 +139,8 @@ public final class SearchCommand implements Callable<Integer> {
     }
     List<long[]> totals = model.runUntilConverged();
     long[] result = model.getCommittedTotal();
-    long[] defaultTotal = new long[result.length];
-    plans.forEach(planSet -> planSet.addTo(defaultTotal, planSet.getDefaultIndex(), 1));
-    double targetWatts = bound + 0.01 * (Aggregate.getPeakWatts(defaultTotal) - bound);
+
+    double targetWatts = bound + 0.01 * (computeDefaultPeakWatts(plans) - bound);
     long missCount =
         totals.stream().filter(total -> Aggregate.getPeakWatts(total) > targetWatts).count();
     return String.format(

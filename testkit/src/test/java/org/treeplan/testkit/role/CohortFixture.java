@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
@@ -105,7 +106,8 @@ final class CohortFixture {
             cryptography,
             new SplittableRandom(1),
             agent -> 0,
-            drops);
+            drops,
+            Set.of());
     topology = authority.getTopology(0);
     team = topology.streamCandidates(Role.HOLDER, 0).limit(3).mapToObj(this::getParty).toList();
     holders =
