@@ -3,6 +3,7 @@ package org.treeplan.core.plan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.validation.Arguments;
@@ -149,16 +150,17 @@ public final class PlanSet {
   }
 
   /**
-   * Returns the plan that is nearest to {@code other} in the first {@code slotCount} slots,
+   * Returns the plan that is nearest to {@code other} in the slots that pass {@code isCompared},
    * preferably the default.
    */
-  public int findNearestPlan(int[] other, int slotCount) {
+  public int findNearestPlan(int[] other, IntPredicate isCompared) {
     return IntStream.concat(IntStream.of(defaultIndex), IntStream.range(0, watts.length))
         .boxed()
         .min(
             Comparator.comparingLong(
                 index ->
-                    IntStream.range(0, slotCount)
+                    IntStream.range(0, Math.min(other.length, getSlotCount()))
+                        .filter(isCompared)
                         .mapToLong(slot -> Math.abs(watts[index][slot] - other[slot]))
                         .sum()))
         .orElseThrow();

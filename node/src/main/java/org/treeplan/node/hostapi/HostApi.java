@@ -66,7 +66,7 @@ public final class HostApi implements HttpApi {
     this.store = store;
     this.rounds = rounds;
     access = new HostAccess(config);
-    plans = new PlanRoutes(config.cluster(), host, store);
+    plans = new PlanRoutes(config.cluster(), host, store, new FixedSlots(host, store, rounds));
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(config.cluster(), host, store, rounds);
   }

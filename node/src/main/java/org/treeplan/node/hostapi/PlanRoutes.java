@@ -24,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.plans.CsvPlans;
+import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.Submission;
@@ -83,14 +85,16 @@ final class PlanRoutes {
   private final ClusterConfig cluster;
   private final HostQueries host;
   private final PlanStore store;
+  private final FixedSlots fixedSlots;
   private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
 
   private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
-  PlanRoutes(ClusterConfig cluster, HostQueries host, PlanStore store) {
+  PlanRoutes(ClusterConfig cluster, HostQueries host, PlanStore store, FixedSlots fixedSlots) {
     this.cluster = cluster;
     this.host = host;
     this.store = store;
+    this.fixedSlots = fixedSlots;
   }
 
   void putPlans(Context context, AgentConfig agent) {
@@ -98,7 +102,11 @@ final class PlanRoutes {
     DeliveryDay day = parseDay(cluster, context.pathParam("date"));
     byte[] body = Requests.readBody(context, MAX_BODY_BYTES);
     int byteCount = body.length;
-    Submission submission = parseSubmission(context, body, day, agent.powerLimitWatts());
+    Submission submission =
+        fixedSlots.readSubmission(
+            agent,
+            day,
+            followed -> parseSubmission(context, body, followed, agent.powerLimitWatts()));
     context.future(
         () -> {
           if (!pendingBytes.tryAcquire(byteCount)) {
@@ -130,7 +138,12 @@ final class PlanRoutes {
             date,
             () ->
                 store
-                    .revisePlans(agent.number(), date, revision)
+                    .revisePlans(
+                        agent.number(),
+                        date,
+                        latest ->
+                            revision.apply(
+                                fixedSlots.findFollowedPlan(agent, day).restrictPlans(latest)))
                     .orElseThrow(() -> refuseMissingPlans(agent, day)));
     context.future(() -> sendReceipt(context, agent, day, stored, true));
   }
@@ -278,10 +291,11 @@ final class PlanRoutes {
 
   /** Synchronized to bound memory: a parse tree is many times larger than its {@code body}. */
   private synchronized Submission parseSubmission(
-      Context context, byte[] body, DeliveryDay day, int maxWatts) {
+      Context context, byte[] body, FollowedPlan followed, int maxWatts) {
+    Horizon horizon = host.getHorizon(followed.day());
     checkValueCount(body);
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
-      return new JsonPlans(host.getHorizon(day), maxWatts).parseSubmission(body);
+      return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }
     for (String name : context.queryParamMap().keySet()) {
       if (!CSV_PARAMETERS.contains(name)) {
@@ -298,6 +312,6 @@ final class PlanRoutes {
             Optional.ofNullable(context.queryParam("unit")),
             Optional.ofNullable(context.queryParam("time_zone")),
             Optional.ofNullable(context.queryParam("decimal")));
-    return new CsvPlans(host.getHorizon(day), maxWatts, options).parseSubmission(body);
+    return new CsvPlans(horizon, followed, maxWatts, options).parseSubmission(body);
   }
 }

@@ -50,7 +50,7 @@ record Candidate(
    * one, or else the first.
    */
   static Submission createSubmission(
-      Horizon horizon, List<Candidate> candidates, Optional<Double> beta) {
+      Horizon horizon, FollowedPlan followed, List<Candidate> candidates, Optional<Double> beta) {
     PlanValues.checkPlanCount(candidates.size());
     int[] defaults =
         IntStream.range(0, candidates.size())
@@ -80,7 +80,11 @@ record Candidate(
     return new Submission(
         new PlanSet(
             candidates.stream()
-                .map(candidate -> Horizon.fitValues(candidate.watts(), daySlots))
+                .map(
+                    candidate ->
+                        Horizon.fitValues(
+                            followed.fillSlots(candidate.watts(), candidate.series().firstSlot()),
+                            daySlots))
                 .toArray(int[][]::new),
             candidates.stream().mapToLong(Candidate::localCost).toArray(),
             defaultIndex,

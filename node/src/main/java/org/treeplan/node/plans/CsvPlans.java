@@ -38,13 +38,15 @@ public final class CsvPlans {
       Optional<String> unit, Optional<String> timeZone, Optional<String> decimal) {}
 
   private final Horizon horizon;
+  private final FollowedPlan followed;
   private final DeliveryDay day;
   private final long maxWatts;
   private final Options options;
 
   /** {@code maxWatts} is the largest magnitude that a value may have. */
-  public CsvPlans(Horizon horizon, long maxWatts, Options options) {
+  public CsvPlans(Horizon horizon, FollowedPlan followed, long maxWatts, Options options) {
     this.horizon = horizon;
+    this.followed = followed;
     day = horizon.day();
     this.maxWatts = maxWatts;
     this.options = options;
@@ -78,7 +80,7 @@ public final class CsvPlans {
         addSpreadsheetPlans(table, candidates);
       }
     }
-    return Candidate.createSubmission(horizon, candidates, Optional.empty());
+    return Candidate.createSubmission(horizon, followed, candidates, Optional.empty());
   }
 
   private Candidate parseEmhassTable(SeriesTable table) {
@@ -88,10 +90,10 @@ public final class CsvPlans {
     }
     EmhassPlan plan = EmhassPlan.fromTable(table, day);
     return new Candidate(
-        plan.readColumn(EmhassPlan.GRID_COLUMN, day, maxWatts),
+        plan.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts),
         0,
         false,
-        new Submission.Annotation(Optional.empty(), Optional.of(plan.createPayload(day))));
+        new Submission.Annotation(Optional.empty(), Optional.of(plan.createPayload(followed))));
   }
 
   private void addSpreadsheetPlans(SeriesTable table, List<Candidate> candidates) {
@@ -123,7 +125,7 @@ public final class CsvPlans {
     var values = new ArrayList<Double>();
     PlanSeries series =
         PlanSeries.create(
-            day,
+            followed,
             timeline,
             rowIndex -> PlanValues.hasDigit(table.rows().get(rowIndex).getCell(column.index())),
             (rowIndex, stepSeconds) -> {

@@ -82,9 +82,9 @@ record EmhassPlan(
         rows, table.createTimeline(day), table.resolveDecimalSeparator(powerColumns)::parseNumber);
   }
 
-  PlanSeries readColumn(String column, DeliveryDay day, long maxWatts) {
+  PlanSeries readColumn(String column, FollowedPlan followed, long maxWatts) {
     return PlanSeries.create(
-        day,
+        followed,
         timeline,
         slot -> PlanValues.hasDigit(rows.get(slot).getOrDefault(column, "")),
         (slot, stepSeconds) ->
@@ -96,14 +96,14 @@ record EmhassPlan(
   }
 
   /** Returns the device setpoints that realize this plan, as a JSON object of flat arrays. */
-  String createPayload(DeliveryDay day) {
+  String createPayload(FollowedPlan followed) {
     var setpoints = new TreeMap<String, int[]>();
     for (String column : rows.get(0).keySet()) {
       if (column.matches("(?i)P_deferrable\\d+|P_batt|P_PV_curtailment")) {
         setpoints.put(
             column,
             InputErrors.parseAt(
-                column, () -> readColumn(column, day, PlanSet.MAX_WATTS).alignWatts()));
+                column, () -> readColumn(column, followed, PlanSet.MAX_WATTS).alignWatts()));
       }
     }
     return Json.format(setpoints);

@@ -49,12 +49,14 @@ public final class JsonPlans {
       Set.of("status", "message", "scheduler_info");
 
   private final Horizon horizon;
+  private final FollowedPlan followed;
   private final DeliveryDay day;
   private final long maxWatts;
 
   /** {@code maxWatts} is the largest magnitude that a value may have. */
-  public JsonPlans(Horizon horizon, long maxWatts) {
+  public JsonPlans(Horizon horizon, FollowedPlan followed, long maxWatts) {
     this.horizon = horizon;
+    this.followed = followed;
     day = horizon.day();
     this.maxWatts = maxWatts;
   }
@@ -81,7 +83,7 @@ public final class JsonPlans {
               () -> parsePlan(plan)));
     }
     return Candidate.createSubmission(
-        horizon, candidates, findText(document, "beta").map(PlanValues::parseBeta));
+        horizon, followed, candidates, findText(document, "beta").map(PlanValues::parseBeta));
   }
 
   private static JsonNode readDocument(byte[] body) {
@@ -113,8 +115,8 @@ public final class JsonPlans {
         }
       }
       EmhassPlan emhass = EmhassPlan.fromResponse(plan);
-      series = emhass.readColumn(EmhassPlan.GRID_COLUMN, day, maxWatts);
-      payload = payload.or(() -> Optional.of(emhass.createPayload(day)));
+      series = emhass.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts);
+      payload = payload.or(() -> Optional.of(emhass.createPayload(followed)));
     } else {
       series = parseSchedule(plan);
     }
@@ -157,7 +159,7 @@ public final class JsonPlans {
       throw timeline.createMismatchError("ignore the daylight saving time transition", day);
     }
     return PlanSeries.create(
-        day,
+        followed,
         timeline,
         slot -> PlanValues.hasDigit(values.get(slot).asText()),
         (slot, stepSeconds) ->

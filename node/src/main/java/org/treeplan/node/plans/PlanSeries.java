@@ -10,16 +10,34 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.Timeline;
 
-/** The power of one plan over its whole period, which includes the delivery day. */
-record PlanSeries(DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader) {
+/**
+ * The power of one plan over its whole period, which includes the delivery day from {@code
+ * firstSlot} on.
+ */
+record PlanSeries(
+    DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader, int firstSlot) {
   /**
-   * Refuses rows that do not cover {@code day}. Outside it, a gap or a row without a value ends the
-   * plan.
+   * Refuses rows that do not cover the day, except at a start that {@code followed} can fill.
+   * Outside it, a gap or a row without a value ends the plan.
    */
   static PlanSeries create(
-      DeliveryDay day, Timeline rows, IntPredicate hasValue, Timeline.ValueReader wattsReader) {
-    rows.resampleValues(day, Resampling.MEAN, wattsReader);
-    return new PlanSeries(day, rows.selectContiguousSteps(day, hasValue), wattsReader);
+      FollowedPlan followed,
+      Timeline rows,
+      IntPredicate hasValue,
+      Timeline.ValueReader wattsReader) {
+    DeliveryDay day = followed.day();
+    int firstSlot =
+        (int)
+            Math.ceil(
+                (double) Duration.between(day.getStart(), rows.getStart()).toSeconds()
+                    / day.slotSeconds());
+    Timeline padded =
+        firstSlot > 0 && followed.canFillSlots(firstSlot) ? rows.padSteps(day.getStart()) : rows;
+    Timeline.ValueReader reader =
+        (row, stepSeconds) -> row < 0 ? 0 : wattsReader.readValue(row, stepSeconds);
+    padded.resampleValues(day, Resampling.MEAN, reader);
+    return new PlanSeries(
+        day, padded.selectContiguousSteps(day, hasValue), reader, Math.max(0, firstSlot));
   }
 
   /**

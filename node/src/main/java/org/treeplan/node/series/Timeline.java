@@ -5,8 +5,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -106,6 +108,17 @@ public final class Timeline {
             .map(step -> new Step(step.rowIndex, step.start.minus(step.getLength()), step.start))
             .toList(),
         hasExplicitEnds);
+  }
+
+  /** Adds steps with row index -1 before the first, back to {@code start} or earlier. */
+  public Timeline padSteps(Instant start) {
+    Duration length =
+        hasExplicitEnds ? Duration.between(start, getStart()) : steps.get(0).getLength();
+    Deque<Step> padded = new ArrayDeque<>(steps);
+    while (padded.getFirst().start.isAfter(start) && length.toSeconds() > 0) {
+      padded.addFirst(createStep(-1, padded.getFirst().start.minus(length), length));
+    }
+    return new Timeline(List.copyOf(padded), hasExplicitEnds);
   }
 
   /** Returns the dates in {@code zone} from the first step to the last. */

@@ -337,7 +337,7 @@ components:
             start: {type: string, format: date-time}
             duration: {type: string, example: PT24H, description: The ISO 8601 duration of all values.}
             unit: {$ref: "#/components/schemas/Unit"}
-            values: {type: array, items: {type: number}, description: Must cover the delivery day and may go past it.}
+            values: {type: array, items: {type: number}, description: Must cover the delivery day or its rest and may go past it.}
             sign-convention: {type: string, enum: [consumption-positive, production-positive]}
         - title: EMHASS response
           required: [plan]

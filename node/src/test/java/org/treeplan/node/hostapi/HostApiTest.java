@@ -11,8 +11,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -352,6 +355,54 @@ class HostApiTest {
   }
 
   @Test
+  void plansForTheRestOfTheDayContinueTheInstruction() throws Exception {
+    putPlans(PLANS_PATH, 1, "", 200);
+    storeFinalRound();
+    putLoads(12, 25, 400, 18, 20);
+    setHoursAfterDayStart(12);
+
+    putLoads(12, 25, 200, 18, 20);
+    assertThat(getInstructedWatts(47, 48, 72)).containsExactly(1000, 0, 4000);
+  }
+
+  @Test
+  void newPlansChangeNoElapsedSlot() throws Exception {
+    putLoads(0, 25, 200, 2);
+    storeFinalRound();
+    setHoursAfterDayStart(12);
+
+    assertThat(putLoads(0, 25, 400, 18, 2).toString())
+        .contains("plan 0: uses 4.00 kWh less than plan 1 in the elapsed slots");
+    putLoads(0, 25, 200, 5);
+
+    assertThat(getInstructedWatts(8, 20)).containsExactly(4000, 0);
+  }
+
+  @Test
+  void anOptOutKeepsALoadThatHasAlreadyRun() throws Exception {
+    putLoads(0, 25, 200, 18, 2);
+    storeFinalRound(DATE, 1);
+    setHoursAfterDayStart(12);
+    putLoads(0, 25, 200, 18, 2);
+
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
+
+    assertThat(getInstructedWatts(8, 72)).containsExactly(4000, 0);
+  }
+
+  @Test
+  void newPlansAndAnOptOutKeepTheLoadOfANextDayThatIsFinal() throws Exception {
+    putLoads(0, 30, 200, 18, 27);
+    storeFinalRound(DATE, 1);
+    storeFinalRound(DAY.date().plusDays(1).toString(), 0);
+
+    assertThat(putLoads(0, 30, 400, 19, 27).toString()).contains("the next day is final");
+    parseResponse(server.sendRequest("DELETE", PLANS_PATH, "a-token", ""), 200);
+
+    assertThat(getInstructedWatts(72, 108)).containsExactly(0, 4000);
+  }
+
+  @Test
   void aDamagedRoundFileLeavesTheDefaultPlan() throws Exception {
     putPlans(PLANS_PATH, 1, "", 200);
     storeFinalRound();
@@ -493,16 +544,20 @@ class HostApiTest {
 
   /** Stores a final round that counts agent 0 at its only plan. */
   private void storeFinalRound() {
+    storeFinalRound(DATE, 0);
+  }
+
+  private void storeFinalRound(String date, int planIndex) {
     PlanSet plans = store.getVersions(0, DATE).get(0);
     var identity = new AgentIdentity(0, new byte[32], 32, 100_000, false);
     // With 256 plans, the ciphertext 0 decrypts to the pad.
     var probe = new PlanSet(new int[256][1], new long[256], 0);
     int pad =
-        new SelectionReader(identity, (agent, date) -> List.of(probe), 1, REQUEST)
+        new SelectionReader(identity, (agent, unused) -> List.of(probe), 1, REQUEST)
             .resolve(new Token(1, (byte) 0, identity.computeDigest(1, probe), 0), 0)
             .planIndex();
     TokenTable tokens = TokenTable.create(1);
-    tokens.set(0, new Token(1, (byte) pad, identity.computeDigest(1, plans), 0));
+    tokens.set(0, new Token(1, (byte) (pad ^ planIndex), identity.computeDigest(1, plans), 0));
     var round =
         new KnownRound(
             1,
@@ -515,8 +570,42 @@ class HostApiTest {
             tokens,
             List.of(),
             new long[0]);
-    rounds.updateRounds(DATE, unused -> new KnownRounds(List.of(round)));
+    rounds.updateRounds(date, unused -> new KnownRounds(List.of(round)));
     rounds.close();
+  }
+
+  private void setHoursAfterDayStart(int hours) {
+    host.ledgerClockOffset =
+        Duration.between(Instant.now(), DAY.getStart()).plusHours(hours).plusMinutes(1);
+  }
+
+  /** Submits one plan per element of {@code loadHours}, with 4 kW in that hour. */
+  private JsonNode putLoads(int startHour, int endHour, int expectedStatus, int... loadHours)
+      throws Exception {
+    var plans =
+        Arrays.stream(loadHours)
+            .mapToObj(
+                loadHour ->
+                    Map.of(
+                        "start",
+                        DAY.getStart().plus(Duration.ofHours(startHour)),
+                        "duration",
+                        Duration.ofHours(endHour - startHour),
+                        "unit",
+                        "kW",
+                        "values",
+                        IntStream.range(startHour, endHour)
+                            .map(hour -> hour == loadHour ? 4 : 0)
+                            .toArray()))
+            .toList();
+    return parseResponse(
+        server.sendRequest("PUT", PLANS_PATH, "a-token", Json.format(Map.of("plans", plans))),
+        expectedStatus);
+  }
+
+  private int[] getInstructedWatts(int... slots) throws Exception {
+    JsonNode values = getJson(INSTRUCTION_PATH, "a-token", 200).path("values");
+    return Arrays.stream(slots).map(slot -> values.get(slot).asInt()).toArray();
   }
 
   private void selectNewestPlan() {

@@ -259,7 +259,7 @@ class CsvPlansTest {
   }
 
   private static Submission parseSheet(DeliveryDay day, String sheet, CsvPlans.Options options) {
-    return new CsvPlans(Horizon.ofHours(day, 12), 100_000, options)
+    return new CsvPlans(Horizon.ofHours(day, 12), FollowedPlan.createEmpty(day), 100_000, options)
         .parseSubmission(sheet.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -264,7 +264,7 @@ class JsonPlansTest {
   }
 
   private static Submission parseDocument(DeliveryDay day, String document) {
-    return new JsonPlans(Horizon.ofHours(day, 12), 100_000)
+    return new JsonPlans(Horizon.ofHours(day, 12), FollowedPlan.createEmpty(day), 100_000)
         .parseSubmission(document.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
   }
 }

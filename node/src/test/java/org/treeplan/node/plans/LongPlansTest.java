@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +36,27 @@ class LongPlansTest {
     assertThatThrownBy(
             () -> parsePlans(12, formatPlan(-10, 38, defaultHour), formatPlan(-10, 38, hour)))
         .hasMessageContainingAll("plan 1: ", amount, period);
+  }
+
+  @Test
+  void acceptsASpreadsheetForTheRestOfTheDay() {
+
+    String csv =
+        IntStream.range(13, 30)
+            .mapToObj(hour -> DAY.getStart().plus(Duration.ofHours(hour)) + ",2\n")
+            .collect(Collectors.joining("", "time,plan (kW)\n", ""));
+    assertThat(
+            new CsvPlans(
+                    Horizon.ofHours(DAY, 12),
+                    new FollowedPlan(DAY, new int[DAY.getSlotCount()], OptionalInt.of(12), false),
+                    100_000,
+                    new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty()))
+                .parseSubmission(csv.getBytes(StandardCharsets.UTF_8))
+                .plans()
+                .getWatts(0))
+        .hasSize(30)
+        .startsWith(0)
+        .endsWith(2000);
   }
 
   @Test
@@ -85,7 +110,8 @@ class LongPlansTest {
   }
 
   private static PlanSet parsePlans(int lookaheadHours, String... plans) {
-    return new JsonPlans(Horizon.ofHours(DAY, lookaheadHours), 100_000)
+    return new JsonPlans(
+            Horizon.ofHours(DAY, lookaheadHours), FollowedPlan.createEmpty(DAY), 100_000)
         .parseSubmission(("{\"plans\":" + List.of(plans) + "}").getBytes(StandardCharsets.UTF_8))
         .plans();
   }

@@ -51,6 +51,13 @@ final class LookaheadGate {
         !poll.hasRounds()
             && poll.grant().grant().includesLookahead()
             && cover.lookaheadFactor() > 0;
+    // Under prices, a short plan's join changes the lookahead, and its cover by short plans does
+    // not.
+    needsMovers |=
+        poll.hasRounds()
+            && request.includesLookahead()
+            && request.countsUnderPrices()
+            && size.joinCount() < policy.minMovers();
     boolean isHidden =
         policy.hidesLookahead(size) && !(needsMovers && size.lookaheadMoverCount() == 0);
     double share = cover.share() * joinFactor;

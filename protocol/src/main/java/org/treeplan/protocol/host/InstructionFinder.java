@@ -46,7 +46,8 @@ public record InstructionFinder(
     }
     return followed.get().plans().filter(set -> set.equalsFrom(plans, 0)).isPresent()
         ? followed.get().planIndex()
-        : plans.findNearestPlan(followed.get().watts(), request.getFrozenSlotCount());
+        : plans.findNearestPlan(
+            followed.get().watts(), slot -> slot < request.getFrozenSlotCount());
   }
 
   /**
