@@ -33,9 +33,13 @@ public record ClusterSpec(
   }
 
   public ClusterSpec withDays(LocalDate firstDate, int count) {
+    return withDay(new DeliveryDay(firstDate, day.timeZone(), day.slotSeconds()), count);
+  }
+
+  public ClusterSpec withDay(DeliveryDay firstDay, int count) {
     return new ClusterSpec(
         plans,
-        new DeliveryDay(firstDate, day.timeZone(), day.slotSeconds()),
+        firstDay,
         count,
         hostCount,
         replicaCount,

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.treeplan.cli.local.LocalRun;
-import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
@@ -18,26 +17,17 @@ record AgentScenarios(FaultCluster cluster, FaultRun run, Random random) {
   private static final int JOIN_SECONDS = 20;
 
   void injectStandardFaults() throws IOException, InterruptedException {
-    StandardFaults faults = new StandardFaults(cluster.local(), listAgentIds(), random.nextLong());
+    StandardFaults faults =
+        new StandardFaults(cluster.local(), cluster.listAgentIds(), random.nextLong());
     faults.injectInitialFaults();
     run.allowAbsence(faults.getOfflineAgentIds());
     run.openRun(OpenRunBody.Finalization.CONVERGED, JOIN_SECONDS, 120);
-    run.waitForRound(0);
-    Polling.waitUntil(
-        "the run is final",
-        () -> {
-          RunView status = run.fetchStatus();
-          if (!status.isFinal()) {
-            faults.injectDueFaults(status);
-          }
-          return status.isFinal();
-        });
-    faults.clearFaults();
+    run.finishRun(faults);
   }
 
   /** Takes 10 to 35% of the agents offline, half of them before they join. All return in time. */
   void injectOutage() throws IOException, InterruptedException {
-    List<String> ids = new ArrayList<>(listAgentIds());
+    List<String> ids = new ArrayList<>(cluster.listAgentIds());
     Collections.shuffle(ids, random);
     int offlineCount = ids.size() * random.nextInt(10, 36) / 100;
     Set<String> lateIds = Set.copyOf(ids.subList(0, offlineCount / 2));
@@ -64,9 +54,5 @@ record AgentScenarios(FaultCluster cluster, FaultRun run, Random random) {
           "of %s late agents, %s were not admitted and %s moved"
               .formatted(lateIds.size(), finalRound.standardProfileCount(), movedCount));
     }
-  }
-
-  private List<String> listAgentIds() {
-    return cluster.local().getSpec().plans().agents().stream().map(HostSpec.Agent::id).toList();
   }
 }

@@ -15,6 +15,7 @@ import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.fault.AgentFaultInjector;
 
 /** A local cluster with its fault injectors. */
@@ -31,6 +32,10 @@ record FaultCluster(LocalCluster local, ProcessFaults processes, NetworkFaults n
 
   static Path getConfigDirectory(ProcessEntry process) {
     return Path.of(process.command().get(process.command().indexOf("--config") + 1));
+  }
+
+  List<String> listAgentIds() {
+    return local.getSpec().plans().agents().stream().map(HostSpec.Agent::id).toList();
   }
 
   List<ProcessEntry> listProcesses() {

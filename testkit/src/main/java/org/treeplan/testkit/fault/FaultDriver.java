@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
@@ -49,7 +51,7 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
           Scenario scenario = scenarios.get(index);
           Random random =
               new Random(new SplittableRandom(seed ^ scenario.name().hashCode()).nextLong());
-          runs.add(new FaultRun(cluster, spec.day().date().plusDays(index), random));
+          runs.add(new FaultRun(cluster, recorder, spec.day().date().plusDays(index), random));
           runScenario(scenario, cluster, runs.get(index), random);
         } catch (IOException | RuntimeException error) {
           System.out.println("FAIL: " + error);
@@ -63,8 +65,10 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
             historyFile,
             new Exemptions(
                 Set.of(),
-                (id, host) ->
-                    runs.stream().mapToInt(run -> run.countAbsentAgents(id, host)).sum()));
+                (id, host) -> runs.stream().mapToInt(run -> run.countAbsentAgents(id, host)).sum(),
+                runs.stream()
+                    .flatMap(run -> run.getOfflineAgentIdsByRun().entrySet().stream())
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
     if (failure != null) {
       verdict.addViolation(Verdict.Property.LIVENESS, failure);
     }
@@ -82,14 +86,19 @@ record FaultDriver(Workload workload, ClusterSpec spec, long seed) {
     run.waitForInstructions();
     RunView status = run.fetchStatus();
     System.out.printf(
-        "run %s: round %d, epoch %d, %d joined, gap %.2f%%, %.0f s%n",
+        "run %s: round %d, epoch %d, %d joined, %s, %.0f s%n",
         status.id(),
         status.latestRound(),
         status.tree().epoch(),
         status.joinedCount(),
-        100
-            * workload.computeGap(
-                Objects.requireNonNull(status.peakWatts()), workload.computeBound(List.of())),
+        Scenario.DATED.contains(scenario)
+            ? "peak " + status.peakWatts() + " W"
+            : "gap %.2f%%"
+                .formatted(
+                    100
+                        * workload.computeGap(
+                            Objects.requireNonNull(status.peakWatts()),
+                            workload.computeBound(List.of()))),
         (System.nanoTime() - startNanos) / 1e9);
   }
 }

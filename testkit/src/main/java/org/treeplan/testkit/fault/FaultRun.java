@@ -7,8 +7,10 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -20,6 +22,8 @@ import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.testkit.benchmark.StandardFaults;
+import org.treeplan.testkit.history.Recorder;
 
 /**
  * Opens the run of one scenario, and observes it to time the faults and to choose their targets.
@@ -32,13 +36,16 @@ final class FaultRun {
   private static final int INSTRUCTIONS_PER_HOST = 10;
 
   private final FaultCluster cluster;
+  private final Recorder recorder;
+  private final Map<String, Set<String>> offlineAgentIdsByRun = new HashMap<>();
   private final LocalDate date;
   private final Random random;
   private final Set<String> absentAgentIds = new HashSet<>();
   private ProcessEntry observer;
   private String id = "";
 
-  FaultRun(FaultCluster cluster, LocalDate date, Random random) {
+  FaultRun(FaultCluster cluster, Recorder recorder, LocalDate date, Random random) {
+    this.recorder = recorder;
     this.cluster = cluster;
     this.date = date;
     this.random = random;
@@ -80,13 +87,49 @@ final class FaultRun {
     }
   }
 
+  LocalDate getDate() {
+    return date;
+  }
+
+  Recorder getRecorder() {
+    return recorder;
+  }
+
+  /** Observes another run of this date, which {@code offlineAgentIds} miss entirely. */
+  void attachRun(String runId, Set<String> offlineAgentIds) {
+    id = runId;
+    offlineAgentIdsByRun.put(runId, Set.copyOf(offlineAgentIds));
+    allowAbsence(offlineAgentIds);
+  }
+
+  Map<String, Set<String>> getOfflineAgentIdsByRun() {
+    return offlineAgentIdsByRun;
+  }
+
+  /**
+   * Injects the remaining {@code faults} when they are due, and clears them once the run is final.
+   */
+  void finishRun(StandardFaults faults) throws InterruptedException {
+    waitForRound(0);
+    Polling.waitUntil(
+        "the run is final",
+        () -> {
+          RunView status = fetchStatus();
+          if (!status.isFinal()) {
+            faults.injectDueFaults(status);
+          }
+          return status.isFinal();
+        });
+    faults.clearFaults();
+  }
+
   /** Exempts {@code agentIds} from having to be counted at a plan in the final round. */
   void allowAbsence(Collection<String> agentIds) {
     absentAgentIds.addAll(agentIds);
   }
 
   int countAbsentAgents(String runId, String hostName) {
-    return runId.equals(id)
+    return runId.startsWith(date.toString())
         ? (int)
             absentAgentIds.stream()
                 .filter(
@@ -128,8 +171,9 @@ final class FaultRun {
             () -> {
               JsonNode selection = client.getJson(path + "/selection/" + date);
               JsonNode instruction = client.getJson(path + "/instruction/" + date);
+              // An amendment counts a join at other values in the frozen slots.
               return selection.hasNonNull("plan_index")
-                  ? Stream.of("run", "round", "final", "values")
+                  ? Stream.of("run", "round", "final", id.endsWith("-1") ? "values" : "plan_index")
                       .allMatch(field -> selection.required(field).equals(instruction.get(field)))
                   : instruction.hasNonNull("plan_index");
             });

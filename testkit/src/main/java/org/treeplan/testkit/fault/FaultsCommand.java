@@ -84,6 +84,9 @@ public final class FaultsCommand implements Callable<Integer> {
               ? spec.withProcessCounts(
                   OverlappingFaults.HOST_COUNT, OverlappingFaults.REPLICA_COUNT)
               : spec;
+      if (Scenario.DATED.containsAll(groups.get(index))) {
+        groupSpec = DayScenarios.moveToAfternoon(spec);
+      }
       try {
         Verdict verdict =
             new FaultDriver(workload, groupSpec, seed).runScenarios(groups.get(index), directory);
@@ -103,11 +106,16 @@ public final class FaultsCommand implements Callable<Integer> {
   private List<List<Scenario>> groupScenarios() {
     scenarios.removeAll(excludedScenarios);
     boolean hasOverlapping = scenarios.removeIf(Scenario.OVERLAPPING::equals);
+    List<Scenario> dated = Scenario.DATED.stream().filter(scenarios::contains).toList();
+    scenarios.removeAll(dated);
     Collections.shuffle(scenarios, new Random(seed));
     List<List<Scenario>> groups = new ArrayList<>();
     for (int first = 0; first < scenarios.size(); first += SCENARIOS_PER_CLUSTER) {
       groups.add(
           scenarios.subList(first, Math.min(first + SCENARIOS_PER_CLUSTER, scenarios.size())));
+    }
+    if (!dated.isEmpty()) {
+      groups.add(dated);
     }
     if (hasOverlapping) {
       groups.add(List.of(Scenario.OVERLAPPING));

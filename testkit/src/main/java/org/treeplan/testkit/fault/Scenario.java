@@ -36,7 +36,13 @@ enum Scenario {
   WRONG_CLOCKS,
   STANDARD_FAULTS,
   OUTAGE,
-  OVERLAPPING;
+  OVERLAPPING,
+  AMENDMENT,
+  LOOKAHEAD,
+  DAILY_INPUTS;
+
+  /** These share a cluster whose first date is today, in this order. */
+  static final List<Scenario> DATED = List.of(AMENDMENT, LOOKAHEAD, DAILY_INPUTS);
 
   /** Opens {@code run}, injects the faults and ends them. */
   void injectFaults(FaultCluster cluster, FaultRun run, Random random)
@@ -74,6 +80,9 @@ enum Scenario {
       case FULL_DISKS -> disks.fillDisks();
       case WRONG_CLOCKS -> processes.offsetClocks();
       case STANDARD_FAULTS -> agents.injectStandardFaults();
+      case AMENDMENT -> new DayScenarios(cluster, run, random).amendToday();
+      case LOOKAHEAD -> new DayScenarios(cluster, run, random).restartWithLookahead();
+      case DAILY_INPUTS -> new DayScenarios(cluster, run, random).setLateInputs();
       case OUTAGE -> agents.injectOutage();
       case OVERLAPPING -> new OverlappingFaults(cluster, run, random).injectFaults();
     }

@@ -13,6 +13,7 @@ public record Deployment(String caCertificate, String operatorToken, List<Server
    * A replica (role {@code ledger}) or a host. Only hosts have the nullable fields.
    *
    * @param agentTokens the tokens of some agents by agent id, to test that they read no other agent
+   * @param fallbackWatts the hourly curve that an enrolled home has declared
    */
   public record Server(
       String name,
@@ -20,7 +21,8 @@ public record Deployment(String caCertificate, String operatorToken, List<Server
       String url,
       @Nullable String token,
       @Nullable List<String> agentIds,
-      @Nullable Map<String, String> agentTokens) {
+      @Nullable Map<String, String> agentTokens,
+      @Nullable List<Long> fallbackWatts) {
     List<String> getAgentIds() {
       return Objects.requireNonNull(agentIds, () -> name + " has no agent_ids");
     }
@@ -43,7 +45,8 @@ public record Deployment(String caCertificate, String operatorToken, List<Server
                         server.url,
                         server.token,
                         server.agentIds,
-                        tokensByHost.get(server.name)))
+                        tokensByHost.get(server.name),
+                        server.fallbackWatts))
             .toList());
   }
 

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.history;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntBiFunction;
 
@@ -8,5 +9,13 @@ import java.util.function.ToIntBiFunction;
  *
  * @param lateRunIds had no ledger quorum at their cutoff, so they may become final after it
  * @param absentCounts by run id and host name, how many agents had no connection or no plans
+ * @param offlineAgentIds by run id, the agents that were offline during the whole run
  */
-public record Exemptions(Set<String> lateRunIds, ToIntBiFunction<String, String> absentCounts) {}
+public record Exemptions(
+    Set<String> lateRunIds,
+    ToIntBiFunction<String, String> absentCounts,
+    Map<String, Set<String>> offlineAgentIds) {
+  public Exemptions(Set<String> lateRunIds, ToIntBiFunction<String, String> absentCounts) {
+    this(lateRunIds, absentCounts, Map.of());
+  }
+}

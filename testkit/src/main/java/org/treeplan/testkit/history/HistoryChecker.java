@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.treeplan.testkit.history.Operation.Kind;
 import org.treeplan.testkit.history.Operation.RunState;
 import org.treeplan.testkit.history.Verdict.Property;
@@ -35,7 +36,7 @@ public final class HistoryChecker {
     if (runs.values().stream().allMatch(run -> run.latestRound() == null)) {
       verdict.addViolation(Property.COVERAGE, "no replica listed a run with a committed round");
     }
-    Map<String, RoundChecker> roundsByRun = new HashMap<>();
+    Map<String, List<Operation>> readsByRun = new HashMap<>();
     for (RunState run : runs.values()) {
       verdict.addCount(run.finalizedAt() == null ? "unfinished runs" : "final runs", 1);
       List<Operation> reads =
@@ -45,22 +46,49 @@ public final class HistoryChecker {
               .filter(read -> read.call().kind() == Kind.RUNS || read.call().run().equals(run.id()))
               .toList();
       new OrderChecker(run, verdict).checkReads(reads, exemptions.lateRunIds().contains(run.id()));
-      roundsByRun
-          .computeIfAbsent(
-              run.id(), id -> new RoundChecker(run, history.hosts(), exemptions, verdict))
-          .checkReads(reads);
+      readsByRun.put(run.id(), reads);
+      CostModel costs = new CostModel(run, checkInputs(run, operations, verdict));
+      new RoundChecker(run, costs, history.hosts(), exemptions, verdict).checkReads(reads);
       // An amendment inherits its standard profiles.
       if (run.amends() == null) {
         new ProfileChecker(run, history.hosts(), verdict).checkReads(reads);
       }
     }
-    roundsByRun.forEach(
-        (id, rounds) ->
-            Optional.ofNullable(runs.get(id))
-                .map(RunState::amends)
-                .map(roundsByRun::get)
-                .ifPresent(rounds::checkAmendment));
+    for (RunState run : runs.values()) {
+      if (run.amends() != null) {
+        new AmendmentChecker(
+                run, exemptions.offlineAgentIds().getOrDefault(run.id(), Set.of()), verdict)
+            .checkReads(
+                readsByRun.getOrDefault(run.id(), List.of()),
+                readsByRun.getOrDefault(run.amends(), List.of()));
+      }
+    }
     return verdict;
+  }
+
+  /**
+   * Compares {@code run} with its date's last inputs before it was final, and returns their prices.
+   */
+  private static List<Double> checkInputs(
+      RunState run, List<Operation> operations, Verdict verdict) {
+    Optional<Operation.Inputs> inputs =
+        operations.stream()
+            .filter(
+                write ->
+                    run.finalizedAt() == null || write.returnedAt().isBefore(run.finalizedAt()))
+            .flatMap(write -> Stream.ofNullable(write.body().inputs()))
+            .filter(written -> written.date().equals(run.date()))
+            .reduce((older, newer) -> newer);
+    if (inputs.isPresent()
+        && !(run.cost().equals("price")
+            && run.upperLimitWatts().stream()
+                .limit(run.slotCount())
+                .toList()
+                .equals(inputs.get().upperLimitWatts()))) {
+      verdict.addViolation(
+          Property.DAILY_INPUTS, "run " + run.id() + " ignores the inputs of its date");
+    }
+    return inputs.map(Operation.Inputs::prices).orElse(List.of());
   }
 
   private static void checkStatus(Operation operation, Verdict verdict) {

@@ -2,7 +2,11 @@ package org.treeplan.testkit.history;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,8 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
     ROUNDS,
     ROUND,
     SELECTIONS,
+    /** An acknowledged change of a date's inputs. */
+    INPUTS,
     /** A request for selections with a credential that does not own them. */
     UNAUTHORIZED
   }
@@ -27,9 +33,22 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
   /** A null {@code round} requests the latest round. {@code run} is empty for {@link Kind#RUNS}. */
   record Call(String server, Kind kind, String run, @Nullable Integer round) {}
 
-  record Body(List<RunState> runs, List<RoundTotal> rounds, List<HostAnswer> answers) {
+  record Body(
+      List<RunState> runs,
+      List<RoundTotal> rounds,
+      List<HostAnswer> answers,
+      @Nullable Inputs inputs) {
     static final Body EMPTY = new Body(List.of(), List.of(), List.of());
+
+    Body(List<RunState> runs, List<RoundTotal> rounds, List<HostAnswer> answers) {
+      this(runs, rounds, answers, null);
+    }
   }
+
+  /** One value per slot of {@code date}. */
+  record Inputs(String date, List<Double> prices, List<Long> upperLimitWatts) {}
+
+  record Settings(int minMovers) {}
 
   record RunState(
       String id,
@@ -40,8 +59,30 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       @Nullable Instant finalizedAt,
       @Nullable Integer latestRound,
       @Nullable String amends,
-      int frozenSlotCount) {}
+      int frozenSlotCount,
+      ZoneId timeZone,
+      int slotSeconds,
+      int slotCount,
+      Settings settings,
+      List<@Nullable Long> lowerLimitWatts,
+      List<@Nullable Long> upperLimitWatts) {
+    ZonedDateTime getSlotStart(int slot) {
+      return LocalDate.parse(date).atStartOfDay(timeZone).plusSeconds((long) slot * slotSeconds);
+    }
 
+    /** Maps a slot of the lookahead to the delivery day's slot at the same local time. */
+    int toDaySlot(int slot) {
+      return slot < slotCount
+          ? slot
+          : (int)
+              (Duration.between(
+                          getSlotStart(0), getSlotStart(0).with(getSlotStart(slot).toLocalTime()))
+                      .toSeconds()
+                  / slotSeconds);
+    }
+  }
+
+  /** {@code totalWatts} includes the lookahead. */
   record RoundTotal(
       int round,
       @JsonProperty("final") boolean isFinal,
@@ -71,6 +112,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
    * The selections of one host, reduced on receipt.
    *
    * @param unresolvedCount agents that have lost their plans, and are absent from {@code sum}
+   * @param wattsHashesByAgent empty except in a host's first complete answer for a final round
    * @param errors the first differences from the roster and the plan files
    */
   record HostAnswer(
@@ -79,6 +121,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       SelectionSum sum,
       int unresolvedCount,
       Profiles profiles,
+      Map<String, Long> wattsHashesByAgent,
       List<String> errors) {}
 
   /**
@@ -93,14 +136,18 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       long joinedAbsoluteWattHours,
       Map<Long, List<Long>> newWattsByEnergy) {}
 
-  /** {@code hash} identifies which agent selected which plan. */
+  /**
+   * {@code hash} identifies which agent selected which plan, and {@code slotHashes} each agent's
+   * value in each slot.
+   */
   record SelectionSum(
       List<Long> watts,
       long localCost,
       int agentCount,
       int standardProfileCount,
       int movedCount,
-      long hash) {}
+      long hash,
+      List<Long> slotHashes) {}
 
   @Override
   public String toString() {

@@ -9,29 +9,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The ground truth from {@code agent_<id>.plans} files in kW, with each plan reduced to a hash. */
+/** The ground truth from {@code agent_<id>.plans} files in kW. */
 final class PlanCatalog {
   private static final int WATTS_PER_KILOWATT = 1000;
   private static final int LOCAL_COST_SCALE = 1_000_000;
 
-  /** {@code wattHours} assumes that the plan spans 24 hours. */
-  record Plan(long hash, long localCost, double wattHours) {
-    static Plan of(long[] watts, long localCost) {
-      return new Plan(
-          hashValues(watts), localCost, Arrays.stream(watts).sum() * 24.0 / watts.length);
-    }
-  }
+  record Plan(int[] watts, long localCost) {}
 
+  private final Path directory;
+  private final Map<String, Deployment.Server> hostsByName;
   private final Map<String, List<Plan>> plansByAgent;
-  private final Map<String, List<String>> agentIdsByHost;
+  private final Map<List<String>, List<List<Plan>>> versionsByDateAndAgent =
+      new ConcurrentHashMap<>();
 
   PlanCatalog(Path directory, Deployment deployment) {
-    agentIdsByHost =
+    this.directory = directory;
+    hostsByName =
         deployment.listHosts().stream()
-            .collect(Collectors.toMap(Deployment.Server::name, Deployment.Server::getAgentIds));
+            .collect(Collectors.toMap(Deployment.Server::name, host -> host));
     plansByAgent =
         deployment.listHosts().stream()
             .flatMap(host -> host.getAgentIds().stream())
@@ -42,18 +41,36 @@ final class PlanCatalog {
                     id -> id, id -> readPlans(directory.resolve("agent_" + id + ".plans"))));
   }
 
-  List<String> getAgentIds(String host) {
-    return Objects.requireNonNull(agentIdsByHost.get(host));
+  Deployment.Server getHost(String name) {
+    return Objects.requireNonNull(hostsByName.get(name));
   }
 
-  /** Returns the agent's plans. The first is its default plan. */
-  List<Plan> getPlans(String agentId) {
-    return Objects.requireNonNull(plansByAgent.get(agentId));
+  /**
+   * Returns the plan sets in the subdirectories {@code DATE} and {@code DATE-revised}, or else the
+   * undated one. The first plan of each is its default.
+   */
+  List<List<Plan>> getVersions(String date, String agentId) {
+    return versionsByDateAndAgent.computeIfAbsent(
+        List.of(date, agentId),
+        unused -> {
+          List<List<Plan>> dated =
+              Stream.of(date, date + "-revised")
+                  .map(name -> directory.resolve(name).resolve("agent_" + agentId + ".plans"))
+                  .filter(Files::exists)
+                  .map(PlanCatalog::readPlans)
+                  .toList();
+          return dated.isEmpty()
+              ? List.of(Objects.requireNonNull(plansByAgent.get(agentId)))
+              : dated;
+        });
   }
 
-  /** Returns the default plan's energy, raised to the next whole kWh. */
+  /** Returns the undated default plan's energy over 24 hours, raised to the next whole kWh. */
   long getDeclaredWattHours(String agentId) {
-    return 1000 * (long) Math.floor(getPlans(agentId).get(0).wattHours() / 1000 + 1);
+    int[] watts = Objects.requireNonNull(plansByAgent.get(agentId)).get(0).watts();
+    return 1000
+        * (long)
+            Math.floor(Arrays.stream(watts).asLongStream().sum() * 24.0 / watts.length / 1000 + 1);
   }
 
   static long hashValues(long... values) {
@@ -74,9 +91,9 @@ final class PlanCatalog {
 
   private static Plan parsePlan(String line) {
     String[] fields = line.split(":", 2);
-    return Plan.of(
+    return new Plan(
         Arrays.stream(fields[1].split(",", -1))
-            .mapToLong(value -> parseScaled(value, WATTS_PER_KILOWATT))
+            .mapToInt(value -> (int) parseScaled(value, WATTS_PER_KILOWATT))
             .toArray(),
         parseScaled(fields[0], LOCAL_COST_SCALE));
   }

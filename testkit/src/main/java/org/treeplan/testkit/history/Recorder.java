@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class Recorder implements Closeable {
   public void startClients(double ledgerRate, double hostRate) {
     startGroup(deployment.listReplicas(), ledgerRate, this::queryReplica);
     startGroup(deployment.listHosts(), hostRate, this::queryHost);
+  }
+
+  /** Records that the ledger has acknowledged these inputs for {@code date}. */
+  public void recordInputs(LocalDate date, List<Double> prices, List<Long> upperLimitWatts)
+      throws IOException {
+    client.recordInputs(new Operation.Inputs(date.toString(), prices, upperLimitWatts));
   }
 
   /**

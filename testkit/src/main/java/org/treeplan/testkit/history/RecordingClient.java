@@ -1,5 +1,6 @@
 package org.treeplan.testkit.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,6 +81,16 @@ final class RecordingClient implements Closeable {
         call, host.url() + "/v1/agents/" + agentSegment + "/selection/" + run.date(), token);
   }
 
+  void recordInputs(Operation.Inputs inputs) throws IOException {
+    history.appendLine(
+        new Operation(
+            new Call("operator", Kind.INPUTS, "", null),
+            readClock(),
+            readClock(),
+            200,
+            new Body(List.of(), List.of(), List.of(), inputs)));
+  }
+
   @Override
   public void close() throws IOException {
     history.close();
@@ -89,6 +100,7 @@ final class RecordingClient implements Closeable {
     String runPath = "/v1/runs/" + call.run();
     return switch (call.kind()) {
       case RUNS -> "/v1/runs";
+      case INPUTS -> throw new IllegalArgumentException("kind INPUTS is not a query");
       case ROUNDS -> runPath + "/rounds";
       case ROUND -> runPath + "/rounds/" + Objects.toString(call.round(), "latest");
       case SELECTIONS, UNAUTHORIZED ->
@@ -120,6 +132,7 @@ final class RecordingClient implements Closeable {
     } finally {
       pending.cancel(true);
     }
+    operation.body().runs().forEach(reducer::recordRun);
     history.appendLine(operation);
     return operation;
   }
@@ -129,8 +142,11 @@ final class RecordingClient implements Closeable {
     return switch (call.kind()) {
       case RUNS -> new Body(json.readValue(body, RunListing.class).runs, List.of(), List.of());
       case ROUNDS ->
-          new Body(List.of(), json.readValue(body, RoundListing.class).rounds, List.of());
-      case ROUND -> new Body(List.of(), List.of(json.readValue(body, RoundTotal.class)), List.of());
+          new Body(
+              List.of(), json.treeToValue(parseRounds(body), RoundListing.class).rounds, List.of());
+      case ROUND ->
+          new Body(
+              List.of(), List.of(json.treeToValue(parseRounds(body), RoundTotal.class)), List.of());
       case SELECTIONS ->
           new Body(
               List.of(),
@@ -138,8 +154,17 @@ final class RecordingClient implements Closeable {
               List.of(
                   reducer.reduceResponse(
                       call.server(), json.readValue(body, SelectionReducer.Response.class))));
-      case UNAUTHORIZED -> Body.EMPTY;
+      case UNAUTHORIZED, INPUTS -> Body.EMPTY;
     };
+  }
+
+  /** Appends each round's lookahead to its total. */
+  private static JsonNode parseRounds(byte[] body) throws IOException {
+    JsonNode tree = HistoryJson.MAPPER.readTree(body);
+    for (JsonNode round : tree.findParents("lookahead_watts")) {
+      round.get("lookahead_watts").forEach(round.withArrayProperty("total_watts")::add);
+    }
+    return tree;
   }
 
   private Instant readClock() {

@@ -3,7 +3,6 @@ package org.treeplan.testkit.history;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +20,17 @@ import org.treeplan.testkit.history.Verdict.Property;
 /** Checks the contents of the rounds of one run: agreement, sums and costs. */
 final class RoundChecker {
   private final RunState run;
+  private final CostModel costs;
   private final List<String> hosts;
   private final Exemptions exemptions;
   private final Verdict verdict;
   private final NavigableMap<Integer, RoundTotal> totals = new TreeMap<>();
   private final Map<Integer, Map<String, SelectionSum>> sumsByRound = new TreeMap<>();
 
-  RoundChecker(RunState run, List<String> hosts, Exemptions exemptions, Verdict verdict) {
+  RoundChecker(
+      RunState run, CostModel costs, List<String> hosts, Exemptions exemptions, Verdict verdict) {
     this.run = run;
+    this.costs = costs;
     this.hosts = hosts;
     this.exemptions = exemptions;
     this.verdict = verdict;
@@ -53,36 +55,6 @@ final class RoundChecker {
     if (run.finalizedAt() != null && !totals.isEmpty()) {
       checkParticipation(totals.lastKey());
     }
-  }
-
-  /** Compares an amendment's rounds with the last round of its {@code base}, host by host. */
-  void checkAmendment(RoundChecker base) {
-    if (base.totals.isEmpty()) {
-      return;
-    }
-    base.getSums(base.totals.lastKey())
-        .forEach(
-            (host, before) ->
-                sumsByRound.forEach(
-                    (round, sums) -> {
-                      SelectionSum after = sums.getOrDefault(host, before);
-                      int count = run.frozenSlotCount();
-                      if (after.standardProfileCount() > before.standardProfileCount()) {
-                        addViolation(
-                            Property.VALID_SELECTION,
-                            round,
-                            "an agent of " + host + " lost its inherited selection");
-                      } else if (after.standardProfileCount() == before.standardProfileCount()
-                          && !after
-                              .watts()
-                              .subList(0, count)
-                              .equals(before.watts().subList(0, count))) {
-                        addViolation(
-                            Property.VALID_SELECTION,
-                            round,
-                            "an agent of " + host + " changed a frozen slot");
-                      }
-                    }));
   }
 
   private void addTotals(Operation read) {
@@ -139,7 +111,7 @@ final class RoundChecker {
     compareSum(
         total,
         "local cost",
-        getLocalCost(total).longValueExact(),
+        CostModel.getLocalCost(total).longValueExact(),
         sums.stream().mapToLong(SelectionSum::localCost));
     compareSum(
         total,
@@ -201,7 +173,7 @@ final class RoundChecker {
   }
 
   private void checkCost(RoundTotal total) {
-    BigInteger[] cost = computeCost(total);
+    BigInteger[] cost = costs.computeCost(total);
     if (!List.of(cost).equals(total.cost())) {
       addViolation(
           Property.MONOTONIC_COST,
@@ -209,37 +181,12 @@ final class RoundChecker {
           "cost is " + total.cost() + ", recomputed as " + List.of(cost));
     }
     var previous = totals.lowerEntry(total.round());
-    if (previous != null && Arrays.compare(cost, computeCost(previous.getValue())) > 0) {
+    if (previous != null && Arrays.compare(cost, costs.computeCost(previous.getValue())) > 0) {
       addViolation(
           Property.MONOTONIC_COST,
           total.round(),
           "cost " + List.of(cost) + " exceeds that of round " + previous.getKey());
     }
-  }
-
-  /** Returns the global cost and its tiebreaker, the sum of the local costs. */
-  private BigInteger[] computeCost(RoundTotal total) {
-    List<BigInteger> watts =
-        total.totalWatts().stream().skip(run.frozenSlotCount()).map(BigInteger::valueOf).toList();
-    BigInteger globalCost =
-        switch (run.cost()) {
-          case "peak" -> Collections.max(watts);
-          // The variance times the squared slot count is the sum of squared differences over all
-          // pairs.
-          case "variance" ->
-              watts.stream()
-                  .flatMap(first -> watts.stream().map(second -> first.subtract(second).pow(2)))
-                  .reduce(BigInteger.ZERO, BigInteger::add)
-                  .shiftRight(1);
-          default ->
-              throw new IllegalArgumentException(
-                  "run " + run.id() + " has cost " + run.cost() + ", expected peak or variance");
-        };
-    return new BigInteger[] {globalCost, getLocalCost(total)};
-  }
-
-  private static BigInteger getLocalCost(RoundTotal total) {
-    return total.cost().get(total.cost().size() - 1);
   }
 
   private Map<String, SelectionSum> getSums(int round) {

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.history;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,11 +8,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.testkit.history.Operation.HostAnswer;
 import org.treeplan.testkit.history.Operation.Profiles;
+import org.treeplan.testkit.history.Operation.RunState;
 import org.treeplan.testkit.history.Operation.SelectionSum;
 import org.treeplan.testkit.history.PlanCatalog.Plan;
 
@@ -26,25 +32,50 @@ final class SelectionReducer {
       List<Entry> selections,
       List<String> unresolvedAgentIds) {}
 
-  /** {@code planIndex} is null for a standard profile. */
-  record Entry(String agentId, @Nullable Integer planIndex, long[] watts) {}
+  /** {@code planIndex} is null for a standard profile. {@code watts} includes the lookahead. */
+  record Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
+    @JsonCreator
+    static Entry create(
+        @JsonProperty("agent_id") String agentId,
+        @JsonProperty("plan_index") @Nullable Integer planIndex,
+        @JsonProperty("watts") long[] watts,
+        @JsonProperty("lookahead_watts") long @Nullable [] lookaheadWatts) {
+      return new Entry(
+          agentId,
+          planIndex,
+          lookaheadWatts == null
+              ? watts
+              : LongStream.concat(Arrays.stream(watts), Arrays.stream(lookaheadWatts)).toArray());
+    }
+  }
 
   private record ProfileKey(String run, long wattHours) {}
 
   private final PlanCatalog catalog;
+  private final Map<String, RunState> runsById = new ConcurrentHashMap<>();
+  private final Set<List<String>> itemizedRunsAndHosts = ConcurrentHashMap.newKeySet();
   private final Map<ProfileKey, Long> profileHashes = new ConcurrentHashMap<>();
 
   SelectionReducer(PlanCatalog catalog) {
     this.catalog = catalog;
   }
 
+  /** Must precede the run's responses. Its inputs are fixed once it has started. */
+  void recordRun(RunState run) {
+    runsById.merge(run.id(), run, (known, listed) -> known.latestRound() == null ? listed : known);
+  }
+
   HostAnswer reduceResponse(String host, Response response) {
+    RunState run = Objects.requireNonNull(runsById.get(response.run));
     List<String> errors = new ArrayList<>();
-    Set<String> missingIds = new HashSet<>(catalog.getAgentIds(host));
+    Set<String> missingIds = new HashSet<>(catalog.getHost(host).getAgentIds());
     response.unresolvedAgentIds.forEach(missingIds::remove);
     long[] watts =
         new long
             [response.selections.stream().mapToInt(entry -> entry.watts.length).max().orElse(0)];
+    long[] slotHashes = new long[watts.length];
+    int[] daySlots = IntStream.range(0, watts.length).map(run::toDaySlot).toArray();
+    Map<String, Long> wattsHashes = new HashMap<>();
     long localCost = 0;
     long hash = 0;
     List<Entry> profiles = new ArrayList<>();
@@ -54,24 +85,28 @@ final class SelectionReducer {
         errors.add("agent " + entry.agentId + " is listed twice or belongs to another host");
         continue;
       }
-      List<Plan> plans = catalog.getPlans(entry.agentId);
-      Plan actual = Plan.of(entry.watts, 0);
+      long wattsHash = PlanCatalog.hashValues(entry.watts);
+      wattsHashes.put(entry.agentId, wattsHash);
       Integer index = entry.planIndex;
+      Optional<Plan> plan =
+          index == null ? Optional.empty() : findPlan(run, daySlots, entry, index);
       if (index == null) {
         profiles.add(entry);
-      } else if (index < 0 || index >= plans.size() || plans.get(index).hash() != actual.hash()) {
+      } else if (plan.isEmpty()) {
         errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
       } else {
-        localCost += plans.get(index).localCost();
+        localCost += plan.get().localCost();
         movedCount += index == 0 ? 0 : 1;
       }
       hash +=
-          PlanCatalog.hashValues(
-              entry.agentId.hashCode(), index == null ? -1 : index, actual.hash());
+          PlanCatalog.hashValues(entry.agentId.hashCode(), index == null ? -1 : index, wattsHash);
+      long agentHash = PlanCatalog.hashValues(entry.agentId.hashCode());
+      IntStream.range(0, entry.watts.length)
+          .forEach(slot -> slotHashes[slot] += agentHash * entry.watts[slot]);
       addWatts(watts, entry);
     }
     missingIds.forEach(id -> errors.add("agent " + id + " is missing"));
-    Profiles reducedProfiles = reduceProfiles(host, response.run, profiles, watts.length, errors);
+    Profiles reducedProfiles = reduceProfiles(host, run, profiles, watts.length, errors);
     return new HostAnswer(
         response.round,
         response.isFinal,
@@ -81,24 +116,69 @@ final class SelectionReducer {
             response.selections.size(),
             profiles.size(),
             movedCount,
-            hash),
+            hash,
+            Arrays.stream(slotHashes).boxed().toList()),
         response.unresolvedAgentIds.size(),
         reducedProfiles,
+        response.isFinal
+                && response.unresolvedAgentIds.isEmpty()
+                && itemizedRunsAndHosts.add(List.of(run.id(), host))
+            ? wattsHashes
+            : Map.of(),
         errors.stream().limit(MAX_ERROR_COUNT).toList());
+  }
+
+  /**
+   * Ignores the frozen slots of an amendment, which {@link AmendmentChecker} compares with its
+   * base.
+   */
+  private Optional<Plan> findPlan(RunState run, int[] daySlots, Entry entry, int index) {
+    RunState first = run;
+    while (first.amends() != null && runsById.containsKey(first.amends())) {
+      first = runsById.get(first.amends());
+    }
+    int extensionIndex = first.cost().equals("price") ? 0 : index;
+    for (List<Plan> plans : catalog.getVersions(run.date(), entry.agentId)) {
+      if (index >= 0 && index < plans.size() && entry.watts.length >= run.slotCount()) {
+        int[] own = plans.get(index).watts();
+        int[] morning = plans.get(extensionIndex).watts();
+        if (IntStream.range(run.amends() == null ? 0 : run.frozenSlotCount(), entry.watts.length)
+            .allMatch(
+                slot ->
+                    entry.watts[slot]
+                        == (slot < own.length
+                            ? own[slot]
+                            : extensionIndex == index
+                                ? entry.watts[daySlots[slot]]
+                                : morning[daySlots[slot]]))) {
+          return Optional.of(plans.get(index));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Adds to {@code errors} unless all agents of one declared energy always have one profile. */
   private Profiles reduceProfiles(
-      String host, String run, List<Entry> entries, int slotCount, List<String> errors) {
-    Set<String> joinedIds = new HashSet<>(catalog.getAgentIds(host));
+      String host, RunState run, List<Entry> entries, int slotCount, List<String> errors) {
+    Set<String> joinedIds = new HashSet<>(catalog.getHost(host).getAgentIds());
     Map<Long, List<Long>> newWattsByEnergy = new HashMap<>();
     long[] totalWatts = new long[slotCount];
     for (Entry entry : entries) {
       joinedIds.remove(entry.agentId);
       addWatts(totalWatts, entry);
+      List<Long> fallback = catalog.getHost(host).fallbackWatts();
+      if (fallback != null) {
+        if (IntStream.range(0, entry.watts.length)
+            .anyMatch(
+                slot -> entry.watts[slot] != fallback.get(run.getSlotStart(slot).getHour()))) {
+          errors.add("agent " + entry.agentId + " differs from its fallback curve");
+        }
+        continue;
+      }
       long wattHours = catalog.getDeclaredWattHours(entry.agentId);
       long hash = PlanCatalog.hashValues(entry.watts);
-      Long earlierHash = profileHashes.putIfAbsent(new ProfileKey(run, wattHours), hash);
+      Long earlierHash = profileHashes.putIfAbsent(new ProfileKey(run.id(), wattHours), hash);
       if (earlierHash == null) {
         newWattsByEnergy.put(wattHours, Arrays.stream(entry.watts).boxed().toList());
       } else if (earlierHash != hash) {

@@ -23,6 +23,13 @@ public final class Verdict {
     /** Each agent answers once, with a plan from its file or its standard profile. */
     VALID_SELECTION,
     MONOTONIC_COST,
+    /**
+     * An amendment changes no frozen slot and no offline agent, and no agent or {@code min_movers}
+     * agents.
+     */
+    AMENDMENT,
+    /** The runs of a date use the inputs that were acknowledged for it. */
+    DAILY_INPUTS,
     LINEARIZABILITY,
     /** A run is final by its cutoff, and gets no round after the cutoff or the final round. */
     FINALITY,

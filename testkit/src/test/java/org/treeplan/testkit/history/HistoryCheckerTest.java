@@ -7,9 +7,12 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,9 +47,7 @@ class HistoryCheckerTest {
   void recordValidHistory() throws IOException {
     Files.writeString(directory.resolve("agent_a.plans"), "0:3,0\n1:0,3\n");
     Files.writeString(directory.resolve("agent_b.plans"), "0:2,0.5\n1:2.1,0.4\n");
-    var host = new Deployment.Server("host", "host", "", "", List.of("a", "b"), null);
-    reducer =
-        new SelectionReducer(new PlanCatalog(directory, new Deployment("", "", List.of(host))));
+    createReducer(null);
     readRun(0, null);
     readLatestRound(ROUND_0);
     readSelections(0, A_DEFAULT, B_DEFAULT);
@@ -243,27 +244,49 @@ class HistoryCheckerTest {
 
   @Test
   void detectsAnAmendmentThatChangesAFrozenSlot() {
-    readSelections(1, A_MOVED, B_DEFAULT);
-    var amendment =
-        new RunState(
-            "second",
-            "2030-01-01",
-            "peak",
-            Instant.ofEpochSecond(CUTOFF_SECONDS),
-            Instant.EPOCH,
-            null,
-            0,
-            RUN,
-            1);
-    readRun(1, null);
-    RunState base = operations.remove(operations.size() - 1).body().runs().get(0);
-    addOperation(Kind.RUNS, null, 200, new Body(List.of(base, amendment), List.of(), List.of()));
-    addOperation(amendment.id(), Kind.SELECTIONS, 0, 200, createAnswer(0, A_MOVED, B_DEFAULT));
+    readAmendment(1, 1);
+    assertViolation(Property.AMENDMENT);
+  }
+
+  @Test
+  void detectsAnAmendmentThatChangesTooFewAgents() {
+    readAmendment(0, 2);
+    assertViolation(Property.AMENDMENT);
+  }
+
+  @Test
+  void detectsAnAmendmentThatChangesAnOfflineAgent() {
+    readAmendment(0, 1);
     assertThat(checkHistory(Set.of())).isEmpty();
+    assertThat(
+            checkHistory(new Exemptions(Set.of(), (run, host) -> 0, Map.of("second", Set.of("a")))))
+        .containsExactly(Property.AMENDMENT);
+  }
 
-    addOperation(amendment.id(), Kind.SELECTIONS, 1, 200, createAnswer(1, A_DEFAULT, B_DEFAULT));
+  @Test
+  void detectsARunThatIgnoresItsInputs() {
+    var inputs = new Operation.Inputs("2030-01-01", List.of(1.0, 2.0), List.of());
+    addOperation("", Kind.INPUTS, null, 200, new Body(List.of(), List.of(), List.of(), inputs));
+    assertViolation(Property.DAILY_INPUTS);
+  }
 
-    assertViolation(Property.VALID_SELECTION);
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "500, 1"})
+  void requiresAShortPlanToRepeatItsMorning(long lookaheadWatts, int errorCount) {
+    Body body =
+        createAnswer(
+            0,
+            new Entry("a", 0, new long[] {3000, 0, 3000}),
+            new Entry("b", 0, new long[] {2000, 500, lookaheadWatts}));
+    assertThat(body.answers().get(0).errors()).hasSize(errorCount);
+  }
+
+  @Test
+  void requiresTheDeclaredFallbackCurve() {
+    createReducer(LongStream.range(0, 24).boxed().toList());
+    readRun(0, null);
+    assertThat(findProfileErrors(0, 12, 0)).isEmpty();
+    assertThat(findProfileErrors(0, 12, 12)).hasSize(1);
   }
 
   @Test
@@ -323,19 +346,68 @@ class HistoryCheckerTest {
     return checkHistory(Set.of());
   }
 
+  private void createReducer(@Nullable List<Long> fallbackWatts) {
+    var host =
+        new Deployment.Server("host", "host", "", "", List.of("a", "b"), null, fallbackWatts);
+    reducer =
+        new SelectionReducer(new PlanCatalog(directory, new Deployment("", "", List.of(host))));
+  }
+
+  /** Ends the run, and adds an amendment in which agent a returns to its default plan. */
+  private void readAmendment(int frozenSlotCount, int minMovers) {
+    readFinalSelections(RUN, A_MOVED);
+    List<RunState> runs =
+        List.of(
+            createRun(RUN, 1, Instant.ofEpochSecond(nowSeconds), 0, 1),
+            createRun("second", 1, null, frozenSlotCount, minMovers));
+    addOperation(Kind.RUNS, null, 200, new Body(runs, List.of(), List.of()));
+    readFinalSelections("second", A_DEFAULT);
+  }
+
+  private void readFinalSelections(String run, Entry first) {
+    var response =
+        new SelectionReducer.Response(run, 1, true, List.of(first, B_DEFAULT), List.of());
+    addOperation(
+        run,
+        Kind.SELECTIONS,
+        1,
+        200,
+        new Body(List.of(), List.of(), List.of(reducer.reduceResponse("host", response))));
+  }
+
   private void readRun(int latestRound, @Nullable Instant finalizedAt) {
+    addOperation(
+        Kind.RUNS,
+        null,
+        200,
+        new Body(List.of(createRun(RUN, latestRound, finalizedAt, 0, 1)), List.of(), List.of()));
+  }
+
+  private RunState createRun(
+      String id,
+      int latestRound,
+      @Nullable Instant finalizedAt,
+      int frozenSlotCount,
+      int minMovers) {
     var run =
         new RunState(
-            RUN,
+            id,
             "2030-01-01",
             "peak",
             Instant.ofEpochSecond(CUTOFF_SECONDS),
             Instant.EPOCH,
             finalizedAt,
             latestRound,
-            null,
-            0);
-    addOperation(Kind.RUNS, null, 200, new Body(List.of(run), List.of(), List.of()));
+            id.equals(RUN) ? null : RUN,
+            frozenSlotCount,
+            ZoneId.of("UTC"),
+            43_200,
+            2,
+            new Operation.Settings(minMovers),
+            List.of(),
+            List.of());
+    reducer.recordRun(run);
+    return run;
   }
 
   private void readLatestRound(RoundTotal round) {
