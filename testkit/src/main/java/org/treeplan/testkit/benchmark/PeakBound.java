@@ -1,6 +1,7 @@
 package org.treeplan.testkit.benchmark;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -18,9 +19,10 @@ public final class PeakBound {
   private static final int MAX_ITERATIONS = 1000;
   private static final int STALL_ITERATIONS = 50;
   private static final double STALL_TOLERANCE = 2e-5;
+  private static final double RESTART_STEP = 0.3;
   private static final int MAX_LINE_SEARCH_STEPS = 40;
 
-  private record Point(double[] variables, double value, double[] gradient) {}
+  private record Point(double[] variables, double value, double[] gradient, int peakSlot) {}
 
   private PeakBound() {}
 
@@ -28,7 +30,24 @@ public final class PeakBound {
   public static double computeBound(List<int[][]> watts) {
     int slotCount = watts.get(0)[0].length;
     // Equal prices would be a kink: they tie all plans that only shift energy.
-    Point point = evaluateDual(watts, new Random(1).doubles(slotCount, 0.99, 1.01).toArray());
+    Point point = maximizeDual(watts, new Random(1).doubles(slotCount, 0.99, 1.01).toArray());
+    // A price near zero has no gradient, so BFGS can stall without the slot that binds.
+    while (true) {
+      double[] variables = point.variables;
+      double norm = Math.sqrt(computeDot(variables, variables));
+      double[] restart = Arrays.stream(variables).map(variable -> variable / norm).toArray();
+      restart[point.peakSlot] = Math.abs(restart[point.peakSlot]) + RESTART_STEP;
+      Point next = maximizeDual(watts, restart);
+      if (next.value - point.value <= STALL_TOLERANCE * Math.abs(point.value)) {
+        return Math.max(point.value, next.value);
+      }
+      point = next;
+    }
+  }
+
+  private static Point maximizeDual(List<int[][]> watts, double[] start) {
+    int slotCount = start.length;
+    Point point = evaluateDual(watts, start);
     double[][] inverseHessian = new double[slotCount][slotCount];
     for (int i = 0; i < slotCount; i++) {
       inverseHessian[i][i] =
@@ -53,7 +72,7 @@ public final class PeakBound {
           addScaled(point.gradient, -1, next.get().gradient));
       point = next.get();
     }
-    return point.value;
+    return point;
   }
 
   private static Optional<Point> searchLine(List<int[][]> watts, Point start, double[] direction) {
@@ -100,7 +119,14 @@ public final class PeakBound {
     double value = computeDot(prices, total);
     double[] gradient = new double[prices.length];
     Arrays.setAll(gradient, slot -> 2 * variables[slot] * (total[slot] - value) / squaredNorm);
-    return new Point(variables, value, gradient);
+    return new Point(
+        variables,
+        value,
+        gradient,
+        IntStream.range(0, total.length)
+            .boxed()
+            .max(Comparator.comparingDouble(slot -> total[slot]))
+            .orElseThrow());
   }
 
   private static void addCheapestPlan(double[] sum, int[][] plans, double[] prices) {
