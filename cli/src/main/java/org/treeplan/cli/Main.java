@@ -21,6 +21,7 @@ import org.treeplan.cli.command.EposCommand;
 import org.treeplan.cli.command.ExportCommand;
 import org.treeplan.cli.command.GatewayCommand;
 import org.treeplan.cli.command.GenerateCommand;
+import org.treeplan.cli.command.GridCommand;
 import org.treeplan.cli.command.HomesCommand;
 import org.treeplan.cli.command.HostCommand;
 import org.treeplan.cli.command.InputsCommand;
@@ -65,6 +66,7 @@ public final class Main {
           RunCommand.class,
           ScheduleCommand.class,
           InputsCommand.class,
+          GridCommand.class,
           StatusCommand.class,
           HomesCommand.class,
           ExportCommand.class,

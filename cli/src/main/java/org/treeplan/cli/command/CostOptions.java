@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.node.series.Curve;
+import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.PowerUnit;
 import org.treeplan.node.series.SeriesUnit;
 import picocli.CommandLine.Mixin;
@@ -51,5 +52,9 @@ final class CostOptions {
     options.beta = beta;
     options.costUnitWatts = requestedUnit.or(() -> planUnit).map(SeriesUnit::watts).orElse(null);
     curveOptions.applyTo(options, requestedUnit, planUnit, alignCurve);
+  }
+
+  @Nullable DecimalSeparator getDecimal() {
+    return curveOptions.getDecimal();
   }
 }

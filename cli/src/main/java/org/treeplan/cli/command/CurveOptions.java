@@ -62,7 +62,7 @@ final class CurveOptions {
   @Option(
       names = "--decimal",
       paramLabel = "point|comma",
-      description = "Decimal separator of these four files, if values such as 1.250 are ambiguous.")
+      description = "Decimal separator of the CSV files, if values such as 1.250 are ambiguous.")
   private @Nullable DecimalSeparator decimal;
 
   @Option(
@@ -124,5 +124,9 @@ final class CurveOptions {
           ? (long) Math.signum(watts) * Objective.MAX_CURVE_VALUE
           : (long) Math.rint(watts);
     }
+  }
+
+  @Nullable DecimalSeparator getDecimal() {
+    return decimal;
   }
 }

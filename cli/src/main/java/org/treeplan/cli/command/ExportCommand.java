@@ -3,17 +3,22 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.ClientOptions;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.export.PeriodExport;
 import org.treeplan.cli.export.TotalExport;
 import org.treeplan.cli.export.UftpPrognosis;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.ledgerapi.NodeView;
+import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -29,6 +34,8 @@ public final class ExportCommand implements Callable<Integer> {
     JSON,
     UFTP
   }
+
+  private static final String NODE_PLACEHOLDER = "{node}";
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -50,6 +57,9 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--to", paramLabel = "DATE", description = "The last day of --from, inclusive.")
   private @Nullable LocalDate lastDate;
 
+  @Option(names = "--node", paramLabel = "ID", description = "Export this congestion point.")
+  private @Nullable String nodeId;
+
   @Option(names = "--format", paramLabel = "FORMAT", description = "csv (default), json or uftp.")
   private Format format = Format.CSV;
 
@@ -70,8 +80,9 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--congestion-point",
       paramLabel = "ADDRESS",
-      description = "UFTP: an entity address, such as ean.871234567890123456.")
-  private String congestionPoint = "";
+      description =
+          "UFTP: an entity address, such as ean.871234567890123456. {node} stands for the node id, and without --node gives one file per node in the directory --output (default: {node}).")
+  private String congestionPoint = NODE_PLACEHOLDER;
 
   @Mixin private ClientOptions client = new ClientOptions();
 
@@ -82,7 +93,11 @@ public final class ExportCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "pass exactly one of --date and --run, or both --from and --to");
     }
-    output.validate();
+    boolean isPerNode =
+        format == Format.UFTP && nodeId == null && congestionPoint.contains(NODE_PLACEHOLDER);
+    if (!isPerNode) {
+      output.validate();
+    }
     RunClient runs = new RunClient(client.createClient());
     if (firstDate != null && lastDate != null) {
       exportPeriod(runs, firstDate, lastDate);
@@ -93,9 +108,29 @@ public final class ExportCommand implements Callable<Integer> {
             date == null
                 ? List.of(runs.getRun(Objects.requireNonNull(runId)))
                 : runs.listRuns(date));
-    String text = formatTotal(TotalExport.create(run, runs.getLatestRound(run.id())));
-    output.writeText(text);
+    RoundView round = runs.getLatestRound(run.id());
+    if (isPerNode) {
+      exportNodes(run, round);
+    } else {
+      output.writeText(formatTotal(TotalExport.create(run, round, nodeId)));
+    }
     return ExitCode.OK;
+  }
+
+  private void exportNodes(RunView run, RoundView round) throws IOException {
+    if (run.nodes().isEmpty()) {
+      throw new IllegalArgumentException(
+          "run "
+              + run.id()
+              + " enforces no nodes; pass --congestion-point with the address of its total");
+    }
+    Map<String, String> files = new LinkedHashMap<>();
+    for (NodeView node : run.nodes()) {
+      files.put(
+          run.id() + "_" + ApiClient.encodeSegment(node.nodeId()) + ".xml",
+          formatTotal(TotalExport.create(run, round, node.nodeId())));
+    }
+    output.writeFiles(files);
   }
 
   private void exportPeriod(RunClient runs, LocalDate first, LocalDate last)
@@ -104,7 +139,7 @@ public final class ExportCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--format uftp covers one day; pass --date instead of --from and --to");
     }
-    PeriodExport period = PeriodExport.fetch(runs, first, last);
+    PeriodExport period = PeriodExport.fetch(runs, first, last, nodeId);
     output.writeText(format == Format.CSV ? period.formatCsv() : Json.format(period) + "\n");
     spec.commandLine().getErr().append(period.describeSavings()).flush();
   }
@@ -131,7 +166,11 @@ public final class ExportCommand implements Callable<Integer> {
       case CSV -> total.formatCsv();
       case JSON -> Json.format(total) + "\n";
       case UFTP ->
-          new UftpPrognosis(senderDomain, recipientDomain, congestionPoint)
+          new UftpPrognosis(
+                  senderDomain,
+                  recipientDomain,
+                  congestionPoint.replace(
+                      NODE_PLACEHOLDER, Objects.requireNonNullElse(total.nodeId(), "")))
               .formatMessage(total, Instant.now());
     };
   }

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.storage.DurableFiles;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,9 +36,25 @@ final class OutputOption {
       }
       return;
     }
+    writeFile(outputFile, text);
+  }
+
+  /** Treats the destination as a directory, and writes one file per entry. */
+  void writeFiles(Map<String, String> textByName) throws IOException {
+    if (outputFile == null || Files.isRegularFile(outputFile)) {
+      throw new IllegalArgumentException(
+          "the export has one file per node; pass --output with a directory, or --node");
+    }
+    Files.createDirectories(outputFile);
+    for (var entry : textByName.entrySet()) {
+      writeFile(outputFile.resolve(entry.getKey()), entry.getValue());
+    }
+  }
+
+  private static void writeFile(Path file, String text) throws IOException {
     // The umask decides, because a gateway under another user has to read this file.
     DurableFiles.writeAtomically(
-        outputFile,
+        file,
         text.getBytes(StandardCharsets.UTF_8),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw-rw-")));
   }

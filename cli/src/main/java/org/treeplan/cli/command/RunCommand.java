@@ -103,7 +103,9 @@ public final class RunCommand implements Callable<Integer> {
         Thread.sleep(POLL_MILLIS);
         run = runs.getRun(id);
       }
-      new StatusPrinter(spec.commandLine().getOut()).printRun(run);
+      StatusPrinter printer = new StatusPrinter(spec.commandLine().getOut());
+      printer.printRun(run);
+      new HealthPrinter(printer).printRunWarnings(run);
     }
     return ExitCode.OK;
   }

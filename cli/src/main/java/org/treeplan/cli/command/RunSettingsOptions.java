@@ -7,6 +7,7 @@ import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.node.series.Curve;
+import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,5 +80,9 @@ public final class RunSettingsOptions {
     options.maxIterations = maxIterations;
     options.burdenWeight = burdenWeight;
     options.seed = seed;
+  }
+
+  @Nullable DecimalSeparator getDecimal() {
+    return costOptions.getDecimal();
   }
 }

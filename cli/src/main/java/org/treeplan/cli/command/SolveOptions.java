@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.epos.EposTables;
+import org.treeplan.cli.grid.GridFiles;
+import org.treeplan.cli.grid.GridText;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
@@ -19,6 +21,8 @@ import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.cli.solve.Solver;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.validation.Arguments;
+import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.ledgerapi.GridBody;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Mixin;
@@ -40,6 +44,13 @@ final class SolveOptions {
       description =
           "With --classic: continue on a new tree after each stall, up to --max-iterations.")
   private boolean reshuffle;
+
+  @Option(
+      names = "--grid",
+      paramLabel = "DIR",
+      description =
+          "Enforce the limits in this directory's grid.csv and homes.csv, and write nodes.csv.")
+  private @Nullable Path gridDirectory;
 
   @Option(
       names = "--timeout",
@@ -67,6 +78,8 @@ final class SolveOptions {
       throw new IllegalArgumentException(
           "--data-dir " + dataDirectory + " exists, expected a new directory");
     }
+    GridBody grid =
+        gridDirectory == null ? null : GridFiles.readGrid(gridDirectory, runOptions.getDecimal());
     OpenRunBody settings = new OpenRunBody();
     runOptions.applyTo(
         settings,
@@ -76,6 +89,9 @@ final class SolveOptions {
     settings.reshuffle = reshuffle;
     SearchSettings search = settings.createSearchSettings();
     ClusterSpec spec = createSpec(planDirectory, wattsPerUnit, settings, clusterOptions);
+    if (grid != null) {
+      validateGrid(grid, spec.plans());
+    }
     if (outputDirectory != null) {
       Files.createDirectories(outputDirectory);
     }
@@ -85,11 +101,19 @@ final class SolveOptions {
             dataDirectory == null ? cleanup.createTemporaryDirectory() : dataDirectory,
             spec,
             cleanup);
+    if (grid != null) {
+      GridText.describeGrid(GridCommand.sendRequest(cluster.getLedgerClient(), "PUT", grid))
+          .lines()
+          .forEach(ProgressLog::printStep);
+    }
     Double unitlessScale = isUnitless ? wattsPerUnit : null;
     SolveResult result =
         Solver.solvePlans(cluster, settings, Duration.ofSeconds(timeoutSeconds), unitlessScale);
+    if (classic) {
+      result = result.withBaseline(spec.plans().sumDefaultPlans(), search.objective());
+    }
     if (outputDirectory != null) {
-      Map<String, String> files = new HashMap<>(ResultFiles.formatFiles(result, unitlessScale));
+      Map<String, String> files = ResultFiles.formatFiles(result, unitlessScale, grid != null);
       if (classic) {
         EposTables tables = new EposTables();
         tables.addRun(result, search, wattsPerUnit);
@@ -102,6 +126,11 @@ final class SolveOptions {
     if (!search.objective().isPlainPeak()) {
       System.out.print(ResultSummary.describeCost(result, search.objective()));
     }
+  }
+
+  private static void validateGrid(GridBody grid, PlanDirectory plans) {
+    grid.createDefinition(
+        plans.agents().stream().map(HostSpec.Agent::id).collect(Collectors.toSet())::contains);
   }
 
   /** Validates the plan files and the settings, and returns the cluster that solves them. */

@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.treeplan.cli.grid.GridText;
 import org.treeplan.cli.solve.ResultSummary;
 import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.ReplicaView;
@@ -95,6 +96,9 @@ final class StatusPrinter {
     }
     if (!run.limitViolations().isEmpty()) {
       printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
+    }
+    if (!run.nodes().isEmpty() && run.latestRound() != null) {
+      printRow("Node limits", GridText.summarizeLimits(run.nodes()));
     }
     if (run.certifiedGap() != null) {
       printRow(

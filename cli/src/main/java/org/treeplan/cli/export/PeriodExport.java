@@ -1,5 +1,6 @@
 package org.treeplan.cli.export;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -9,11 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.ledgerapi.SavingsView;
 
-/** The final totals of several days beside their round 0. Also the JSON export. */
-public record PeriodExport(SavingsView savings, List<Slot> slots) {
+/**
+ * The final totals of several days beside their round 0. Also the JSON export.
+ *
+ * @param nodeId null for the total of all homes, which alone has {@code savings}
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record PeriodExport(
+    @Nullable String nodeId, @Nullable SavingsView savings, List<Slot> slots) {
   /** The mean power in one slot, in round 0 and in the final round. */
   public record Slot(
       LocalDate date,
@@ -25,7 +33,8 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
       long watts) {}
 
   /** Throws {@link IllegalStateException} if no day of the inclusive period has a final result. */
-  public static PeriodExport fetch(RunClient runs, LocalDate from, LocalDate to)
+  public static PeriodExport fetch(
+      RunClient runs, LocalDate from, LocalDate to, @Nullable String nodeId)
       throws IOException, InterruptedException {
     SavingsView savings = runs.getSavings(from, to);
     if (savings.days().isEmpty()) {
@@ -33,9 +42,12 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
     }
     List<Slot> slots = new ArrayList<>();
     for (SavingsView.Day day : savings.days()) {
-      long[] beforeWatts = runs.getRound(day.baselineRun(), 0).totalWatts();
+      TotalExport before =
+          TotalExport.create(
+              runs.getRun(day.baselineRun()), runs.getRound(day.baselineRun(), 0), nodeId);
       for (TotalExport.Slot after :
-          TotalExport.create(runs.getRun(day.run()), runs.getLatestRound(day.run())).slots()) {
+          TotalExport.create(runs.getRun(day.run()), runs.getLatestRound(day.run()), nodeId)
+              .slots()) {
         slots.add(
             new Slot(
                 day.date(),
@@ -43,11 +55,11 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
                 after.slot(),
                 after.start(),
                 after.end(),
-                beforeWatts[after.slot()],
+                before.slots().get(after.slot()).watts(),
                 after.watts()));
       }
     }
-    return new PeriodExport(savings, slots);
+    return new PeriodExport(nodeId, nodeId == null ? savings : null, slots);
   }
 
   /** Returns CSV. No field is free text, so none needs quoting. */
@@ -69,6 +81,10 @@ public record PeriodExport(SavingsView savings, List<Slot> slots) {
   }
 
   public String describeSavings() {
+    if (savings == null) {
+      return "";
+    }
+
     List<String> repeatedDates =
         savings.days().stream()
             .filter(day -> !day.baselineRun().equals(day.run()))

@@ -1,32 +1,49 @@
 package org.treeplan.cli.export;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.ledgerapi.NodeView;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.node.series.InputErrors;
 
-/** The total of a final run, with the local start and end of each slot. Also the JSON export. */
+/**
+ * The total of a final run or of one node, with the local start and end of each slot. Also the JSON
+ * export.
+ *
+ * @param standardProfileCount null for a node
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record TotalExport(
     String run,
     int round,
+    @Nullable String nodeId,
     LocalDate date,
     ZoneId timeZone,
     int slotSeconds,
     int agentCount,
-    int standardProfileCount,
+    @Nullable Integer standardProfileCount,
     long peakWatts,
     List<Slot> slots) {
   /** The mean power in one slot, consumption positive. */
   public record Slot(int slot, OffsetDateTime start, OffsetDateTime end, long watts) {}
 
-  /** Throws {@link IllegalArgumentException} unless the slots of {@code run} cover its day. */
-  public static TotalExport create(RunView run, RoundView round) {
+  /**
+   * Returns the total of the node {@code nodeId}, or of all homes if that is null. Throws {@link
+   * IllegalArgumentException} unless {@code run} enforces the node and its slots cover its day.
+   */
+  public static TotalExport create(RunView run, RoundView round, @Nullable String nodeId) {
+    int node = nodeId == null ? -1 : getNodeIndex(run, nodeId);
+    long[] watts = node < 0 ? round.totalWatts() : round.nodes().get(node).totalWatts();
     IntFunction<OffsetDateTime> getSlotStart =
         slot ->
             run.dayStart()
@@ -45,21 +62,30 @@ public record TotalExport(
             .mapToObj(
                 slot ->
                     new Slot(
-                        slot,
-                        getSlotStart.apply(slot),
-                        getSlotStart.apply(slot + 1),
-                        round.totalWatts()[slot]))
+                        slot, getSlotStart.apply(slot), getSlotStart.apply(slot + 1), watts[slot]))
             .toList();
     return new TotalExport(
         run.id(),
         round.round(),
+        nodeId,
         run.date(),
         run.timeZone(),
         run.slotSeconds(),
-        round.agentCount(),
-        round.standardProfileCount(),
-        round.peakWatts(),
+        node < 0 ? round.agentCount() : run.nodes().get(node).homeCount(),
+        node < 0 ? round.standardProfileCount() : null,
+        Arrays.stream(watts).max().orElseThrow(),
         slots);
+  }
+
+  private static int getNodeIndex(RunView run, String nodeId) {
+    List<String> ids = run.nodes().stream().map(NodeView::nodeId).toList();
+    if (!ids.contains(nodeId)) {
+      throw new IllegalArgumentException(
+          "run %s has no total for node '%s'; it enforces %s"
+              .formatted(
+                  run.id(), nodeId, ids.isEmpty() ? "no nodes" : InputErrors.quoteItems(ids)));
+    }
+    return ids.indexOf(nodeId);
   }
 
   /** Returns CSV. No field is free text, so none needs quoting. */

@@ -27,7 +27,7 @@ public record UftpPrognosis(String senderDomain, String recipientDomain, String 
         "--congestion-point",
         congestionPoint,
         ADDRESS_PATTERN,
-        "an entity address like ean.871234567890123456");
+        "an entity address like ean.871234567890123456 or ea1.2027-01.com.example:{node}");
   }
 
   public String formatMessage(TotalExport total, Instant now) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -46,9 +47,15 @@ public final class LocalRun {
     return ledger.getRun(id);
   }
 
-  /** Returns every committed round, oldest first. */
+  /** Returns every committed round, oldest first. The first and the last have node totals. */
   public List<RoundView> fetchRounds() throws IOException, InterruptedException {
-    return ledger.listRounds(id);
+    List<RoundView> rounds = new ArrayList<>(ledger.listRounds(id));
+    if (!rounds.isEmpty() && !fetchStatus().nodes().isEmpty()) {
+      for (int index : new int[] {0, rounds.size() - 1}) {
+        rounds.set(index, ledger.getRound(id, rounds.get(index).round()));
+      }
+    }
+    return rounds;
   }
 
   /**

@@ -1,10 +1,12 @@
 package org.treeplan.cli.local;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.enrollment.HostSpec;
@@ -60,6 +62,16 @@ public record PlanDirectory(
         agents.stream()
             .map(agent -> new HostSpec.Agent(agent.id(), 0, agent.powerLimitWatts()))
             .toList());
+  }
+
+  /** Reads the files again, and returns the sum of the default plans in watts. */
+  public long[] sumDefaultPlans() {
+    return PlanFiles.listFiles(path).values().parallelStream()
+        .map(file -> PlanFiles.readPlans(file, wattsPerUnit))
+        .map(
+            plans ->
+                Arrays.stream(plans.getWatts(plans.getDefaultIndex())).asLongStream().toArray())
+        .collect(() -> new long[slotCount], Aggregate::add, Aggregate::add);
   }
 
   private static Map<String, Path> listCheckedFiles(Path path) {

@@ -3,10 +3,12 @@ package org.treeplan.cli.solve;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.grid.GridText;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.node.ledgerapi.RoundView;
@@ -27,13 +29,16 @@ public final class ResultSummary {
         %s of %s agents left their default plan (cost: %s; %s iterations).
         The committed total is exactly the sum of the agents' selections.
         """
-        .formatted(
-            formatPower(result.rounds().get(0).peakWatts(), unitlessScale),
-            describePeak(round.peakWatts(), round.lowerBoundWatts(), unitlessScale),
-            round.movedCount(),
-            round.agentCount(),
-            result.run().cost(),
-            round.iteration());
+            .formatted(
+                formatPower(
+                    Arrays.stream(result.baseline().totalWatts()).max().orElseThrow(),
+                    unitlessScale),
+                describePeak(round.peakWatts(), round.lowerBoundWatts(), unitlessScale),
+                round.movedCount(),
+                round.agentCount(),
+                result.run().cost(),
+                round.iteration())
+        + GridText.describeLimits(result.run().nodes());
   }
 
   /** Returns the unweighted global cost, the local cost, and the limits that are not met. */

@@ -140,6 +140,7 @@ class TotalExportTest {
     var round = Map.of("total_watts", LongStream.range(-2000, slotCount - 2000).toArray());
     return TotalExport.create(
         Json.MAPPER.convertValue(run, RunView.class),
-        Json.MAPPER.convertValue(round, RoundView.class));
+        Json.MAPPER.convertValue(round, RoundView.class),
+        null);
   }
 }

@@ -45,8 +45,17 @@ public final class Pages {
    *
    * @param unitlessScale the factor that made integers of unitless data; null for power
    * @param provenExcess the peak's distance from the bound as {@code solve} prints it, if any
+   * @param baseline what the result is compared with
    */
-  public record ReportOptions(@Nullable Double unitlessScale, @Nullable String provenExcess) {}
+  public record ReportOptions(
+      @Nullable Double unitlessScale, @Nullable String provenExcess, Baseline baseline) {}
+
+  /** The total and the global cost of the default plans. */
+  public record Baseline(long[] totalWatts, double globalCost) {
+    public static Baseline of(RoundView round) {
+      return new Baseline(round.totalWatts(), round.globalCost());
+    }
+  }
 
   private Pages() {}
 
@@ -54,7 +63,14 @@ public final class Pages {
   public static String renderDashboard() {
     return renderPage(
         "dashboard",
-        List.of("session.js", "run.js", "panels.js", "homes.js", "savings.js", "dashboard.js"),
+        List.of(
+            "session.js",
+            "grid.js",
+            "run.js",
+            "panels.js",
+            "homes.js",
+            "savings.js",
+            "dashboard.js"),
         Map.of());
   }
 
@@ -71,7 +87,7 @@ public final class Pages {
   public static String renderReport(RunView run, List<RoundView> rounds, ReportOptions options) {
     return renderPage(
         "report",
-        List.of("run.js", "report.js"),
+        List.of("grid.js", "run.js", "report.js"),
         Map.of(
             "run", Json.MAPPER.<ObjectNode>valueToTree(run).remove(LIVE_RUN_FIELDS),
             "rounds",

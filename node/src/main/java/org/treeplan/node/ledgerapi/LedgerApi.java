@@ -80,6 +80,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     new AgentRoutes(ledger, clock).registerRoutes(routes);
     new SummaryRoutes(ledger, clock).registerRoutes(routes);
     new InputRoutes(ledger, scheduler, cluster, clock).registerRoutes(routes);
+    new GridRoutes(ledger, clock).registerRoutes(routes);
     enrollmentRoutes.registerRoutes(routes);
     routes.get("/v1/replicas", this::listReplicas);
     routes.get(

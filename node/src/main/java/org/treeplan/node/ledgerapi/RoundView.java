@@ -1,6 +1,9 @@
 package org.treeplan.node.ledgerapi;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
@@ -14,6 +17,7 @@ import org.treeplan.core.cost.Limits;
  * @param meanLocalCost the mean over the agents that are counted at a plan
  * @param movedCount the agents that are counted at a plan other than their default plan
  * @param limitViolations the slots in which the total is outside the run's limits
+ * @param nodes the total of each enforced node; absent in a {@link Listing}
  */
 public record RoundView(
     String run,
@@ -32,7 +36,12 @@ public record RoundView(
     int standardProfileCount,
     double meanLocalCost,
     long movedCount,
-    List<Limits.Violation> limitViolations) {
+    List<Limits.Violation> limitViolations,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeTotal> nodes) {
+  /** The exact total of the homes that one node supplies. */
+  public record NodeTotal(String nodeId, long[] totalWatts, long[] lookaheadWatts) {}
+
   /** The response of {@code GET /v1/runs/{id}/rounds}, oldest first. */
   public record Listing(List<RoundView> rounds) {}
 }

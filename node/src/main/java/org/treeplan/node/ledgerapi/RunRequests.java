@@ -53,6 +53,14 @@ final class RunRequests {
     return refuseInvalid(() -> convertBody(body, nonce, cluster, now));
   }
 
+  /** Returns the request that replaces a joining run, with time for its homes to join again. */
+  static RunRequest prepareReopening(RunRequest request, Instant now) {
+    Instant joinDeadline = computeJoinDeadline(now, Instant.ofEpochMilli(request.cutoffMillis()));
+    RunRequest dayRequest = request.withLookaheadIncluded(false);
+    return dayRequest.withSearch(
+        dayRequest.search(), Math.max(request.startAtMillis(), joinDeadline.toEpochMilli()));
+  }
+
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
   static Optional<RunRequest> reviseRequest(RunRequest request, DailyInputs change, Instant now) {
     Objective previous = request.withLookaheadIncluded(true).search().objective();
@@ -61,13 +69,9 @@ final class RunRequests {
     Objective objective =
         inputs.createObjective(previous.weights()).withFrozenSlotCount(previous.frozenSlotCount());
 
-    Instant joinDeadline = computeJoinDeadline(now, Instant.ofEpochMilli(request.cutoffMillis()));
+    RunRequest reopened = prepareReopening(request, now);
     RunRequest delayed =
-        request
-            .withLookaheadIncluded(false)
-            .withSearch(
-                request.search().withObjective(objective),
-                Math.max(request.startAtMillis(), joinDeadline.toEpochMilli()));
+        reopened.withSearch(request.search().withObjective(objective), reopened.startAtMillis());
     RunRequest revised =
         request
             .lookahead()

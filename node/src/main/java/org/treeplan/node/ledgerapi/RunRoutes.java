@@ -111,7 +111,10 @@ final class RunRoutes {
     queryRun(
         context,
         (run, state) ->
-            new RoundView.Listing(selectRounds(run, state, number -> number >= from).toList()));
+            new RoundView.Listing(
+                selectRounds(run, state, number -> number >= from)
+                    .map(round -> RunViews.createRoundView(run, round, List.of()))
+                    .toList()));
   }
 
   private void getRound(Context context) {
@@ -121,6 +124,7 @@ final class RunRoutes {
         (run, state) ->
             selectRounds(run, state, number -> number == requested)
                 .findAny()
+                .map(round -> RunViews.createRoundView(run, round))
                 .orElseThrow(() -> createRoundNotFound(run, requested)));
   }
 
@@ -147,11 +151,8 @@ final class RunRoutes {
     }
   }
 
-  private static Stream<RoundView> selectRounds(
-      RunStatus run, LedgerState state, IntPredicate filter) {
-    return state.getRounds(run.id()).stream()
-        .filter(round -> filter.test(round.number()))
-        .map(round -> RunViews.createRoundView(run, round));
+  private static Stream<Round> selectRounds(RunStatus run, LedgerState state, IntPredicate filter) {
+    return state.getRounds(run.id()).stream().filter(round -> filter.test(round.number()));
   }
 
   private static RefusedException createRoundNotFound(RunStatus run, int number) {

@@ -2,6 +2,8 @@ package org.treeplan.node.ledgerapi;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
@@ -25,6 +27,7 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
  * @param replacedBy the later, final run that stands for this date
  * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention
+ * @param omittedNodeIds nodes that have enough homes, but are not enforced
  */
 public record RunView(
     String id,
@@ -58,7 +61,9 @@ public record RunView(
     List<@Nullable Long> upperLimitWatts,
     @Nullable String replacedBy,
     Map<String, Integer> statusCounts,
-    List<Warning> warnings) {
+    List<Warning> warnings,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeView> nodes,
+    List<String> omittedNodeIds) {
   /** The response of {@code GET /v1/runs}, newest first. */
   public record Listing(List<RunView> runs) {}
 

@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentCondition;
@@ -33,6 +35,22 @@ final class RunViews {
   private RunViews() {}
 
   static RoundView createRoundView(RunStatus run, Round round) {
+    Grid grid = run.runGrid().grid();
+    List<long[]> totals = grid.computeNodeTotals(round.listZoneTotals());
+    return createRoundView(
+        run,
+        round,
+        IntStream.range(0, totals.size())
+            .mapToObj(
+                node ->
+                    new RoundView.NodeTotal(
+                        grid.nodes().get(node).id(),
+                        Arrays.copyOf(totals.get(node), run.request().getDaySlotCount()),
+                        getLookaheadWatts(run.request(), totals.get(node))))
+            .toList());
+  }
+
+  static RoundView createRoundView(RunStatus run, Round round, List<RoundView.NodeTotal> nodes) {
     long[] total = round.total();
 
     int planCount = round.agentCount() - round.standardProfileCount();
@@ -43,9 +61,14 @@ final class RunViews {
         round.isFinal(),
         round.elapsedMillis(),
         Arrays.copyOf(total, run.request().getDaySlotCount()),
-        getLookaheadWatts(run.request(), round),
+        getLookaheadWatts(run.request(), total),
         run.request().computeDayPeakWatts(total),
-        run.request().search().objective().computeCost(total).terms().stream()
+        run
+            .runGrid()
+            .grid()
+            .computeCost(run.request().search().objective(), total, round.listZoneTotals())
+            .terms()
+            .stream()
             .map(BigInteger::toString)
             .toList(),
         run.request().search().objective().computeGlobalCost(Aggregate.getWatts(total)),
@@ -57,7 +80,8 @@ final class RunViews {
             / Aggregate.LOCAL_COST_SCALE
             / Math.max(1, planCount),
         Aggregate.getMovedCount(total),
-        run.request().search().objective().limits().findViolations(total));
+        run.request().search().objective().limits().findViolations(total),
+        nodes);
   }
 
   static RunView createRunView(RunStatus run, LedgerState state) {
@@ -74,6 +98,7 @@ final class RunViews {
         latest.map(round -> limits.findViolations(round.total())).orElse(List.of());
     RunAttendance attendance = state.getAttendance(run.id());
     Optional<String> replacement = state.findReplacement(run.id());
+    List<NodeView> nodes = NodeView.listNodes(run);
     return new RunView(
         run.id(),
         run.phase().name().toLowerCase(Locale.ROOT),
@@ -101,7 +126,9 @@ final class RunViews {
         latest
             .flatMap(
                 round ->
-                    Arrays.stream(getLookaheadWatts(request, round)).boxed().max(Long::compare))
+                    Arrays.stream(getLookaheadWatts(request, round.total()))
+                        .boxed()
+                        .max(Long::compare))
             .orElse(null),
         bound,
         request.findBase().isPresent()
@@ -114,7 +141,9 @@ final class RunViews {
         listLimits(limits.upperWatts()),
         replacement.orElse(null),
         countStatuses(attendance),
-        RunWarnings.listWarnings(run, attendance, replacement, violations));
+        RunWarnings.listWarnings(run, attendance, replacement, violations, nodes),
+        nodes,
+        run.runGrid().omittedNodeIds());
   }
 
   private static List<@Nullable Long> listLimits(long[] limitWatts) {
@@ -165,8 +194,8 @@ final class RunViews {
     return peak <= bound ? 0 : (double) (peak - bound) / (Math.max(baselinePeak, peak) - bound);
   }
 
-  private static long[] getLookaheadWatts(RunRequest request, Round round) {
-    return Arrays.copyOfRange(round.total(), request.getDaySlotCount(), request.getSlotCount());
+  private static long[] getLookaheadWatts(RunRequest request, long[] total) {
+    return Arrays.copyOfRange(total, request.getDaySlotCount(), request.getSlotCount());
   }
 
   /** Returns the global cost. It is in watts in every run that has a bound. */

@@ -13,6 +13,8 @@ import org.treeplan.protocol.run.RunStatus;
 
 /** Finds what is wrong with a run, and the operator's next step. The most severe comes first. */
 final class RunWarnings {
+  static final String WAIT_STEP = "Wait: the search is still running.";
+
   private final List<Warning> warnings = new ArrayList<>();
   private final RunStatus run;
   private final RunAttendance attendance;
@@ -28,7 +30,8 @@ final class RunWarnings {
       RunStatus run,
       RunAttendance attendance,
       Optional<String> replacement,
-      List<Limits.Violation> violations) {
+      List<Limits.Violation> violations,
+      List<NodeView> nodes) {
     if (replacement.isPresent()) {
       return List.of(
           new Warning(
@@ -39,10 +42,15 @@ final class RunWarnings {
     }
     RunWarnings finder = new RunWarnings(run, attendance);
     finder.checkResult();
+    finder.warnings.addAll(GridWarnings.listWarnings(run, nodes));
     finder.checkLimits(violations);
     finder.checkDevices();
     finder.checkParticipation();
     return finder.warnings;
+  }
+
+  static boolean isSearching(RunStatus run) {
+    return run.phase().isActive() && !run.health().converged();
   }
 
   private void checkResult() {
@@ -78,8 +86,8 @@ final class RunWarnings {
                 "The limits are not met in %s, by up to %,d W.",
                 formatCount(violations.size(), "slot"),
                 distanceWatts),
-            run.phase().isActive() && !run.health().converged()
-                ? "Wait: the search is still running."
+            isSearching(run)
+                ? WAIT_STEP
                 : "Tell the grid operator, or get more flexible plans or wider limits and "
                     + repeatStep,
             null));

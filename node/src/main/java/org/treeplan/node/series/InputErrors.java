@@ -1,11 +1,14 @@
 package org.treeplan.node.series;
 
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** Builds the refusals of invalid input. */
 public final class InputErrors {
   private static final int MAX_QUOTED_LENGTH = 40;
+  private static final int MAX_QUOTED_ITEMS = 5;
 
   private InputErrors() {}
 
@@ -25,6 +28,17 @@ public final class InputErrors {
     } catch (RefusedException e) {
       throw addLocation(location, e);
     }
+  }
+
+  /** Quotes the first few of {@code items}, and counts the others. */
+  public static String quoteItems(List<String> items) {
+    return items.stream()
+            .limit(MAX_QUOTED_ITEMS)
+            .map(InputErrors::quoteText)
+            .collect(Collectors.joining(", "))
+        + (items.size() > MAX_QUOTED_ITEMS
+            ? " and " + (items.size() - MAX_QUOTED_ITEMS) + " more"
+            : "");
   }
 
   public static String quoteText(String text) {

@@ -93,21 +93,29 @@ function createSlotAxis(slotCount, { slotLabel, formatSlot }) {
   };
 }
 
-function drawLoadChart(run, first, latest, display) {
-  const after = extendToDayEnd(latest.total_watts);
+/** Draws two curves with one value per slot, and `otherSeries`. */
+function drawSlotChart(id, key, curves, display, otherSeries) {
+  const after = extendToDayEnd(curves.after);
   const paths = uPlot.paths.stepped({ align: 1 });
-  const bound = { ...BOUND_STYLE, points: after.map(() => latest.lower_bound_watts) };
-  const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];
-  drawChart("load-chart", run.id, {
-    x: createSlotAxis(latest.total_watts.length, display),
+  drawChart(id, key, {
+    x: createSlotAxis(curves.after.length, display),
     series: [
-      { label: "Before", points: extendToDayEnd(first.total_watts), stroke: COLORS.before, paths },
+      { label: "Before", points: extendToDayEnd(curves.before), stroke: COLORS.before, paths },
       { label: "After", points: after, stroke: COLORS.after, fill: `${COLORS.after}14`, paths },
-      ...(run.cost === "peak" ? [bound] : []),
-      ...limits.filter(([, watts]) => watts.length > 0).map((limit) => createLimitSeries(...limit)),
+      ...otherSeries,
     ],
     formatValue: display.formatPower,
   });
+}
+
+function drawLoadChart(run, first, latest, display) {
+  const curves = { before: first.total_watts, after: latest.total_watts };
+  const points = Array(curves.after.length + 1).fill(latest.lower_bound_watts);
+  const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];
+  drawSlotChart("load-chart", run.id, curves, display, [
+    ...(run.cost === "peak" ? [{ ...BOUND_STYLE, points }] : []),
+    ...limits.filter(([, watts]) => watts.length > 0).map((limit) => createLimitSeries(...limit)),
+  ]);
 }
 
 function drawConvergenceChart(run, rounds, display) {

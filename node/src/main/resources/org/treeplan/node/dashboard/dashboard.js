@@ -26,7 +26,12 @@ async function fetchRounds(run) {
   const from = (known.at(-1)?.round ?? -1) + 1;
   const path = `${getRunPath(run.id)}/rounds?from=${from}`;
   const added = from > run.latest_round ? [] : (await fetchJson(path)).rounds;
-  return [...known, ...added].filter((round) => round.round <= run.latest_round);
+  const rounds = [...known, ...added].filter((round) => round.round <= run.latest_round);
+  // A listing has no node totals, and only those of the first and the last round are drawn.
+  const needsNodes = (round) =>
+    run.nodes.length > 0 && !round.nodes && [0, run.latest_round].includes(round.round);
+  return Promise.all(rounds.map((round) =>
+    (needsNodes(round) ? fetchJson(`${getRunPath(run.id)}/rounds/${round.round}`) : round)));
 }
 
 async function fetchOverview() {

@@ -27,10 +27,18 @@ function describeViolations(violations, display) {
   return ["Limits not met", formatCount(violations.length, "slot"), detail, "problem"];
 }
 
-function describeQuality(run, rounds, { gap }) {
+function describeNodes(nodes) {
+  const violatedCount = nodes.filter((node) => node.violations.length > 0).length;
+  const detail = `of ${formatCount(nodes.length, "enforced node")}`;
+  return violatedCount > 0
+    ? ["Over a limit", formatNumber(violatedCount), detail, "problem"]
+    : ["Within limits", formatNumber(nodes.length), detail];
+}
+
+function describeQuality(run, rounds, { gap, baseline = rounds[0] }) {
   const latest = rounds.at(-1);
   if (run.cost !== "peak") {
-    const detail = latest ? `${formatQuantity(rounds[0].global_cost)} before` : PENDING;
+    const detail = latest ? `${formatQuantity(baseline.global_cost)} before` : PENDING;
     return [`Cost (${run.cost})`, formatQuantity(latest?.global_cost), detail];
   }
   return run.lower_bound_watts === null
@@ -51,6 +59,7 @@ function listTiles(run, rounds, display) {
       latest && run.joined_count === 0 ? "problem" : ""],
     describeTiming(run, latest, display.nowMillis),
     ...(run.limit_violations.length > 0 ? [describeViolations(run.limit_violations, display)] : []),
+    ...(run.nodes.length > 0 && latest ? [describeNodes(run.nodes)] : []),
   ];
 }
 
@@ -85,7 +94,8 @@ function renderRun(run, rounds, display) {
   renderTiles(run, rounds, display);
   getElement("charts").hidden = !latest;
   if (latest) {
-    drawLoadChart(run, rounds[0], latest, display);
+    drawLoadChart(run, display.baseline ?? rounds[0], latest, display);
     drawConvergenceChart(run, rounds, display);
   }
+  renderGrid(run, rounds[0], latest, display);
 }

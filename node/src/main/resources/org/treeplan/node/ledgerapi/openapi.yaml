@@ -194,6 +194,40 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Inputs"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/grid:
+    get:
+      operationId: getGrid
+      summary: Get the congestion points, and which of them a run would enforce
+      responses:
+        "200": {$ref: "#/components/responses/Grid"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setGrid
+      summary: Replace the grid (operator only)
+      description: Also applies to open runs that have not started. The body has at most 2 MiB.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [nodes]
+              properties:
+                nodes:
+                  type: array
+                  items:
+                    $ref: "#/components/schemas/Node"
+                    properties:
+                      agent_ids: {type: array, items: {type: string}, description: Enrolled or invited homes that are connected directly to this node.}
+      responses:
+        "200": {$ref: "#/components/responses/Grid"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: clearGrid
+      summary: Remove the grid (operator only)
+      responses:
+        "200": {$ref: "#/components/responses/Grid"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/replicas:
     get:
       operationId: listReplicas
@@ -499,6 +533,22 @@ components:
       in: query
       schema: {type: integer, minimum: 1, maximum: 365, default: 30}
   responses:
+    Grid:
+      description: The stored grid, parents first.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              min_home_count: {type: integer}
+              unassigned_count: {type: integer, description: Homes that are connected to no node.}
+              nodes:
+                type: array
+                items:
+                  $ref: "#/components/schemas/Node"
+                  properties:
+                    home_count: {type: integer}
+                    status: {enum: [enforced, too_small, omitted], description: The total of an omitted node would reveal that of a small group.}
     Committed:
       description: The change is committed. The object is empty.
       content: {application/json: {schema: {type: object}}}
@@ -660,6 +710,15 @@ components:
         standard_profile_count: {type: integer}
         mean_local_cost: {type: number, description: Over the agents that are counted at a plan.}
         moved_count: {type: integer, description: Agents at a plan other than their default plan.}
+        nodes:
+          type: array
+          description: The exact total of each enforced node. Absent in a list of rounds, and without such nodes.
+          items:
+            type: object
+            properties:
+              node_id: {type: string}
+              total_watts: {$ref: "#/components/schemas/Watts"}
+              lookahead_watts: {$ref: "#/components/schemas/Watts"}
         limit_violations:
           type: array
           description: The slots in which the total is outside the run's limits.
@@ -699,6 +758,22 @@ components:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.
         limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
+        nodes:
+          type: array
+          description: The enforced nodes. `parent_id` is the nearest enforced ancestor.
+          items:
+            $ref: "#/components/schemas/Node"
+            properties:
+              home_count: {type: integer}
+              violations:
+                type: array
+                description: In the latest round, outside the frozen slots.
+                items:
+                  type: object
+                  properties:
+                    slot: {type: integer}
+                    shortfall_watts: {type: integer, format: int64, description: "Positive above the import limit, negative beyond the export limit."}
+        omitted_node_ids: {type: array, items: {type: string}, description: "Nodes that have enough homes, but are not enforced."}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}
         lower_limit_watts: {$ref: "#/components/schemas/Run/properties/upper_limit_watts"}
@@ -724,10 +799,18 @@ components:
         version: {type: [string, "null"], description: Of the host's software at that time.}
         missed_days: {type: integer, description: "Consecutive delivery days without a plan, up to this run."}
         reason: {type: string}
+    Node:
+      type: object
+      required: [node_id, import_limit_watts, export_limit_watts]
+      properties:
+        node_id: {type: string}
+        parent_id: {type: [string, "null"]}
+        import_limit_watts: {type: integer, format: int64, minimum: 0}
+        export_limit_watts: {type: integer, format: int64, minimum: 0}
     Warning:
       type: object
       properties:
-        code: {type: string, examples: [offline, limits_not_met, replica_blocks_recovery]}
+        code: {type: string, examples: [offline, limits_not_met, node_limit_not_met, node_not_enforced, replica_blocks_recovery]}
         message: {type: string}
         next_step: {type: string}
         agent_status: {type: [string, "null"], description: The status of the homes that it concerns.}

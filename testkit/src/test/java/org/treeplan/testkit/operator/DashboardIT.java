@@ -116,7 +116,10 @@ class DashboardIT {
     String url =
         Files.writeString(
                 directory.resolve("report.html"),
-                Pages.renderReport(run, rounds, new Pages.ReportOptions(null, null)))
+                Pages.renderReport(
+                    run,
+                    rounds,
+                    new Pages.ReportOptions(null, null, Pages.Baseline.of(rounds.get(0)))))
             .toUri()
             .toString();
 

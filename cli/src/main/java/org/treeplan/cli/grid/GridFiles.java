@@ -1,0 +1,126 @@
+package org.treeplan.cli.grid;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.csv.CsvTable;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.node.ledgerapi.GridBody;
+import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.DecimalSeparator;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.node.series.InputText;
+import org.treeplan.protocol.registry.Checks;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** Reads {@code grid.csv} and {@code homes.csv}. A refusal names the file and the line. */
+public final class GridFiles {
+  private static final Pattern NODE_ID = Pattern.compile("(?i)node[ _-]?id");
+  private static final Pattern PARENT_ID = Pattern.compile("(?i)parent[ _-]?id");
+  private static final Pattern IMPORT_LIMIT = Pattern.compile("(?i)import[ _-]?limit[ _(-]*kw\\)?");
+  private static final Pattern EXPORT_LIMIT = Pattern.compile("(?i)export[ _-]?limit[ _(-]*kw\\)?");
+  private static final long MAX_LIMIT_KILOWATTS = Objective.MAX_CURVE_VALUE / 1000;
+
+  private final Map<String, GridBody.Node> nodes = new LinkedHashMap<>();
+  private final Set<String> agentIds = new HashSet<>();
+
+  private GridFiles() {}
+
+  /** Reads the grid in {@code directory}. Without {@code decimal}, the separator is inferred. */
+  public static GridBody readGrid(Path directory, @Nullable DecimalSeparator decimal)
+      throws IOException {
+    GridFiles files = new GridFiles();
+    readTables(
+        directory.resolve("grid.csv"),
+        NODE_ID,
+        "the columns node_id, parent_id, import_limit_kw and export_limit_kw",
+        table -> files.addNodes(table, decimal));
+    readTables(
+        directory.resolve("homes.csv"),
+        CsvTable.AGENT_ID,
+        "the columns agent_id and node_id",
+        files::addHomes);
+    return new GridBody(List.copyOf(files.nodes.values()));
+  }
+
+  private static void readTables(
+      Path file, Pattern keyColumn, String expectedColumns, Consumer<CsvTable> reader)
+      throws IOException {
+    String text = InputText.readFile(file);
+    try {
+      List<CsvTable> tables = CsvTable.parseTables(text, keyColumn, expectedColumns);
+      tables.forEach(reader);
+      if (tables.stream().allMatch(table -> table.rows().isEmpty())) {
+        throw InputErrors.createError("found no rows below the header");
+      }
+    } catch (RefusedException e) {
+      throw InputErrors.addLocation(file.toString(), e);
+    }
+  }
+
+  private void addNodes(CsvTable table, @Nullable DecimalSeparator decimal) {
+    int idColumn = table.getColumn(NODE_ID);
+    int parentColumn = table.getColumn(PARENT_ID);
+    int importColumn = table.getColumn(IMPORT_LIMIT);
+    int exportColumn = table.getColumn(EXPORT_LIMIT);
+    DecimalSeparator separator =
+        decimal == null ? table.inferSeparator(importColumn, exportColumn) : decimal;
+    table.readRows(
+        row -> {
+          String parent = row.getCell(parentColumn);
+          GridBody.Node node =
+              new GridBody.Node(
+                  parseId("node_id", row.getCell(idColumn)),
+                  parent.isEmpty() ? null : parseId("parent_id", parent),
+                  parseLimit(table, row, importColumn, separator),
+                  parseLimit(table, row, exportColumn, separator),
+                  new ArrayList<>());
+          if (nodes.put(node.nodeId(), node) != null) {
+            throw InputErrors.createError("node_id '" + node.nodeId() + "' occurs twice");
+          }
+        });
+  }
+
+  private void addHomes(CsvTable table) {
+    int agentColumn = table.getColumn(CsvTable.AGENT_ID);
+    int nodeColumn = table.getColumn(NODE_ID);
+    table.readRows(
+        row -> {
+          String agentId = parseId("agent_id", row.getCell(agentColumn));
+          String nodeId = parseId("node_id", row.getCell(nodeColumn));
+          GridBody.Node node = nodes.get(nodeId);
+          if (node == null) {
+            throw InputErrors.createError("node_id '" + nodeId + "' is not in grid.csv");
+          }
+          if (!agentIds.add(agentId)) {
+            throw InputErrors.createError("agent_id '" + agentId + "' occurs twice");
+          }
+          node.agentIds().add(agentId);
+        });
+  }
+
+  private static String parseId(String name, String cell) {
+    String id = CsvTable.parseId(name, cell);
+    Checks.requireName(name, id);
+    return id;
+  }
+
+  private static long parseLimit(
+      CsvTable table, CsvRow row, int column, DecimalSeparator separator) {
+    double kilowatts = InputText.parseNumber(table.normalizeNumber(row, column, separator));
+    if (kilowatts < 0 || kilowatts > MAX_LIMIT_KILOWATTS) {
+      throw InputErrors.createError(
+          "%s is '%s', expected 0 to %s"
+              .formatted(table.header().getCell(column), row.getCell(column), MAX_LIMIT_KILOWATTS));
+    }
+    return Math.round(1000 * kilowatts);
+  }
+}

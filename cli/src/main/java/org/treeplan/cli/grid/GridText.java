@@ -1,0 +1,89 @@
+package org.treeplan.cli.grid;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.treeplan.node.http.CsvText;
+import org.treeplan.node.ledgerapi.GridView;
+import org.treeplan.node.ledgerapi.NodeView;
+import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.series.InputErrors;
+
+/** Formats the grid and a run's nodes as text and as CSV. */
+public final class GridText {
+  private GridText() {}
+
+  /** Returns lines that say which nodes are enforced. */
+  public static String describeGrid(GridView grid) {
+    if (grid.nodes().isEmpty()) {
+      return "No grid is set.\n";
+    }
+    return "Grid: %s of %s nodes are enforced.\n"
+            .formatted(grid.listNodeIds(GridView.Status.ENFORCED).size(), grid.nodes().size())
+        + describeNodes(grid, GridView.Status.TOO_SMALL, "Not enforced, with fewer than")
+        + describeNodes(
+            grid, GridView.Status.OMITTED, "Not enforced, so that no totals differ by fewer than")
+        + (grid.unassignedCount() == 0
+            ? ""
+            : "Homes that are connected to no node: " + grid.unassignedCount() + ".\n");
+  }
+
+  /** Returns the columns of {@code grid.csv}, with each node's home count and status. */
+  public static String formatGridCsv(GridView grid) throws IOException {
+    StringBuilder text =
+        new StringBuilder("node_id,parent_id,import_limit_kw,export_limit_kw,home_count,status\n");
+    for (GridView.Node node : grid.nodes()) {
+      CsvText.FORMAT.printRecord(
+          text,
+          CsvText.escapeText(node.nodeId()),
+          CsvText.escapeText(Objects.requireNonNullElse(node.parentId(), "")),
+          formatKilowatts(node.importLimitWatts()),
+          formatKilowatts(node.exportLimitWatts()),
+          node.homeCount(),
+          node.status().getName());
+    }
+    return text.toString();
+  }
+
+  public static String formatTotalsCsv(RoundView round) throws IOException {
+    StringBuilder text = new StringBuilder("node_id,slot,watts\n");
+    for (RoundView.NodeTotal node : round.nodes()) {
+      for (int slot = 0; slot < node.totalWatts().length; slot++) {
+        CsvText.FORMAT.printRecord(
+            text, CsvText.escapeText(node.nodeId()), slot, node.totalWatts()[slot]);
+      }
+    }
+    return text.toString();
+  }
+
+  public static String summarizeLimits(List<NodeView> nodes) {
+    long violatedCount = nodes.stream().filter(node -> !node.violations().isEmpty()).count();
+    return (violatedCount == 0 ? "met at " + nodes.size() : "NOT MET at " + violatedCount)
+        + " of "
+        + nodes.size()
+        + " enforced nodes";
+  }
+
+  /** Returns the summary and one line per unmet limit, or nothing without enforced nodes. */
+  public static String describeLimits(List<NodeView> nodes) {
+    return nodes.isEmpty()
+        ? ""
+        : nodes.stream()
+            .flatMap(node -> node.describeViolations((start, end) -> "").stream())
+            .map(sentence -> sentence + "\n")
+            .collect(Collectors.joining("", "Node limits: " + summarizeLimits(nodes) + "\n", ""));
+  }
+
+  private static String describeNodes(GridView grid, GridView.Status status, String cause) {
+    List<String> ids = grid.listNodeIds(status);
+    return ids.isEmpty()
+        ? ""
+        : "%s %s homes: %s.\n".formatted(cause, grid.minHomeCount(), InputErrors.quoteItems(ids));
+  }
+
+  private static String formatKilowatts(long watts) {
+    return BigDecimal.valueOf(watts, 3).stripTrailingZeros().toPlainString();
+  }
+}

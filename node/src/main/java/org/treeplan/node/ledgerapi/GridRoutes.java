@@ -1,0 +1,72 @@
+package org.treeplan.node.ledgerapi;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.http.Requests;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.ledger.Ledger;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunPhase;
+
+/** The routes of the grid. One ledger entry stores it and reopens the joining runs with it. */
+record GridRoutes(Ledger ledger, InstantSource clock) {
+  private static final String PATH = "/v1/grid";
+
+  void registerRoutes(RoutesConfig routes) {
+    LedgerAccess access = new LedgerAccess(ledger);
+    routes.get(
+        PATH,
+        context ->
+            Requests.sendJson(
+                context, access.readState(context, Role.READ_ONLY, GridView::create)));
+    routes.put(
+        PATH,
+        context ->
+            Requests.sendJson(context, access.runAsOperator(context, () -> setGrid(context))));
+    routes.delete(
+        PATH,
+        context ->
+            Requests.sendJson(
+                context,
+                access.runAsOperator(context, () -> commitGrid(registry -> GridDefinition.NONE))));
+  }
+
+  private CompletableFuture<GridView> setGrid(Context context) {
+    GridBody body = Json.parse(Requests.readBody(context, Requests.MAX_BODY_BYTES), GridBody.class);
+    return commitGrid(
+        registry ->
+            body.createDefinition(
+                id ->
+                    registry.findAgent(id).isPresent()
+                        || !registry.listPendingInvitations(id).isEmpty()));
+  }
+
+  private CompletableFuture<GridView> commitGrid(Function<Registry, GridDefinition> createGrid) {
+    return StoredSettings.commitUpdate(
+            ledger, state -> createUpdate(state, state.readRegistry(createGrid)))
+        .thenCompose(done -> ledger.read(GridView::create));
+  }
+
+  private Command.Reconfigure createUpdate(LedgerState state, GridDefinition grid) {
+    if (grid.nodes().equals(state.getGrid().nodes())) {
+      return new Command.Reconfigure(state.getRevision(), List.of(), List.of());
+    }
+    return new Command.Reconfigure(
+        state.getRevision(),
+        List.of(),
+        state.listRuns().stream()
+            .filter(run -> run.phase() == RunPhase.JOINING)
+            .map(run -> RunRequests.prepareReopening(run.request(), clock.instant()))
+            .toList(),
+        Optional.of(grid));
+  }
+}

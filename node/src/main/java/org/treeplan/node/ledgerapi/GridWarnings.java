@@ -1,0 +1,61 @@
+package org.treeplan.node.ledgerapi;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+
+/** Finds the node limits that a run does not meet or does not enforce. */
+final class GridWarnings {
+  private static final String NOT_MET = "node_limit_not_met";
+
+  private GridWarnings() {}
+
+  static List<Warning> listWarnings(RunStatus run, List<NodeView> nodes) {
+    List<Warning> warnings = new ArrayList<>();
+    RunRequest request = run.request();
+    List<NodeView> violated = nodes.stream().filter(node -> !node.violations().isEmpty()).toList();
+    if (!violated.isEmpty() && RunWarnings.isSearching(run)) {
+      String ids = InputErrors.quoteItems(violated.stream().map(NodeView::nodeId).toList());
+      warnings.add(
+          new Warning(
+              NOT_MET, "Limits are not met yet at " + ids + ".", RunWarnings.WAIT_STEP, null));
+    } else {
+      String nextStep =
+          "Tell the grid operator, or get more flexible plans or a higher limit and amend the day with 'treeplan run --date %s'."
+              .formatted(request.date());
+      for (NodeView node : violated) {
+        node.describeViolations((start, end) -> describePeriod(request, start, end))
+            .forEach(message -> warnings.add(new Warning(NOT_MET, message, nextStep, null)));
+      }
+    }
+    if (!run.runGrid().omittedNodeIds().isEmpty()) {
+      warnings.add(
+          new Warning(
+              "node_not_enforced",
+              "Limits are not enforced at %s, because %sthe totals would reveal a small group of homes."
+                  .formatted(
+                      InputErrors.quoteItems(run.runGrid().omittedNodeIds()),
+                      request.findBase().isPresent()
+                          ? "the amended result lacks the node, or "
+                          : ""),
+              "For later days, connect every home to a node that is large enough; see 'treeplan grid show'.",
+              null));
+    }
+    return warnings;
+  }
+
+  private static String describePeriod(RunRequest request, int startSlot, int endSlot) {
+    ZonedDateTime dayStart =
+        Instant.ofEpochMilli(request.dayStartMillis()).atZone(ZoneId.of(request.timeZone()));
+    return " (%s-%s%s)"
+        .formatted(
+            dayStart.plusSeconds((long) startSlot * request.slotSeconds()).toLocalTime(),
+            dayStart.plusSeconds((long) endSlot * request.slotSeconds()).toLocalTime(),
+            startSlot < request.getDaySlotCount() ? "" : " on the next day");
+  }
+}

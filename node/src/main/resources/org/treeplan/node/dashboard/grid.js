@@ -1,0 +1,65 @@
+// The enforced nodes of one run: a table of their loading, and the load curve of the selected one.
+
+/** Returns the highest ratio of load to limit, in either direction. */
+function computeLoading(node, watts) {
+  const divide = (load, limit) => (load > 0 ? load / limit : 0);
+  return Math.max(divide(Math.max(...watts), node.import_limit_watts),
+    divide(-Math.min(...watts), node.export_limit_watts));
+}
+
+/** Returns the nodes in depth-first order, with their totals before and after. */
+function listNodeRows(run, first, latest, parentId = null, depth = 0) {
+  const getWatts = (round, index) =>
+    [...round.nodes[index].total_watts, ...round.nodes[index].lookahead_watts];
+  return run.nodes.flatMap((node, index) => {
+    if (node.parent_id !== parentId) return [];
+    const after = getWatts(latest, index);
+    const loading = computeLoading(node, after.slice(run.frozen_slot_count));
+    return [
+      { ...node, depth, before: getWatts(first, index), after, loading },
+      ...listNodeRows(run, first, latest, node.node_id, depth + 1),
+    ];
+  });
+}
+
+function createNodeRow(node, isSelected, display) {
+  const button = createElement("button",
+    { className: "link", value: node.node_id, ariaPressed: String(isSelected) }, node.node_id);
+  button.style.marginLeft = `${12 * node.depth}px`;
+  const shortfall = Math.max(0, ...node.violations.map((slot) => Math.abs(slot.shortfall_watts)));
+  const bar = createElement("span", { className: `loading ${shortfall > 0 ? "exceeded" : ""}` },
+    shortfall > 0 ? `${display.formatPower(shortfall)} over` : formatPercent(node.loading));
+  bar.style.backgroundSize = `${100 * Math.min(1, node.loading)}% 100%`;
+  const cells =
+    [button, formatNumber(node.home_count), display.formatPower(node.import_limit_watts), bar];
+  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+}
+
+function drawNodeChart(run, node, display) {
+  const createLimit = (label, watts) => createLimitSeries(label, node.after.map(() => watts));
+  // The export limit of a node that never exports would only flatten its curve.
+  const hasExport = Math.min(...node.before, ...node.after) < 0;
+  drawSlotChart("node-chart", `${run.id} ${hasExport}`, node, display, [
+    createLimit("Import limit", node.import_limit_watts),
+    ...(hasExport ? [createLimit("Export limit", -node.export_limit_watts)] : []),
+  ]);
+}
+
+/** Selects the node with the highest loading until the user selects another. */
+function renderGrid(run, first, latest, display) {
+  const section = getElement("grid");
+  section.hidden = !latest?.nodes;
+  if (section.hidden) return;
+  const nodes = listNodeRows(run, first, latest);
+  const selected = nodes.find((node) => node.node_id === section.dataset.nodeId)
+    ?? nodes.reduce((highest, node) => (node.loading > highest.loading ? node : highest));
+  updateChildren("nodes", nodes.map((node) => createNodeRow(node, node === selected, display)));
+  updateChildren("node-title", [`Load of ${selected.node_id}`]);
+  drawNodeChart(run, selected, display);
+  getElement("nodes").onclick = ({ target }) => {
+    if (!target.matches("button")) return;
+    section.dataset.nodeId = target.value;
+    renderGrid(run, first, latest, display);
+    section.querySelector("[aria-pressed=true]").focus();
+  };
+}

@@ -1,0 +1,132 @@
+package org.treeplan.node.ledgerapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.http.TestServer.assertProblem;
+import static org.treeplan.node.http.TestServer.readSuccess;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.treeplan.node.http.Json;
+import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.RegistryCommand;
+
+/** No home joins, so every total consists of equal standard profiles. */
+class GridRoutesTest {
+  private static final String PATH = "/v1/grid";
+  private static final String RUN_PATH = "/v1/runs/2027-01-12-1";
+  private static final String CUTOFF = "2027-01-11T15:00:00+01:00";
+  private static final long HIGH_LIMIT_WATTS = 9_000_000;
+
+  @AutoClose private final TestReplica replica = new TestReplica();
+
+  @BeforeEach
+  void enrollAgents() {
+    List<AgentTable.Row> agents =
+        IntStream.range(0, 3000)
+            .mapToObj(agent -> new AgentTable.Row("" + agent, new byte[Keys.KEY_BYTES], 10_000))
+            .toList();
+    replica.administerRegistry(
+        new RegistryCommand.AddHost("large", Optional.empty(), "large", AgentTable.of(agents)));
+  }
+
+  @Test
+  void appliesTheGridToAJoiningRunAndNamesAnUnmetLimit() throws IOException {
+    openRun();
+    readSuccess(
+        putGrid(
+            createNode("feeder", "substation", 600_000, 0, 1000),
+            createNode("substation", null, HIGH_LIMIT_WATTS, 1000, 2000)));
+    replica.restartFromSnapshot();
+    replica.advanceClock(CUTOFF);
+    readSuccess(replica.sendRequest("DELETE", PATH, ""));
+
+    JsonNode round = replica.getJson(RUN_PATH + "/rounds/latest");
+    JsonNode run = replica.getJson(RUN_PATH);
+    JsonNode violation = run.at("/nodes/1/violations/0");
+    int slot = violation.get("slot").asInt();
+    long homeWatts = round.at("/total_watts/" + slot).asLong() / 3200;
+    assertThat(round.findValuesAsText("node_id")).containsExactly("substation", "feeder");
+    assertThat(round.at("/nodes/0/total_watts/" + slot).asLong()).isEqualTo(2000 * homeWatts);
+    assertThat(violation.get("shortfall_watts").asLong()).isEqualTo(1000 * homeWatts - 600_000);
+    assertThat(run.get("warnings").findValuesAsText("message"))
+        .anyMatch(
+            message ->
+                message.matches(
+                    "Node feeder exceeds its import limit of 600,000 W by up to [\\d,]+ W, in slots "
+                        + slot
+                        + "-\\d+ \\(\\d\\d:.*"));
+    assertThat(replica.getJson(PATH).get("nodes")).isEmpty();
+  }
+
+  @Test
+  void tellsWhichNodesAreNotEnforced() {
+    JsonNode grid =
+        readSuccess(
+            putGrid(
+                createNode("a", null, 1, 0, 1000),
+                createNode("b", null, HIGH_LIMIT_WATTS, 1000, 2900),
+                createNode("c", null, 1, 2900, 3000)));
+    openRun();
+
+    assertThat(grid.findValuesAsText("status")).containsExactly("enforced", "omitted", "too_small");
+    assertThat(grid.get("unassigned_count").asInt()).isEqualTo(200);
+    assertThat(replica.getJson(RUN_PATH).at("/warnings/0/message").asText())
+        .contains("not enforced at \"b\"");
+  }
+
+  @Test
+  void refusesInvalidGridsAndKeepsTheStoredOne() {
+    GridBody.Node valid = createNode("a", null, 1, 0, 1000);
+    JsonNode stored = readSuccess(putGrid(valid));
+
+    assertProblem(
+        putGrid(
+            createNode("x", "b", 1, 0, 0),
+            createNode("b", "c", 1, 0, 0),
+            createNode("c", "b", 1, 0, 0)),
+        400,
+        "cycle through \"b\", \"c\"");
+    assertProblem(putGrid(createNode("b", "c", 1, 0, 0)), 400, "parent_id \"c\" of node \"b\"");
+    assertProblem(putGrid(valid, createNode("a", null, 1, 0, 0)), 400, "\"a\" occurs twice");
+    assertProblem(putGrid(valid, createNode("b", null, 1, 7, 8)), 400, "\"7\" occurs twice");
+    assertProblem(putGrid(createNode("b", null, 1, 0, 3001)), 400, "unknown agent_id: \"3000\"");
+    assertProblem(putGrid(createNode("b", null, -1, 0, 0)), 400, "import_limit_watts");
+    assertProblem(putGrid(createNode("b", null, 1, 0, 300_000)), 413, "limit");
+    assertProblem(
+        replica.sendRequest("PUT", PATH, "{'nodes': [{'node_id': 'a'}]}"),
+        400,
+        "import_limit_watts");
+    assertProblem(replica.sendRequest("PUT", PATH, "{'nodes': [null]}"), 400, "nodes");
+    assertProblem(
+        replica.server.sendRequest("DELETE", PATH, TestReplica.READER_TOKEN, ""), 403, "read-only");
+    assertThat(replica.getJson(PATH)).isEqualTo(stored);
+  }
+
+  private void openRun() {
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '%s'}".formatted(CUTOFF)));
+  }
+
+  private HttpResponse<String> putGrid(GridBody.Node... nodes) {
+    return replica.sendRequest("PUT", PATH, Json.format(new GridBody(List.of(nodes))));
+  }
+
+  private static GridBody.Node createNode(
+      String id, String parentId, long limitWatts, int firstAgent, int endAgent) {
+    return new GridBody.Node(
+        id,
+        parentId,
+        limitWatts,
+        0,
+        IntStream.range(firstAgent, endAgent).mapToObj(String::valueOf).toList());
+  }
+}
