@@ -7,6 +7,7 @@ import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3Client;
 import com.hivemq.client.mqtt.mqtt3.message.auth.Mqtt3SimpleAuth;
 import com.hivemq.client.mqtt.mqtt3.message.publish.Mqtt3Publish;
+import io.reactivex.schedulers.Schedulers;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ final class BrokerConnection implements AutoCloseable {
             .willPublish(will)
             .executorConfig()
             .nettyThreads(1)
+            .applicationScheduler(Schedulers.single())
             .applyExecutorConfig()
             .automaticReconnect()
             .maxDelay(MAX_RECONNECT_DELAY_SECONDS, TimeUnit.SECONDS)

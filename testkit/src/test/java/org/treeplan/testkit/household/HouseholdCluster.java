@@ -108,6 +108,7 @@ final class HouseholdCluster {
     request.cutoff = request.startAt.plusMinutes(2);
     request.finalize = OpenRunBody.Finalization.CONVERGED;
     request.maxIterations = 20;
+    request.burdenWeight = 0.1;
     String id = runs.openRun(request);
     Polling.waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
   }
