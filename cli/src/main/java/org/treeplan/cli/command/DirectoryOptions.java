@@ -25,7 +25,10 @@ final class DirectoryOptions {
   }
 
   Path getDataDirectory() {
-    return Objects.requireNonNullElse(
-        dataDirectory, configDirectory.toAbsolutePath().normalize().resolveSibling("data"));
+    return Objects.requireNonNullElse(dataDirectory, getDefaultDataDirectory(configDirectory));
+  }
+
+  static Path getDefaultDataDirectory(Path configDirectory) {
+    return configDirectory.toAbsolutePath().normalize().resolveSibling("data");
   }
 }

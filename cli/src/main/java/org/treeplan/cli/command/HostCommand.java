@@ -1,10 +1,12 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.process.HostProcess;
 import picocli.CommandLine.ArgGroup;
@@ -26,6 +28,13 @@ public final class HostCommand implements Callable<Integer> {
           "Delivery date of --plans; repeatable. Agents with stored plans for it keep those.")
   private List<LocalDate> dates = new ArrayList<>();
 
+  @Option(
+      names = "--extra-config",
+      paramLabel = "DIR",
+      description =
+          "Also run the host of this configuration directory, with 'data' beside it; repeatable.")
+  private List<Path> extraConfigDirectories = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     if ((planFiles == null) != dates.isEmpty()) {
@@ -33,7 +42,10 @@ public final class HostCommand implements Callable<Integer> {
     }
     return ProcessOptions.serveUntilStopped(
         HostProcess.start(
-            options.toSettings(),
+            Stream.concat(
+                    Stream.of(options.toSettings()),
+                    extraConfigDirectories.stream().map(options::toSettings))
+                .toList(),
             planFiles == null ? (agents, store) -> {} : new PlanFileImporter(planFiles, dates)));
   }
 }

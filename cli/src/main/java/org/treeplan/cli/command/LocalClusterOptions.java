@@ -23,8 +23,15 @@ public final class LocalClusterOptions {
       names = "--hosts",
       paramLabel = "N",
       description =
-          "Host processes, at least 3; 4 or 5 agents get at least 4 (default: by agent and core count).")
+          "Hosts, at least 3; 4 or 5 agents get at least 4 (default: by agent and core count).")
   private @Nullable Integer hostCount;
+
+  @Option(
+      names = "--host-processes",
+      paramLabel = "N",
+      description =
+          "Processes among which the hosts are divided (default: 1 in solve, demo and epos, otherwise one per host).")
+  private @Nullable Integer hostProcessCount;
 
   @Option(
       names = "--replicas",
@@ -62,7 +69,17 @@ public final class LocalClusterOptions {
     }
     Arguments.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     return new ClusterSpec(
-        plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions);
+            plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions)
+        .withHostProcessCount(Objects.requireNonNullElse(hostProcessCount, hosts));
+  }
+
+  /**
+   * Like {@link #createSpec}, for a cluster that ends when any process exits. By default its hosts
+   * share one JVM, which loads and compiles their code once (journal/0240-shared-host-process.md).
+   */
+  ClusterSpec createTemporarySpec(PlanDirectory plans, TreeSettings tree) {
+    return createSpec(plans, ClusterSpec.createNominalDay(), tree, false)
+        .withHostProcessCount(Objects.requireNonNullElse(hostProcessCount, 1));
   }
 
   /** One host more than the minimum lets a run continue while a host is down. */

@@ -1,6 +1,7 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.config.Endpoint;
@@ -38,6 +39,16 @@ final class ProcessOptions {
         directories.getDataDirectory(),
         Optional.ofNullable(transportAddress).map(Endpoint::parse),
         Optional.ofNullable(apiAddress).map(Endpoint::parse),
+        enablesFaultInjection);
+  }
+
+  /** Returns the settings of another node in this process, which listens as configured. */
+  ProcessSettings toSettings(Path configDirectory) {
+    return new ProcessSettings(
+        configDirectory,
+        DirectoryOptions.getDefaultDataDirectory(configDirectory),
+        Optional.empty(),
+        Optional.empty(),
         enablesFaultInjection);
   }
 

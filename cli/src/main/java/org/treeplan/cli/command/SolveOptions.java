@@ -145,10 +145,7 @@ final class SolveOptions {
     ProgressLog.printStep("Validating the plan files");
     PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, wattsPerUnit);
     search.objective().validate(plans.slotCount());
-    return clusterOptions.createSpec(
-        search.isClassic() ? plans.withZeroProfiles() : plans,
-        ClusterSpec.createNominalDay(),
-        tree,
-        false);
+    return clusterOptions.createTemporarySpec(
+        search.isClassic() ? plans.withZeroProfiles() : plans, tree);
   }
 }

@@ -4,12 +4,14 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.enrollment.HostSpec;
 
 /**
  * The parameters of a cluster on this machine.
  *
  * @param day the first of {@code dayCount} days for which the hosts store the plans
+ * @param hostProcessCount the processes among which the hosts are divided
  * @param minMoversFloor the lowest {@code min_movers} that the agents accept
  * @param jvmOptions appended to the computed JVM options of every process
  */
@@ -18,10 +20,33 @@ public record ClusterSpec(
     DeliveryDay day,
     int dayCount,
     int hostCount,
+    int hostProcessCount,
     int replicaCount,
     int minMoversFloor,
     boolean enablesFaultInjection,
     List<String> jvmOptions) {
+  /** Creates a cluster with one process per host, so that each host can be killed by itself. */
+  public ClusterSpec(
+      PlanDirectory plans,
+      DeliveryDay day,
+      int dayCount,
+      int hostCount,
+      int replicaCount,
+      int minMoversFloor,
+      boolean enablesFaultInjection,
+      List<String> jvmOptions) {
+    this(
+        plans,
+        day,
+        dayCount,
+        hostCount,
+        hostCount,
+        replicaCount,
+        minMoversFloor,
+        enablesFaultInjection,
+        jvmOptions);
+  }
+
   /** Returns tomorrow in UTC, for plans that have no date. A run overrides the slot count. */
   public static DeliveryDay createNominalDay() {
     ZoneId timeZone = ZoneId.of("UTC");
@@ -42,6 +67,7 @@ public record ClusterSpec(
         firstDay,
         count,
         hostCount,
+        hostProcessCount,
         replicaCount,
         minMoversFloor,
         enablesFaultInjection,
@@ -60,6 +86,20 @@ public record ClusterSpec(
   List<HostSpec.Agent> getAgents(int hostIndex) {
     HostShare share = HostShare.of(plans.agents().size(), hostCount, hostIndex);
     return plans.agents().subList(share.start(), share.end());
+  }
+
+  public ClusterSpec withHostProcessCount(int count) {
+    Arguments.requireRange("--host-processes", count, 1, hostCount);
+    return new ClusterSpec(
+        plans,
+        day,
+        dayCount,
+        hostCount,
+        count,
+        replicaCount,
+        minMoversFloor,
+        enablesFaultInjection,
+        jvmOptions);
   }
 
   /** Returns the same cluster without stand-in hosts, for homes that enroll themselves. */

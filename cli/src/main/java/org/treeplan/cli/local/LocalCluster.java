@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
@@ -19,6 +20,8 @@ import org.treeplan.node.tls.Credentials;
 
 /** Ledger replicas and hosts as child processes on loopback, with TLS and their own directories. */
 public final class LocalCluster extends ClusterClient {
+
+  private record StartedProcess(long pid, List<String> command, Path logFile) {}
 
   private final ClusterSpec spec;
   private final ProcessGroup processes;
@@ -37,24 +40,22 @@ public final class LocalCluster extends ClusterClient {
     List<ProcessEntry> entries = new ArrayList<>();
     for (int index = 0; index < spec.replicaCount(); index++) {
       ProcessDirectory directory = deployment.getReplicaDirectory(index);
-      entries.add(
-          startProcess(
-              processes,
-              directory,
-              commands.createReplicaCommand(directory),
-              operator.replicas().get(index),
-              null));
+      StartedProcess process =
+          startProcess(processes, directory, commands.createReplicaCommand(directory));
+      entries.add(createEntry(process, directory, operator.replicas().get(index), null));
     }
-    for (int index = 0; index < spec.hostCount(); index++) {
-      ProcessDirectory directory = deployment.getHostDirectory(index);
-      HostConfig host = HostConfig.read(directory.getConfigDirectory());
-      entries.add(
-          startProcess(
-              processes,
-              directory,
-              commands.createHostCommand(directory),
-              host.apiAddress(),
-              host));
+    for (int index = 0; index < spec.hostProcessCount(); index++) {
+      HostShare share = HostShare.of(spec.hostCount(), spec.hostProcessCount(), index);
+      List<ProcessDirectory> directories =
+          IntStream.range(share.start(), share.end())
+              .mapToObj(deployment::getHostDirectory)
+              .toList();
+      StartedProcess process =
+          startProcess(processes, directories.get(0), commands.createHostCommand(directories));
+      for (ProcessDirectory directory : directories) {
+        HostConfig host = HostConfig.read(directory.getConfigDirectory());
+        entries.add(createEntry(process, directory, host.apiAddress(), host));
+      }
     }
     Path authorityFile = deployment.getOperatorDirectory().resolve(Credentials.AUTHORITY_FILE);
     return new ClusterManifest(
@@ -103,21 +104,24 @@ public final class LocalCluster extends ClusterClient {
     processes.requireAllAlive();
   }
 
-  private static ProcessEntry startProcess(
-      ProcessGroup processes,
-      ProcessDirectory directory,
-      List<String> command,
-      Endpoint apiAddress,
-      @Nullable HostConfig host)
-      throws IOException {
+  private static StartedProcess startProcess(
+      ProcessGroup processes, ProcessDirectory directory, List<String> command) throws IOException {
     Path logFile = directory.root().resolve("output.log");
+    return new StartedProcess(processes.startProcess(command, logFile), command, logFile);
+  }
+
+  private static ProcessEntry createEntry(
+      StartedProcess process,
+      ProcessDirectory directory,
+      Endpoint apiAddress,
+      @Nullable HostConfig host) {
     return new ProcessEntry(
         directory.root().getFileName().toString(),
         host == null ? Role.LEDGER : Role.HOST,
-        processes.startProcess(command, logFile),
-        command,
+        process.pid(),
+        process.command(),
         directory.getDataDirectory().toString(),
-        logFile.toString(),
+        process.logFile().toString(),
         apiAddress.toHttpsUrl(),
         host == null ? null : host.apiToken(),
         host == null ? null : host.agents().stream().map(AgentConfig::id).toList());

@@ -32,15 +32,26 @@ final class ProcessCommands {
 
   List<String> createReplicaCommand(ProcessDirectory directory) {
     return createCommand(
-        "ledger", directory, REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
+        "ledger", directory, 1, REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
   }
 
-  List<String> createHostCommand(ProcessDirectory directory) {
+  List<String> createHostCommand(List<ProcessDirectory> directories) {
     PlanDirectory plans = spec.plans();
     long heapBytes =
         HOST_HEAP_BYTES_PER_AGENT * plans.agents().size()
             + (PLAN_HEAP_FACTOR + spec.dayCount()) * plans.valueCount() * Integer.BYTES;
-    List<String> command = createCommand("host", directory, heapBytes / spec.hostCount());
+    List<String> command =
+        createCommand(
+            "host",
+            directories.get(0),
+            directories.size(),
+            heapBytes * directories.size() / spec.hostCount());
+    directories.stream()
+        .skip(1)
+        .forEach(
+            directory ->
+                Collections.addAll(
+                    command, "--extra-config", directory.getConfigDirectory().toString()));
     Collections.addAll(command, "--plans", plans.path().toString());
     Collections.addAll(command, "--scale", Double.toString(plans.wattsPerUnit()));
     spec.listDates().forEach(date -> Collections.addAll(command, "--date", date.toString()));
@@ -48,13 +59,9 @@ final class ProcessCommands {
   }
 
   private List<String> createCommand(
-      String subcommand, ProcessDirectory directory, long dataHeapBytes) {
-    List<String> jvmOptions = computeJvmOptions(BASE_HEAP_BYTES + dataHeapBytes);
-    // Without stand-ins, the replicas serve the connections of enrolled homes.
-    jvmOptions.addAll(
-        subcommand.equals("host") || spec.hostCount() == 0
-            ? HOST_JIT_OPTIONS
-            : REPLICA_JIT_OPTIONS);
+      String subcommand, ProcessDirectory directory, int nodeCount, long dataHeapBytes) {
+    List<String> jvmOptions = computeJvmOptions(nodeCount, BASE_HEAP_BYTES + dataHeapBytes);
+    jvmOptions.addAll(subcommand.equals("host") ? HOST_JIT_OPTIONS : REPLICA_JIT_OPTIONS);
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);
@@ -66,9 +73,13 @@ final class ProcessCommands {
     return command;
   }
 
-  private List<String> computeJvmOptions(long heapBytes) {
-    int processCount = spec.hostCount() + spec.replicaCount();
-    int processorCount = Math.max(2, Runtime.getRuntime().availableProcessors() / processCount);
+  private List<String> computeJvmOptions(int nodeCount, long heapBytes) {
+    int processorCount =
+        Math.max(
+            2,
+            Runtime.getRuntime().availableProcessors()
+                * nodeCount
+                / (spec.hostCount() + spec.replicaCount()));
     List<String> options =
         new ArrayList<>(
             List.of(

@@ -2,6 +2,7 @@ package org.treeplan.node.process;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +58,18 @@ public final class HostProcess {
           }
           new HostProcess(settings, host).startApi(process, host.getApi());
         });
+  }
+
+  /** Starts several hosts concurrently. Each has its own thread, connection, keys and files. */
+  public static NodeProcess start(List<ProcessSettings> hosts, HostRuntime.PlanImporter importer)
+      throws IOException {
+    return NodeProcess.start(
+        process ->
+            process.startConcurrently(
+                hosts.stream()
+                    .<NodeProcess.Wiring>map(
+                        host -> group -> group.addService(start(host, importer)))
+                    .toList()));
   }
 
   private void startApi(NodeProcess process, HostApi api) {

@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -70,6 +71,27 @@ public final class NodeProcess implements AutoCloseable {
     } catch (IOException | RuntimeException | Error e) {
       process.close();
       throw e;
+    }
+  }
+
+  /** Runs each of {@code wirings} on its own thread, and waits for all even if one fails. */
+  void startConcurrently(List<Wiring> wirings) {
+    CompletableFuture.allOf(
+            wirings.stream()
+                .map(
+                    wiring ->
+                        CompletableFuture.runAsync(
+                            () -> startUnchecked(wiring),
+                            task -> new Thread(task, "start").start()))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private void startUnchecked(Wiring wiring) {
+    try {
+      wiring.startServices(this);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
