@@ -3,67 +3,52 @@ package org.treeplan.protocol.crypto;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.security.GeneralSecurityException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
-import org.treeplan.core.plan.PlanSet;
 
 /**
- * AES-CTR keys, each shared by one member and one mask holder for one run. Not thread-safe.
+ * Mask keys, each shared by one member and one mask holder for one run. Not thread-safe.
  *
- * <p>The keys are contiguous and each use rekeys one cipher per thread. A cipher per key costs 1 KB
- * and ten cache misses (journal/0006-cpu-per-agent.md).
+ * <p>A key is expanded with fixed-key AES, because a key schedule costs three times as much as a
+ * whole mask (journal/0241-fixed-key-masks.md). The AES key is public, and differs for each run and
+ * nonce. Block {@code i} of a mask is {@code AES(s) ^ s}, where {@code s} is {@code (high, high ^
+ * low)} of the little-endian words {@code (low, high) = key ^ i}.
  */
 public final class MaskKeys {
-
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int MAX_MASK_BYTES = 2 * Long.BYTES * PlanSet.MAX_SLOT_COUNT;
-  private static final byte[] ZEROS = new byte[MAX_MASK_BYTES];
-  private static final ThreadLocal<Generator> GENERATORS = ThreadLocal.withInitial(Generator::new);
+  private static final int WORDS_PER_BLOCK = 2;
+  private static final ThreadLocal<FixedKeyCipher> CIPHERS =
+      ThreadLocal.withInitial(FixedKeyCipher::new);
 
-  private final byte[] keys;
+  private final long run;
+  private final long[] keys;
 
-  public MaskKeys(int keyCount) {
-    keys = new byte[keyCount * Keys.AES_KEY_BYTES];
+  public MaskKeys(long run, int keyCount) {
+    this.run = run;
+    keys = new long[keyCount * WORDS_PER_BLOCK];
   }
 
   /** Takes the first 128 bits of {@code derivedKey}. */
   public void setKey(int keyIndex, byte[] derivedKey) {
-    System.arraycopy(derivedKey, 0, keys, keyIndex * Keys.AES_KEY_BYTES, Keys.AES_KEY_BYTES);
+    keys[keyIndex * WORDS_PER_BLOCK] = (long) WORDS.get(derivedKey, 0);
+    keys[keyIndex * WORDS_PER_BLOCK + 1] = (long) WORDS.get(derivedKey, Long.BYTES);
   }
 
-  /** Adds to {@code words}, modulo 2^64, the keystream of one key and {@code nonce}. */
+  /** Adds to {@code words}, modulo 2^64, the mask of one key and {@code nonce}. */
   public void addMask(long[] words, int keyIndex, long nonce) {
-    Generator generator = GENERATORS.get();
-    byte[] keystream = generator.keystream;
-    WORDS.set(generator.counter, 0, nonce);
-    try {
-      generator.cipher.init(
-          Cipher.ENCRYPT_MODE,
-          new SecretKeySpec(keys, keyIndex * Keys.AES_KEY_BYTES, Keys.AES_KEY_BYTES, "AES"),
-          new IvParameterSpec(generator.counter));
-      generator.cipher.update(ZEROS, 0, words.length * Long.BYTES, keystream);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES-CTR failed", e);
+    FixedKeyCipher cipher = CIPHERS.get();
+    byte[] input = cipher.input;
+    long low = keys[keyIndex * WORDS_PER_BLOCK];
+    long high = keys[keyIndex * WORDS_PER_BLOCK + 1];
+    int blockCount = (words.length + 1) / WORDS_PER_BLOCK;
+    for (int block = 0; block < blockCount; block++) {
+      WORDS.set(input, block * FixedKeyCipher.BLOCK_BYTES, high);
+      WORDS.set(input, block * FixedKeyCipher.BLOCK_BYTES + Long.BYTES, high ^ low ^ block);
     }
-    for (int i = 0; i < words.length; i++) {
-      words[i] += (long) WORDS.get(keystream, i * Long.BYTES);
-    }
-  }
-
-  private static final class Generator {
-    final byte[] counter = new byte[16];
-    final byte[] keystream = new byte[MAX_MASK_BYTES];
-    final Cipher cipher;
-
-    Generator() {
-      try {
-        cipher = Cipher.getInstance("AES/CTR/NoPadding");
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("AES-CTR is unavailable", e);
-      }
+    byte[] output = cipher.encryptInput(run, nonce, blockCount);
+    for (int index = 0; index < words.length; index++) {
+      words[index] +=
+          (long) WORDS.get(output, index * Long.BYTES)
+              ^ (long) WORDS.get(input, index * Long.BYTES);
     }
   }
 }

@@ -19,7 +19,7 @@ final class ReplyMasker {
   ReplyMasker(AgentContext context) {
     this.context = context;
     holderKeyIds = new int[context.getRosterPolicy().getHolderCount()];
-    keys = new MaskKeys(holderKeyIds.length);
+    keys = new MaskKeys(context.getSpec().key(), holderKeyIds.length);
   }
 
   long getTeamId() {

@@ -48,7 +48,7 @@ public final class Holder {
     this.context = context;
     topology = context.getAuthority().getTopology(scope.layout());
     keyIds = new int[topology.getMemberCount(scope.cohort())];
-    maskKeys = new MaskKeys(keyIds.length);
+    maskKeys = new MaskKeys(context.getSpec().key(), keyIds.length);
     releasedNonces = new long[keyIds.length];
     Arrays.fill(releasedNonces, releasedNonce);
   }
