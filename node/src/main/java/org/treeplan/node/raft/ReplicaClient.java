@@ -27,7 +27,6 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
 import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
@@ -83,7 +82,7 @@ final class ReplicaClient implements Closeable {
         .setKeyManager(Tls.createKeyManager(credentials))
         .setTrustManager(Tls.createTrustManager(credentials.authority(), Certificates.REPLICAS))
         .setMutualTls(true)
-        .setSslProvider(SslProvider.JDK)
+        .setSslProvider(SslContext.defaultServerProvider())
         .setProtocols(Tls.PROTOCOL)
         .build();
   }
