@@ -8,9 +8,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
-import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.macs.SipHash;
 import org.bouncycastle.crypto.params.KeyParameter;
 import org.bouncycastle.util.Pack;
@@ -95,13 +93,9 @@ final class SelectionKey {
         content.putInt(watts);
       }
     }
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(identity.deriveKey("digest", firstRun), mac.getAlgorithm()));
-      return ByteBuffer.wrap(mac.doFinal(content.array())).getLong();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("HMAC-SHA256 is unavailable", e);
-    }
+    return ByteBuffer.wrap(
+            Keys.computeHmac(identity.deriveKey("digest", firstRun), content.array()))
+        .getLong();
   }
 
   /** Returns the stored plan set that {@code token} refers to. */
