@@ -18,19 +18,22 @@ final class ArrayField extends FieldEncoding {
   private final int elementBytes;
   private final Object emptyArray;
 
-  ArrayField(int number, FieldDescriptorProto.Type type, Class<?> elementType) {
+  ArrayField(int number, FieldDescriptorProto.Type type) {
     super(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
     this.type = type;
     int wireType = new NumberEncoding(type).getWireType();
     elementTag = ValueEncoding.createTag(number, wireType);
     elementBytes = wireType == WireFormat.WIRETYPE_FIXED32 ? Integer.BYTES : Long.BYTES;
-    emptyArray = Array.newInstance(elementType, 0);
+    emptyArray = createArray(0);
   }
 
   @Override
   void writeField(WireWriter output, Field field, Object record)
       throws IOException, IllegalAccessException {
-    Object array = field.get(record);
+    writeArray(output, field.get(record));
+  }
+
+  void writeArray(WireWriter output, Object array) throws IOException {
     int byteCount = countBytes(array);
     if (byteCount == 0) {
       return;
@@ -84,9 +87,7 @@ final class ArrayField extends FieldEncoding {
             ? ByteBuffer.wrap(joined.toByteArray())
             : (ByteBuffer) state;
     buffer.order(ByteOrder.LITTLE_ENDIAN);
-    Object array =
-        Array.newInstance(
-            emptyArray.getClass().getComponentType(), buffer.remaining() / elementBytes);
+    Object array = createArray(buffer.remaining() / elementBytes);
     switch (type) {
       case TYPE_SFIXED32 -> buffer.asIntBuffer().get((int[]) array);
       case TYPE_FLOAT -> buffer.asFloatBuffer().get((float[]) array);
@@ -94,6 +95,15 @@ final class ArrayField extends FieldEncoding {
       default -> buffer.asLongBuffer().get((long[]) array);
     }
     return array;
+  }
+
+  private Object createArray(int length) {
+    return switch (type) {
+      case TYPE_SFIXED32 -> new int[length];
+      case TYPE_FLOAT -> new float[length];
+      case TYPE_DOUBLE -> new double[length];
+      default -> new long[length];
+    };
   }
 
   private int countBytes(Object array) {

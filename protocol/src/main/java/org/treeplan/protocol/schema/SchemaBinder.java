@@ -17,6 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.message.Message;
 
 /**
  * Matches Java types with the definitions of a {@link Schema} by name. A mismatch throws {@link
@@ -75,6 +77,14 @@ final class SchemaBinder {
             : new OneofEncoding(type, bindVariants(type, messageName, fields));
     if (!fields.isEmpty()) {
       throw createMismatch(type, messageName, "the Java type lacks fields " + fields.keySet());
+    }
+    if (type == Message.MemberAnswer.class) {
+      FieldDescriptorProto status =
+          schema.getMessage(messageName).getFieldList().stream()
+              .filter(field -> field.getName().equals("status"))
+              .findFirst()
+              .orElseThrow();
+      encoding = new AnswerEncoding(bindValue(MemberStatus.class, status));
     }
     encodings.put(key, Optional.of(encoding));
     return encoding;
@@ -139,7 +149,7 @@ final class SchemaBinder {
           : new SingularField(number, element, true);
     }
     if (field.getLabel() == FieldDescriptorProto.Label.LABEL_REPEATED) {
-      return new ArrayField(number, field.getType(), type.getComponentType());
+      return new ArrayField(number, field.getType());
     }
     ValueEncoding encoding = bindValue(type, field);
     return type.isPrimitive() && encoding instanceof NumberEncoding primitive
