@@ -22,6 +22,7 @@ import org.treeplan.protocol.token.Token;
 final class HostedAgent {
   private final RunContext run;
   private final int index;
+  private final int number;
   private final AgentIdentity identity;
   private final boolean hasEnrolledSecret;
   private final PlanSource plans;
@@ -45,6 +46,7 @@ final class HostedAgent {
     this.run = run;
     this.index = index;
     this.identity = identity;
+    number = identity.getNumber();
     this.hasEnrolledSecret = hasEnrolledSecret;
     this.plans = plans;
     this.baseResult = baseResult;
@@ -100,7 +102,7 @@ final class HostedAgent {
   }
 
   private void dispatchEvent(Runnable event) {
-    long delayNanos = run.faults().getDelayNanos(identity.getNumber());
+    long delayNanos = run.faults().getDelayNanos(number);
     if (delayNanos == 0) {
       event.run();
     } else if (delayNanos == AgentFaults.OFFLINE) {

@@ -99,7 +99,7 @@ final class Candidates {
   }
 
   private boolean isInherited(int index) {
-    return Arrays.equals(plans.getWatts(index), inheritedWatts);
+    return inheritedWatts.length > 0 && Arrays.equals(plans.getWatts(index), inheritedWatts);
   }
 
   private Subset getChangedPlans() {

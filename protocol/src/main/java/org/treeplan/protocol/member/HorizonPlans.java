@@ -16,10 +16,12 @@ public final class HorizonPlans {
   private final PlanSet stored;
   private final RunRequest request;
   private final int[] daySlots;
+  private final boolean exceedsHorizon;
 
   public HorizonPlans(PlanSet stored, RunRequest request) {
     this.stored = stored;
     this.request = request;
+    exceedsHorizon = stored.getSlotCount() > request.getSlotCount();
     daySlots =
         request.lookahead().isEmpty()
                 || (stored.getSlotCount() == request.getSlotCount() && !request.includesLookahead())
@@ -52,6 +54,9 @@ public final class HorizonPlans {
    * Returns {@code index}, or the default plan's if that plan moves energy past the run's horizon.
    */
   int toEligibleIndex(int index) {
+    if (!exceedsHorizon) {
+      return index;
+    }
     int[] defaultWatts = stored.getWatts(stored.getDefaultIndex());
     long wattSum = 0;
     for (int slot = request.getSlotCount(); slot < defaultWatts.length; slot++) {

@@ -334,7 +334,7 @@ public final class Member {
         next,
         randomness,
         statistics,
-        !next.hasWattsOf(current),
+        next.index() != current.index() && !next.hasWattsOf(current),
         next.movesLookaheadFrom(current));
   }
 

@@ -42,6 +42,14 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
     tags[index] = token.tag();
   }
 
+  /** Sets the token at {@code index} to that of {@code source} at {@code sourceIndex}. */
+  public void copyRow(int index, TokenTable source, int sourceIndex) {
+    iterations[index] = source.iterations[sourceIndex];
+    ciphertexts[index] = source.ciphertexts[sourceIndex];
+    digests[index] = source.digests[sourceIndex];
+    tags[index] = source.tags.length == 0 ? 0 : source.tags[sourceIndex];
+  }
+
   public boolean isJoined(int index) {
     return iterations[index] != 0;
   }
@@ -83,7 +91,7 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
   public TokenTable select(int[] indexes) {
     TokenTable selected = create(indexes.length);
     for (int row = 0; row < indexes.length; row++) {
-      selected.set(row, get(indexes[row]));
+      selected.copyRow(row, this, indexes[row]);
     }
     return selected;
   }
