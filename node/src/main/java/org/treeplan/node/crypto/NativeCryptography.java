@@ -17,6 +17,7 @@ import org.treeplan.protocol.crypto.Keys;
 public final class NativeCryptography implements Cryptography {
   private static final String HPKE_SUITE = "DHKEM_X25519_HKDF_SHA256/HKDF_SHA256/AES_128_GCM";
   private static final byte[] NO_ASSOCIATED_DATA = {};
+  private static final byte[] BASE_POINT = Arrays.copyOf(new byte[] {9}, Keys.KEY_BYTES);
 
   private final Provider provider;
   private final PublicKey ledgerKey;
@@ -46,7 +47,7 @@ public final class NativeCryptography implements Cryptography {
 
   @Override
   public byte[] computePublicKey(byte[] privateKey) {
-    return Keys.computePublicKey(privateKey);
+    return agreeSecret(privateKey, BASE_POINT);
   }
 
   @Override

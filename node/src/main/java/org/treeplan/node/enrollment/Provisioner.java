@@ -14,9 +14,11 @@ import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.config.Secrets;
+import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.raft.BootstrapMarker;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.ApiCredential;
@@ -116,6 +118,9 @@ public final class Provisioner {
   private HostKeys generateKeys(int host, HostSpec spec) {
     List<byte[]> secrets =
         Stream.generate(Secrets::generateAgentSecret).limit(spec.agents().size()).toList();
+    ThreadLocal<Cryptography> cryptography =
+        ThreadLocal.withInitial(
+            () -> NativeCryptography.create(authority.getCertificate().getPublicKey()));
     List<AgentTable.Row> rows =
         IntStream.range(0, secrets.size())
             .parallel()
@@ -124,7 +129,7 @@ public final class Provisioner {
                   HostSpec.Agent agent = spec.agents().get(index);
                   return new AgentTable.Row(
                       agent.id(),
-                      AgentIdentity.derivePublicKey(secrets.get(index)),
+                      AgentIdentity.derivePublicKey(secrets.get(index), cryptography.get()),
                       agent.dailyWattHours());
                 })
             .toList();

@@ -61,7 +61,7 @@ final class AgentRoles {
     Optional<Call.RoleResponse> known = responsesById.get(request.id());
     if (known != null) {
       known.ifPresent(respond);
-    } else if (!context.getKey().isIntact()) {
+    } else if (usesPrivateKey(request.task()) && !context.getKey().isIntact()) {
       faultyAgents.add(context.getIndex());
       respond.accept(createResponse.apply(new RoleResult.Declined()));
     } else if (request.task() instanceof RoleTask.Invite) {
@@ -82,6 +82,13 @@ final class AgentRoles {
             respond.accept(response);
           });
     }
+  }
+
+  /** Checking the key costs as much as summing a cohort's masks, and most tasks do not need it. */
+  private static boolean usesPrivateKey(RoleTask task) {
+    return task instanceof RoleTask.Invite
+        || (task instanceof RoleTask.CheckList list && !list.newKeys().isEmpty())
+        || task.streamSealed().findAny().isPresent();
   }
 
   private boolean isAuthorized(Call.RoleRequest request) {

@@ -51,9 +51,13 @@ public final class AgentIdentity {
     return Keys.computePublicKey(derivePrivateKey(secret));
   }
 
+  public static byte[] derivePublicKey(byte[] secret, Cryptography cryptography) {
+    return cryptography.computePublicKey(derivePrivateKey(secret));
+  }
+
   /** Returns the key that this agent has enrolled, if its secret is the right one. */
   public byte[] computePublicKey(Cryptography cryptography) {
-    return cryptography.computePublicKey(derivePrivateKey(secret));
+    return derivePublicKey(secret, cryptography);
   }
 
   public int getNumber() {
