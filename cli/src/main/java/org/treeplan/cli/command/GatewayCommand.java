@@ -3,6 +3,7 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.treeplan.node.process.GatewayProcess;
+import org.treeplan.node.process.NodeProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -11,9 +12,11 @@ import picocli.CommandLine.Mixin;
     description = "Run a standalone gateway in the foreground. It stores no data.")
 public final class GatewayCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();
+  @Mixin private ExtraConfigOptions extraConfigs = new ExtraConfigOptions();
 
   @Override
   public Integer call() throws IOException {
-    return ProcessOptions.serveUntilStopped(GatewayProcess.start(options.toSettings()));
+    return ProcessOptions.serveUntilStopped(
+        NodeProcess.startGroup(extraConfigs.listSettings(options), GatewayProcess::start));
   }
 }

@@ -1,14 +1,14 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.process.HostProcess;
+import org.treeplan.node.process.HostRuntime;
+import org.treeplan.node.process.NodeProcess;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,24 +28,17 @@ public final class HostCommand implements Callable<Integer> {
           "Delivery date of --plans; repeatable. Agents with stored plans for it keep those.")
   private List<LocalDate> dates = new ArrayList<>();
 
-  @Option(
-      names = "--extra-config",
-      paramLabel = "DIR",
-      description =
-          "Also run the host of this configuration directory, with 'data' beside it; repeatable.")
-  private List<Path> extraConfigDirectories = new ArrayList<>();
+  @Mixin private ExtraConfigOptions extraConfigs = new ExtraConfigOptions();
 
   @Override
   public Integer call() throws IOException {
     if ((planFiles == null) != dates.isEmpty()) {
       throw new IllegalArgumentException("--plans and --date must be given together");
     }
+    HostRuntime.PlanImporter importer =
+        planFiles == null ? (agents, store) -> {} : new PlanFileImporter(planFiles, dates);
     return ProcessOptions.serveUntilStopped(
-        HostProcess.start(
-            Stream.concat(
-                    Stream.of(options.toSettings()),
-                    extraConfigDirectories.stream().map(options::toSettings))
-                .toList(),
-            planFiles == null ? (agents, store) -> {} : new PlanFileImporter(planFiles, dates)));
+        NodeProcess.startGroup(
+            extraConfigs.listSettings(options), settings -> HostProcess.start(settings, importer)));
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.PlanDirectory;
+import org.treeplan.cli.local.ProcessLayout;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.protocol.run.TreeSettings;
@@ -17,6 +18,12 @@ public final class LocalClusterOptions {
   private static final int MIN_HOST_COUNT = 3;
   private static final int MAX_HOST_COUNT = 200;
   private static final int MAX_REPLICA_COUNT = 9;
+  private static final int MAX_GATEWAY_COUNT = 32;
+  private static final int HOSTS_PER_GATEWAY = 2;
+
+  /** A smaller run ends before another JVM repays its start. */
+  private static final int MIN_AGENTS_WITH_GATEWAYS = 100_000;
+
   private static final int DEFAULT_AGENTS_PER_HOST = 2500;
 
   @Option(
@@ -30,8 +37,15 @@ public final class LocalClusterOptions {
       names = "--host-processes",
       paramLabel = "N",
       description =
-          "Processes among which the hosts are divided (default: 1 in solve, demo and epos, otherwise one per host).")
+          "Processes among which the hosts are divided, and likewise the gateways (default: one each in cluster, otherwise 1).")
   private @Nullable Integer hostProcessCount;
+
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "Standalone gateways (default: none in cluster or below 100,000 agents, otherwise one per two hosts).")
+  private @Nullable Integer gatewayCount;
 
   @Option(
       names = "--replicas",
@@ -70,16 +84,29 @@ public final class LocalClusterOptions {
     Arguments.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     return new ClusterSpec(
             plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions)
-        .withHostProcessCount(Objects.requireNonNullElse(hostProcessCount, hosts));
+        .withLayout(createLayout(hosts, MAX_HOST_COUNT, 0));
   }
 
   /**
-   * Like {@link #createSpec}, for a cluster that ends when any process exits. By default its hosts
-   * share one JVM, which loads and compiles their code once (journal/0240-shared-host-process.md).
+   * Returns {@code spec} with the defaults of a cluster in which no process is killed. Its hosts
+   * share one JVM, which loads and compiles their code once. So do its gateways
+   * (journal/0240-shared-processes.md).
    */
-  ClusterSpec createTemporarySpec(PlanDirectory plans, TreeSettings tree) {
-    return createSpec(plans, ClusterSpec.createNominalDay(), tree, false)
-        .withHostProcessCount(Objects.requireNonNullElse(hostProcessCount, 1));
+  public ClusterSpec shareProcesses(ClusterSpec spec) {
+    int gateways =
+        spec.plans().agents().size() < MIN_AGENTS_WITH_GATEWAYS
+            ? 0
+            : Math.min(MAX_GATEWAY_COUNT, spec.hostCount() / HOSTS_PER_GATEWAY);
+    return spec.withLayout(
+        createLayout(spec.hostCount(), 1, gateways > spec.replicaCount() ? gateways : 0));
+  }
+
+  private ProcessLayout createLayout(int hosts, int defaultProcessCount, int defaultGatewayCount) {
+    int processes = Objects.requireNonNullElse(hostProcessCount, defaultProcessCount);
+    int gateways = Objects.requireNonNullElse(gatewayCount, defaultGatewayCount);
+    Arguments.requireRange("--host-processes", processes, 1, MAX_HOST_COUNT);
+    Arguments.requireRange("--gateways", gateways, 0, MAX_GATEWAY_COUNT);
+    return new ProcessLayout(Math.min(hosts, processes), gateways, Math.min(gateways, processes));
   }
 
   /** One host more than the minimum lets a run continue while a host is down. */

@@ -145,7 +145,11 @@ final class SolveOptions {
     ProgressLog.printStep("Validating the plan files");
     PlanDirectory plans = PlanDirectory.validateFiles(planDirectory, wattsPerUnit);
     search.objective().validate(plans.slotCount());
-    return clusterOptions.createTemporarySpec(
-        search.isClassic() ? plans.withZeroProfiles() : plans, tree);
+    return clusterOptions.shareProcesses(
+        clusterOptions.createSpec(
+            search.isClassic() ? plans.withZeroProfiles() : plans,
+            ClusterSpec.createNominalDay(),
+            tree,
+            false));
   }
 }

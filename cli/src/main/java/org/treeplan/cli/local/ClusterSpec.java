@@ -4,14 +4,12 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.enrollment.HostSpec;
 
 /**
  * The parameters of a cluster on this machine.
  *
  * @param day the first of {@code dayCount} days for which the hosts store the plans
- * @param hostProcessCount the processes among which the hosts are divided
  * @param minMoversFloor the lowest {@code min_movers} that the agents accept
  * @param jvmOptions appended to the computed JVM options of every process
  */
@@ -20,7 +18,7 @@ public record ClusterSpec(
     DeliveryDay day,
     int dayCount,
     int hostCount,
-    int hostProcessCount,
+    ProcessLayout layout,
     int replicaCount,
     int minMoversFloor,
     boolean enablesFaultInjection,
@@ -40,7 +38,7 @@ public record ClusterSpec(
         day,
         dayCount,
         hostCount,
-        hostCount,
+        new ProcessLayout(hostCount, 0, 0),
         replicaCount,
         minMoversFloor,
         enablesFaultInjection,
@@ -67,7 +65,7 @@ public record ClusterSpec(
         firstDay,
         count,
         hostCount,
-        hostProcessCount,
+        layout,
         replicaCount,
         minMoversFloor,
         enablesFaultInjection,
@@ -88,14 +86,13 @@ public record ClusterSpec(
     return plans.agents().subList(share.start(), share.end());
   }
 
-  public ClusterSpec withHostProcessCount(int count) {
-    Arguments.requireRange("--host-processes", count, 1, hostCount);
+  public ClusterSpec withLayout(ProcessLayout other) {
     return new ClusterSpec(
         plans,
         day,
         dayCount,
         hostCount,
-        count,
+        other,
         replicaCount,
         minMoversFloor,
         enablesFaultInjection,

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -13,6 +14,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
+import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
 import org.treeplan.node.storage.DirectoryLock;
@@ -42,19 +44,37 @@ public final class LocalCluster extends ClusterClient {
       ProcessDirectory directory = deployment.getReplicaDirectory(index);
       StartedProcess process =
           startProcess(processes, directory, commands.createReplicaCommand(directory));
-      entries.add(createEntry(process, directory, operator.replicas().get(index), null));
+      entries.add(
+          createEntry(process, directory, Role.LEDGER, operator.replicas().get(index), null, null));
     }
-    for (int index = 0; index < spec.hostProcessCount(); index++) {
-      HostShare share = HostShare.of(spec.hostCount(), spec.hostProcessCount(), index);
-      List<ProcessDirectory> directories =
-          IntStream.range(share.start(), share.end())
-              .mapToObj(deployment::getHostDirectory)
-              .toList();
+    ProcessLayout layout = spec.layout();
+    for (List<ProcessDirectory> directories :
+        groupDirectories(
+            deployment::getGatewayDirectory, layout.gatewayCount(), layout.gatewayProcessCount())) {
+      StartedProcess process =
+          startProcess(processes, directories.get(0), commands.createGatewayCommand(directories));
+      for (ProcessDirectory directory : directories) {
+        GatewayConfig gateway = GatewayConfig.read(directory.getConfigDirectory());
+        entries.add(
+            createEntry(
+                process, directory, Role.GATEWAY, gateway.apiAddress(), gateway.apiToken(), null));
+      }
+    }
+    for (List<ProcessDirectory> directories :
+        groupDirectories(
+            deployment::getHostDirectory, spec.hostCount(), layout.hostProcessCount())) {
       StartedProcess process =
           startProcess(processes, directories.get(0), commands.createHostCommand(directories));
       for (ProcessDirectory directory : directories) {
         HostConfig host = HostConfig.read(directory.getConfigDirectory());
-        entries.add(createEntry(process, directory, host.apiAddress(), host));
+        entries.add(
+            createEntry(
+                process,
+                directory,
+                Role.HOST,
+                host.apiAddress(),
+                host.apiToken(),
+                host.agents().stream().map(AgentConfig::id).toList()));
       }
     }
     Path authorityFile = deployment.getOperatorDirectory().resolve(Credentials.AUTHORITY_FILE);
@@ -104,6 +124,14 @@ public final class LocalCluster extends ClusterClient {
     processes.requireAllAlive();
   }
 
+  private static List<List<ProcessDirectory>> groupDirectories(
+      IntFunction<ProcessDirectory> directories, int nodeCount, int processCount) {
+    return IntStream.range(0, processCount)
+        .mapToObj(index -> HostShare.of(nodeCount, processCount, index))
+        .map(share -> IntStream.range(share.start(), share.end()).mapToObj(directories).toList())
+        .toList();
+  }
+
   private static StartedProcess startProcess(
       ProcessGroup processes, ProcessDirectory directory, List<String> command) throws IOException {
     Path logFile = directory.root().resolve("output.log");
@@ -113,17 +141,19 @@ public final class LocalCluster extends ClusterClient {
   private static ProcessEntry createEntry(
       StartedProcess process,
       ProcessDirectory directory,
+      Role role,
       Endpoint apiAddress,
-      @Nullable HostConfig host) {
+      @Nullable String token,
+      @Nullable List<String> agentIds) {
     return new ProcessEntry(
         directory.root().getFileName().toString(),
-        host == null ? Role.LEDGER : Role.HOST,
+        role,
         process.pid(),
         process.command(),
         directory.getDataDirectory().toString(),
         process.logFile().toString(),
         apiAddress.toHttpsUrl(),
-        host == null ? null : host.apiToken(),
-        host == null ? null : host.agents().stream().map(AgentConfig::id).toList());
+        token,
+        agentIds);
   }
 }

@@ -6,10 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.LedgerConfig;
+import org.treeplan.node.config.Secrets;
 import org.treeplan.node.enrollment.HostSpec;
 import org.treeplan.node.enrollment.Provisioner;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
@@ -45,6 +50,10 @@ final class LocalDeployment implements Closeable {
     return new ProcessDirectory(directory.resolve("ledger-" + index));
   }
 
+  ProcessDirectory getGatewayDirectory(int index) {
+    return new ProcessDirectory(directory.resolve(getGatewayName(index)));
+  }
+
   ProcessDirectory getHostDirectory(int index) {
     return new ProcessDirectory(directory.resolve(getHostName(index)));
   }
@@ -52,6 +61,17 @@ final class LocalDeployment implements Closeable {
   @Override
   public void close() throws IOException {
     ports.close();
+  }
+
+  private static String getGatewayName(int index) {
+    return "local-gateway-" + index;
+  }
+
+  private static int countDirectories(IntFunction<ProcessDirectory> directories) {
+    return (int)
+        IntStream.iterate(
+                0, index -> Files.exists(directories.apply(index).root()), index -> index + 1)
+            .count();
   }
 
   private static String getHostName(int index) {
@@ -75,10 +95,21 @@ final class LocalDeployment implements Closeable {
               spec.minMoversFloor(),
               spec.getAgents(index)));
     }
-    Provisioner.provisionCluster(
-        outputDirectory,
-        new ClusterConfig(replicas, spec.day().timeZone(), spec.day().slotSeconds()),
-        hosts);
+    ClusterConfig cluster =
+        new ClusterConfig(replicas, spec.day().timeZone(), spec.day().slotSeconds());
+    List<GatewayConfig> gateways = new ArrayList<>();
+    for (int index = 0; index < spec.layout().gatewayCount(); index++) {
+      gateways.add(
+          new GatewayConfig(
+              ConfigFiles.VERSION,
+              index,
+              getGatewayName(index),
+              cluster,
+              ports.allocateAddress(),
+              ports.allocateAddress(),
+              Secrets.generateToken()));
+    }
+    Provisioner.provisionCluster(outputDirectory, cluster, hosts, gateways);
   }
 
   private void requireSameSpec(ClusterConfig cluster, ClusterSpec spec) throws IOException {
@@ -86,10 +117,9 @@ final class LocalDeployment implements Closeable {
     requireSameValue("--time-zone", cluster.timeZone(), spec.day().timeZone());
     requireSameValue(
         "the slot duration in seconds", cluster.slotSeconds(), spec.day().slotSeconds());
-    int hostCount = 0;
-    while (Files.exists(getHostDirectory(hostCount).root())) {
-      hostCount++;
-    }
+    requireSameValue(
+        "--gateways", countDirectories(this::getGatewayDirectory), spec.layout().gatewayCount());
+    int hostCount = countDirectories(this::getHostDirectory);
     requireSameValue("--hosts", hostCount, spec.hostCount());
     for (int index = 0; index < hostCount; index++) {
       List<AgentConfig> agents =

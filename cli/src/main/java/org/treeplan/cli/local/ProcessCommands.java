@@ -10,6 +10,7 @@ final class ProcessCommands {
   private static final long BASE_HEAP_BYTES = 256 << 20;
   private static final long HOST_HEAP_BYTES_PER_AGENT = 32 << 10;
   private static final long REPLICA_HEAP_BYTES_PER_AGENT = 8 << 10;
+  private static final long GATEWAY_HEAP_BYTES_PER_AGENT = 2 << 10;
 
   /** Plans exist in several copies while a host parses, encodes and stores them. */
   private static final int PLAN_HEAP_FACTOR = 6;
@@ -32,7 +33,12 @@ final class ProcessCommands {
 
   List<String> createReplicaCommand(ProcessDirectory directory) {
     return createCommand(
-        "ledger", directory, 1, REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
+        "ledger", List.of(directory), REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
+  }
+
+  List<String> createGatewayCommand(List<ProcessDirectory> directories) {
+    return createCommand(
+        "gateway", directories, GATEWAY_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
   }
 
   List<String> createHostCommand(List<ProcessDirectory> directories) {
@@ -41,17 +47,8 @@ final class ProcessCommands {
         HOST_HEAP_BYTES_PER_AGENT * plans.agents().size()
             + (PLAN_HEAP_FACTOR + spec.dayCount()) * plans.valueCount() * Integer.BYTES;
     List<String> command =
-        createCommand(
-            "host",
-            directories.get(0),
-            directories.size(),
-            heapBytes * directories.size() / spec.hostCount());
-    directories.stream()
-        .skip(1)
-        .forEach(
-            directory ->
-                Collections.addAll(
-                    command, "--extra-config", directory.getConfigDirectory().toString()));
+        createCommand("host", directories, heapBytes * directories.size() / spec.hostCount());
+
     Collections.addAll(command, "--plans", plans.path().toString());
     Collections.addAll(command, "--scale", Double.toString(plans.wattsPerUnit()));
     spec.listDates().forEach(date -> Collections.addAll(command, "--date", date.toString()));
@@ -59,14 +56,19 @@ final class ProcessCommands {
   }
 
   private List<String> createCommand(
-      String subcommand, ProcessDirectory directory, int nodeCount, long dataHeapBytes) {
-    List<String> jvmOptions = computeJvmOptions(nodeCount, BASE_HEAP_BYTES + dataHeapBytes);
-    jvmOptions.addAll(subcommand.equals("host") ? HOST_JIT_OPTIONS : REPLICA_JIT_OPTIONS);
+      String subcommand, List<ProcessDirectory> directories, long dataHeapBytes) {
+    ProcessDirectory directory = directories.get(0);
+    List<String> jvmOptions =
+        computeJvmOptions(directories.size(), BASE_HEAP_BYTES + dataHeapBytes);
+    jvmOptions.addAll(subcommand.equals("ledger") ? REPLICA_JIT_OPTIONS : HOST_JIT_OPTIONS);
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);
     Collections.addAll(command, "--config", directory.getConfigDirectory().toString());
     Collections.addAll(command, "--data-dir", directory.getDataDirectory().toString());
+    for (ProcessDirectory other : directories.subList(1, directories.size())) {
+      Collections.addAll(command, "--extra-config", other.getConfigDirectory().toString());
+    }
     if (spec.enablesFaultInjection()) {
       command.add("--enable-fault-injection");
     }

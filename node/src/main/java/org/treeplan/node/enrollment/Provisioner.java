@@ -4,26 +4,32 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.config.Secrets;
 import org.treeplan.node.crypto.NativeCryptography;
 import org.treeplan.node.raft.BootstrapMarker;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Credentials;
+import org.treeplan.node.transport.HostDirectory;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.runtime.Peers;
 
 /**
  * Writes the credentials and configuration of a new cluster, offline. The stand-in hosts and the
@@ -68,10 +74,21 @@ public final class Provisioner {
    */
   public static Deployment provisionCluster(
       Path outputDirectory, ClusterConfig cluster, List<HostSpec> hosts) throws IOException {
-    return new Provisioner(outputDirectory, cluster).writeDeployment(hosts);
+    return provisionCluster(outputDirectory, cluster, hosts, List.of());
   }
 
-  private Deployment writeDeployment(List<HostSpec> hosts) throws IOException {
+  /** Also creates one directory per standalone gateway. Their numbers must count from 0. */
+  public static Deployment provisionCluster(
+      Path outputDirectory,
+      ClusterConfig cluster,
+      List<HostSpec> hosts,
+      List<GatewayConfig> gateways)
+      throws IOException {
+    return new Provisioner(outputDirectory, cluster).writeDeployment(hosts, gateways);
+  }
+
+  private Deployment writeDeployment(List<HostSpec> hosts, List<GatewayConfig> gateways)
+      throws IOException {
     Path operatorDirectory = resolveNewDirectory(OPERATOR_NAME);
     List<ProcessDirectory> replicaDirectories =
         IntStream.range(0, cluster.replicas().size())
@@ -84,13 +101,18 @@ public final class Provisioner {
             .parallel()
             .mapToObj(host -> generateKeys(host, hosts.get(host)))
             .toList();
+    List<RegistryCommand.AddGateway> addedGateways = new ArrayList<>();
+    for (GatewayConfig gateway : gateways) {
+      addedGateways.add(writeGateway(gateway));
+    }
     String token = Secrets.generateToken();
     InitialRegistry initialRegistry =
         new InitialRegistry(
             ConfigFiles.VERSION,
             new ApiCredential(
                 OPERATOR_NAME, ApiCredential.Role.OPERATOR, Fingerprints.hashToken(token)),
-            keys.stream().map(HostKeys::host).toList());
+            keys.stream().map(HostKeys::host).toList(),
+            addedGateways);
     Registry registry = initialRegistry.createRegistry();
 
     List<ProvisionedHost> provisionedHosts =
@@ -140,7 +162,7 @@ public final class Provisioner {
         new InitialRegistry.Host(
             spec.name(),
             spec.transportAddress(),
-            Fingerprints.hashBytes(credentials.certificate().getPublicKey().getEncoded()),
+            computeFingerprint(credentials),
             AgentTable.of(rows)));
   }
 
@@ -158,10 +180,32 @@ public final class Provisioner {
     try {
       keys.credentials().write(directory.getConfigDirectory());
       config.write(directory.getConfigDirectory());
+      if (!registry.listGateways().isEmpty()) {
+        DurableFiles.createDirectories(directory.getDataDirectory());
+        new HostDirectory(cluster, directory.getDataDirectory())
+            .replaceGateways(registry.listGateways());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return new ProvisionedHost(directory, config.apiToken());
+  }
+
+  private RegistryCommand.AddGateway writeGateway(GatewayConfig config) throws IOException {
+    Path configDirectory =
+        new ProcessDirectory(resolveNewDirectory(config.name())).getConfigDirectory();
+    Credentials credentials =
+        authority.issueCredentials(
+            Peers.getGatewayPeer(config.number()),
+            cluster.listCertifiableNames(config.transportAddress()));
+    credentials.write(configDirectory);
+    config.write(configDirectory);
+    return new RegistryCommand.AddGateway(
+        config.name(), config.transportAddress().toString(), computeFingerprint(credentials));
+  }
+
+  private static String computeFingerprint(Credentials credentials) {
+    return Fingerprints.hashBytes(credentials.certificate().getPublicKey().getEncoded());
   }
 
   private void writeReplica(int index, ProcessDirectory directory, InitialRegistry initialRegistry)

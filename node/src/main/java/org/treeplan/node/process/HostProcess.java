@@ -60,18 +60,6 @@ public final class HostProcess {
         });
   }
 
-  /** Starts several hosts concurrently. Each has its own thread, connection, keys and files. */
-  public static NodeProcess start(List<ProcessSettings> hosts, HostRuntime.PlanImporter importer)
-      throws IOException {
-    return NodeProcess.start(
-        process ->
-            process.startConcurrently(
-                hosts.stream()
-                    .<NodeProcess.Wiring>map(
-                        host -> group -> group.addService(start(host, importer)))
-                    .toList()));
-  }
-
   private void startApi(NodeProcess process, HostApi api) {
     ScheduledExecutorService maintenance =
         Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "maintenance"));

@@ -39,6 +39,12 @@ public final class NodeProcess implements AutoCloseable {
   private static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
+  /** Starts a host or a gateway. */
+  @FunctionalInterface
+  public interface Starter {
+    NodeProcess startNode(ProcessSettings settings) throws IOException;
+  }
+
   @FunctionalInterface
   interface Wiring {
     void startServices(NodeProcess process) throws IOException;
@@ -74,25 +80,31 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  /** Runs each of {@code wirings} on its own thread, and waits for all even if one fails. */
-  void startConcurrently(List<Wiring> wirings) {
-    CompletableFuture.allOf(
-            wirings.stream()
-                .map(
-                    wiring ->
-                        CompletableFuture.runAsync(
-                            () -> startUnchecked(wiring),
-                            task -> new Thread(task, "start").start()))
-                .toArray(CompletableFuture<?>[]::new))
-        .join();
+  /**
+   * Starts several nodes concurrently in this JVM. Each has its own thread, connections, keys and
+   * files. If one fails to start, all are closed.
+   */
+  public static NodeProcess startGroup(List<ProcessSettings> nodes, Starter starter)
+      throws IOException {
+    return start(
+        group ->
+            CompletableFuture.allOf(
+                    nodes.stream()
+                        .map(settings -> group.startMember(settings, starter))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join());
   }
 
-  private void startUnchecked(Wiring wiring) {
-    try {
-      wiring.startServices(this);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private CompletableFuture<Void> startMember(ProcessSettings settings, Starter starter) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            addService(starter.startNode(settings));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> new Thread(task, "start").start());
   }
 
   /** Blocks until {@link #close}, or throws the failure that has stopped a service. */

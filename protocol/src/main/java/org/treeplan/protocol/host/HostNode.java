@@ -84,7 +84,9 @@ public final class HostNode implements HostQueries {
     this.identities = identities;
     scheduler = environment.scheduler();
 
-    uplink = new Uplink(scheduler, environment.network(), host, this::storePolledTokens);
+    uplink =
+        new Uplink(
+            scheduler, environment.network(), host, identities.size() > 1, this::storePolledTokens);
     ledger =
         new LedgerClient(
             scheduler,

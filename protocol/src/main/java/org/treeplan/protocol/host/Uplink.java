@@ -29,10 +29,12 @@ final class Uplink {
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final int host;
+  private final boolean hasManyAgents;
   private final Runnable onDetached;
   private List<Integer> gateways = List.of();
   private int gateway;
   private volatile boolean isAttached;
+  private boolean hasBeenAttached;
   private boolean isUrgent;
   private long chosenNanos;
   private long queueingNanos;
@@ -48,7 +50,13 @@ final class Uplink {
   private long rebalanceDelayNanos;
 
   /** {@code onDetached} runs when the host leaves a gateway that had answered. */
-  Uplink(Scheduler scheduler, Network<Message> network, int host, Runnable onDetached) {
+  Uplink(
+      Scheduler scheduler,
+      Network<Message> network,
+      int host,
+      boolean hasManyAgents,
+      Runnable onDetached) {
+    this.hasManyAgents = hasManyAgents;
     this.onDetached = onDetached;
     this.scheduler = scheduler;
     this.network = network;
@@ -88,6 +96,14 @@ final class Uplink {
     }
     // Only these show that the gateway is in touch with the ledger's leader.
     if (message instanceof Message.RunList || message instanceof Message.HostPoll) {
+      if (!hasBeenAttached) {
+        hasBeenAttached = true;
+        // While the cluster started, this host went from gateway to gateway.
+        if (hasManyAgents && gateway != getPreferredGateway()) {
+          chooseGateway(getPreferredGateway());
+          return false;
+        }
+      }
       isUrgent =
           !(message instanceof Message.RunList list)
               || list.runs().stream().anyMatch(Message.RunSummary::isUrgent);
@@ -166,8 +182,16 @@ final class Uplink {
     send(new Message.Watch(true));
   }
 
-  /** Adding or removing a standalone gateway changes this only for the hosts of that gateway. */
+  /**
+   * Adding or removing a standalone gateway changes this only for the homes of that gateway. Hosts
+   * of many agents are too few for a hash to balance them.
+   */
   private int getPreferredGateway() {
+    List<Integer> standalone =
+        network.getGateways().stream().filter(peer -> !Peers.isReplica(peer)).toList();
+    if (hasManyAgents && !standalone.isEmpty()) {
+      return standalone.get(host % standalone.size());
+    }
     int first = listGatewaysInOrder().get(0);
     return Peers.isReplica(first)
         ? network.getReplicas().get(host % network.getReplicas().size())

@@ -144,7 +144,7 @@ class HostedRunTest {
             drops,
             Set.of()),
         BaseResult.NONE,
-        new Uplink(scheduler, network, HOST, () -> {}),
+        new Uplink(scheduler, network, HOST, false, () -> {}),
         (agent, date) -> List.of(),
         List.of(new AgentIdentity(AGENT, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true)),
         agent -> true,

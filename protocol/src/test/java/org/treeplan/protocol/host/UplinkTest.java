@@ -59,7 +59,7 @@ class UplinkTest {
   }
 
   private Uplink startUplink(int host) {
-    Uplink uplink = new Uplink(scheduler, network, host, () -> {});
+    Uplink uplink = new Uplink(scheduler, network, host, false, () -> {});
     uplink.setQueueingNanos(Timeouts.computeQueueingNanos(40_000));
     uplink.start();
     return uplink;

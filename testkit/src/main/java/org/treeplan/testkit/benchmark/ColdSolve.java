@@ -33,6 +33,8 @@ final class ColdSolve {
           "--unit=kW",
           "--output=" + output,
           "--hosts=" + spec.hostCount(),
+          "--host-processes=" + spec.layout().hostProcessCount(),
+          "--gateways=" + spec.layout().gatewayCount(),
           "--replicas=" + spec.replicaCount());
       spec.jvmOptions().forEach(option -> command.add("--jvm-option=" + option));
       long startNanos = System.nanoTime();

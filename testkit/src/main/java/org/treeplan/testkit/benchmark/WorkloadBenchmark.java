@@ -43,27 +43,31 @@ final class WorkloadBenchmark {
   }
 
   void measureScenario(Scenario scenario) throws IOException, InterruptedException {
+    ClusterSpec separate = options.createSpec(plans);
+    ClusterSpec shared = options.cluster.shareProcesses(separate);
     switch (scenario) {
       case SOLVE -> {
         for (int index = 0; index < options.runCount; index++) {
-          figures.addRun("solve", ColdSolve.measureFigures(workload, options.createSpec(plans)));
+          figures.addRun("solve", ColdSolve.measureFigures(workload, shared));
         }
       }
       case FAILOVER -> {
-        repeatTask((cluster, date) -> measureFailover("root_kill", Role.HOST, cluster, date));
-        repeatTask((cluster, date) -> measureFailover("leader_kill", Role.LEDGER, cluster, date));
+        repeatTask(
+            separate, (cluster, date) -> measureFailover("root_kill", Role.HOST, cluster, date));
+        repeatTask(
+            separate,
+            (cluster, date) -> measureFailover("leader_kill", Role.LEDGER, cluster, date));
       }
-      case TRAFFIC -> repeatTask(this::measureTraffic);
-      case FAULTS -> repeatTask(this::measureStandardFaults);
-      case FETCH -> repeatTask(this::measureFetch);
-      case RUNS -> repeatTask(this::measureWarmRun);
+      case TRAFFIC -> repeatTask(shared, this::measureTraffic);
+      case FAULTS -> repeatTask(shared, this::measureStandardFaults);
+      case FETCH -> repeatTask(shared, this::measureFetch);
+      case RUNS -> repeatTask(shared, this::measureWarmRun);
     }
   }
 
-  private void repeatTask(RunTask task) throws IOException, InterruptedException {
+  private void repeatTask(ClusterSpec base, RunTask task) throws IOException, InterruptedException {
     for (int remaining = options.runCount; remaining > 0; remaining -= MAX_RUNS_PER_CLUSTER) {
-      ClusterSpec spec =
-          options.createSpec(plans).withDayCount(1 + Math.min(remaining, MAX_RUNS_PER_CLUSTER));
+      ClusterSpec spec = base.withDayCount(1 + Math.min(remaining, MAX_RUNS_PER_CLUSTER));
       try (ExitCleanup cleanup = new ExitCleanup()) {
         LocalCluster cluster =
             LocalCluster.start(options.createClusterDirectory(cleanup), spec, cleanup);

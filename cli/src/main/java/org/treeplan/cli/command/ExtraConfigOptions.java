@@ -1,0 +1,24 @@
+package org.treeplan.cli.command;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.treeplan.node.process.ProcessSettings;
+import picocli.CommandLine.Option;
+
+/** Lets one process run several hosts or gateways. */
+final class ExtraConfigOptions {
+  @Option(
+      names = "--extra-config",
+      paramLabel = "DIR",
+      description =
+          "Another configuration directory to run in this process, with its configured ports and default data directory; repeatable.")
+  private List<Path> configDirectories = new ArrayList<>();
+
+  List<ProcessSettings> listSettings(ProcessOptions first) {
+    return Stream.concat(
+            Stream.of(first.toSettings()), configDirectories.stream().map(first::toSettings))
+        .toList();
+  }
+}
