@@ -60,7 +60,10 @@ final class ProcessCommands {
     ProcessDirectory directory = directories.get(0);
     List<String> jvmOptions =
         computeJvmOptions(directories.size(), BASE_HEAP_BYTES + dataHeapBytes);
-    jvmOptions.addAll(subcommand.equals("ledger") ? REPLICA_JIT_OPTIONS : HOST_JIT_OPTIONS);
+    // Without stand-ins, the replicas serve enrolled homes. With gateways, the roster is large.
+    boolean hasLightLoad =
+        subcommand.equals("ledger") && spec.hostCount() > 0 && spec.layout().gatewayCount() == 0;
+    jvmOptions.addAll(hasLightLoad ? REPLICA_JIT_OPTIONS : HOST_JIT_OPTIONS);
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);
