@@ -41,7 +41,7 @@ public final class LocalClusterOptions {
   private @Nullable Integer hostProcessCount;
 
   @Option(
-      names = "--gateways",
+      names = "--local-gateways",
       paramLabel = "N",
       description =
           "Standalone gateways (default: none in cluster or below 100,000 agents, otherwise one per two hosts).")
@@ -105,7 +105,7 @@ public final class LocalClusterOptions {
     int processes = Objects.requireNonNullElse(hostProcessCount, defaultProcessCount);
     int gateways = Objects.requireNonNullElse(gatewayCount, defaultGatewayCount);
     Arguments.requireRange("--host-processes", processes, 1, MAX_HOST_COUNT);
-    Arguments.requireRange("--gateways", gateways, 0, MAX_GATEWAY_COUNT);
+    Arguments.requireRange("--local-gateways", gateways, 0, MAX_GATEWAY_COUNT);
     return new ProcessLayout(Math.min(hosts, processes), gateways, Math.min(gateways, processes));
   }
 

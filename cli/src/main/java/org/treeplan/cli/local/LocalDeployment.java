@@ -118,7 +118,9 @@ final class LocalDeployment implements Closeable {
     requireSameValue(
         "the slot duration in seconds", cluster.slotSeconds(), spec.day().slotSeconds());
     requireSameValue(
-        "--gateways", countDirectories(this::getGatewayDirectory), spec.layout().gatewayCount());
+        "--local-gateways",
+        countDirectories(this::getGatewayDirectory),
+        spec.layout().gatewayCount());
     int hostCount = countDirectories(this::getHostDirectory);
     requireSameValue("--hosts", hostCount, spec.hostCount());
     for (int index = 0; index < hostCount; index++) {

@@ -34,7 +34,7 @@ final class ColdSolve {
           "--output=" + output,
           "--hosts=" + spec.hostCount(),
           "--host-processes=" + spec.layout().hostProcessCount(),
-          "--gateways=" + spec.layout().gatewayCount(),
+          "--local-gateways=" + spec.layout().gatewayCount(),
           "--replicas=" + spec.replicaCount());
       spec.jvmOptions().forEach(option -> command.add("--jvm-option=" + option));
       long startNanos = System.nanoTime();
