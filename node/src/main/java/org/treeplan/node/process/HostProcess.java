@@ -2,7 +2,6 @@ package org.treeplan.node.process;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;

@@ -58,6 +58,21 @@ class UplinkTest {
     assertThat(uplink.getGateway()).isNotEqualTo(gateway);
   }
 
+  @Test
+  void aHostOfManyAgentsRetriesItsPreferredGatewayOnceWhenTheLedgerIsUp() {
+    Uplink uplink = new Uplink(scheduler, network, 1, true, () -> {});
+    uplink.start();
+    Message list = new Message.RunList(List.of(), 0, 0, 0, 0, 16);
+
+    scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(uplink.accept(uplink.getGateway(), list)).isFalse();
+    assertThat(uplink.getGateway()).isEqualTo(-2);
+
+    scheduler.runFor(Duration.ofSeconds(4));
+    assertThat(uplink.accept(uplink.getGateway(), list)).isTrue();
+    assertThat(uplink.getGateway()).isNotEqualTo(-2);
+  }
+
   private Uplink startUplink(int host) {
     Uplink uplink = new Uplink(scheduler, network, host, false, () -> {});
     uplink.setQueueingNanos(Timeouts.computeQueueingNanos(40_000));

@@ -28,7 +28,7 @@ class SharedProcessIT {
       OpenRunBody settings = new OpenRunBody();
       settings.maxIterations = 5;
 
-      var result = Solver.solvePlans(cluster, settings, Duration.ofSeconds(240), null);
+      var result = Solver.solvePlans(cluster, settings, Duration.ofMinutes(4), null);
 
       assertThat(result.selections()).hasSize(200);
       assertThat(cluster.getManifest().processes()).hasSize(3 + 2 + 5);
