@@ -202,11 +202,18 @@ final class CyclePolicy implements SignalPolicy {
         MOVER_SHARE
             * context.minMovers()
             * Math.max(MIN_POOLED_COHORTS, outcome.computeAttendance() * context.cohortCount());
+    int zoneCount = context.grid().getZoneCount();
+    double fullPoolTarget =
+        outcome.computeAttendance()
+            * zoneCount
+            * PoolSize.computeMoverCount(
+                context.minMovers(),
+                context.settings().objective().weights().agentCount() / zoneCount);
     double ratio =
         Math.min(
             StrictMath.exp(-DAMPING_GAIN * outcome.computeApprovalExcess(APPROVAL_SHARE))
                 * StrictMath.pow(dampingFactor, -DAMPING_RELAXATION),
-            outcome.moverCount() / moverTarget);
+            outcome.moverCount() / Math.max(moverTarget, fullPoolTarget));
     return Math.max(MIN_DAMPING_FACTOR, dampingFactor * Math.max(ratio, MIN_DAMPING_RATIO));
   }
 }

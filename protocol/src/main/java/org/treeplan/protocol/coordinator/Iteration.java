@@ -157,7 +157,10 @@ final class Iteration {
     gate.recordMoves(context.poll().getCover(zone), Batch.sumSizes(batches));
     return gate.mergePools(
         run.openingPolicy.formPools(
-            batches, batch -> batch.size().moverCount(), tree.getCohortCount()));
+            batches,
+            batch -> batch.size().moverCount(),
+            context.tokens().getSize(),
+            context.layout().getOpeningCount()));
   }
 
   private int findNode(int cohort) {

@@ -110,6 +110,10 @@ final class Layout {
     return seats.get(cohort).get(side);
   }
 
+  int getOpeningCount() {
+    return openingCount;
+  }
+
   void recordOpening() {
     openingCount++;
   }

@@ -312,7 +312,8 @@ public final class SearchModel {
                     .formPools(
                         zone,
                         cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
-                        tree.getCohortCount())
+                        plans.size(),
+                        iteration)
                     .stream())
         .toList();
   }

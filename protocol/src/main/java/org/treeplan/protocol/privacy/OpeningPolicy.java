@@ -3,19 +3,13 @@ package org.treeplan.protocol.privacy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.treeplan.core.optimize.PoolSize;
 
 /**
  * Decides which sums may be opened. The coordinator plans by these rules, and each holder enforces
  * them by itself.
  */
 public record OpeningPolicy(int minMovers) {
-  /**
-   * Step matching recovers several times fewer homes from sums of this many times {@code minMovers}
-   * movers (journal/0143-larger-pools.md).
-   */
-  private static final int PREFERRED_MOVER_FACTOR = 9;
-
-  private static final double COHORTS_PER_FACTOR = 6;
 
   /**
    * Fewer other changes let regression recover a latecomer (journal/0100-who-holds-the-masks.md).
@@ -67,13 +61,13 @@ public record OpeningPolicy(int minMovers) {
   }
 
   /**
-   * Splits the sums of an iteration's cohorts into pools of consecutive ones. A tree of few cohorts
-   * gets smaller pools, because its root needs proposals to choose from. Only a sole pool can have
-   * fewer than {@code minMovers} movers.
+   * Splits the sums of a zone's cohorts into pools of consecutive ones. Only a sole pool can have
+   * fewer movers than the {@link PoolSize}.
    */
-  public <T> List<List<T>> formPools(List<T> sums, ToIntFunction<T> moverCounts, int cohortCount) {
-    double factor = Math.min(PREFERRED_MOVER_FACTOR, Math.max(1, cohortCount / COHORTS_PER_FACTOR));
-    int threshold = isPrivate() ? (int) (factor * minMovers) : 0;
+  public <T> List<List<T>> formPools(
+      List<T> sums, ToIntFunction<T> moverCounts, int rosterSize, int openingCount) {
+    long threshold =
+        isPrivate() ? PoolSize.computeMoverCount(minMovers, rosterSize, openingCount) : 0;
     List<List<T>> pools = new ArrayList<>();
     List<T> remainder = new ArrayList<>();
     int moverCount = 0;

@@ -12,17 +12,18 @@ class OpeningPolicyTest {
   private final OpeningPolicy policy = new OpeningPolicy(32);
 
   @ParameterizedTest
-  @CsvSource({"2, 32", "6, 32", "12, 64", "18, 96", "2000, 288"})
-  void poolSizeGrowsFromMinMoversToNineTimesThat(int cohortCount, int expectedMoverCount) {
-    assertThat(policy.formPools(Collections.nCopies(900, 1), Integer::intValue, cohortCount).get(0))
+  @CsvSource({"64, 32", "999, 32", "1000, 64", "2000, 128", "40000, 384"})
+  void poolSizeGrowsWithTheRoster(int rosterSize, int expectedMoverCount) {
+    assertThat(
+            policy.formPools(Collections.nCopies(900, 1), Integer::intValue, rosterSize, 20).get(0))
         .hasSize(expectedMoverCount);
   }
 
   @Test
   void formsPoolsWithoutLeavingARemainder() {
-    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 18))
+    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 1_500, 20))
         .containsExactly(List.of(50, 46), List.of(95, 1, 95));
-    assertThat(policy.formPools(List.of(16, 15), Integer::intValue, 78))
+    assertThat(policy.formPools(List.of(16, 15), Integer::intValue, 40_000, 20))
         .containsExactly(List.of(16, 15));
   }
 

@@ -253,7 +253,7 @@ class SmallSumTest {
     assertDifferencesHaveMinMovers(audited, joins);
   }
 
-  /** Both loads raise the peak, so the first is rejected and then opened again with the second. */
+  /** Both loads raise the peak, so each is rejected and may be opened again. */
   @ParameterizedTest
   @ValueSource(ints = {64, 100, 250})
   void rejectedJoinDoesNotIsolateTheNextJoiner(int agentCount) {
@@ -262,7 +262,7 @@ class SmallSumTest {
     scheduleConstantLoad(audited, START_NANOS * 5 / 4, audited.lastAgent, 100_000);
     scheduleConstantLoad(audited, START_NANOS * 7 / 4, audited.lastAgent - 1, 100_000);
 
-    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
+    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent - 1);
 
     assertThat(audited.countUnjoinedAgents()).isEqualTo(2);
     assertDifferencesHaveMinMovers(audited, joins);
@@ -318,11 +318,12 @@ class SmallSumTest {
     return repliedAgents;
   }
 
-  private static List<OpenedSum> listJoins(List<OpenedSum> sums, int agent) {
+  private static List<OpenedSum> listJoins(List<OpenedSum> sums, int firstAgent) {
     return sums.stream()
         .filter(
             sum ->
-                sum.movers().stream().anyMatch(mover -> mover.isJoin() && mover.agent() == agent))
+                sum.movers().stream()
+                    .anyMatch(mover -> mover.isJoin() && mover.agent() >= firstAgent))
         .toList();
   }
 
