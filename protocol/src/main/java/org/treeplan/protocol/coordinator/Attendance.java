@@ -3,7 +3,6 @@ package org.treeplan.protocol.coordinator;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +52,6 @@ final class Attendance {
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
   private final RejectedJoins rejectedJoins = new RejectedJoins();
   private final Accusations accusations = new Accusations();
-  private final Map<Integer, Integer> disputedHoldersByMember = new HashMap<>();
 
   private List<JoinCover.Participants> coverParticipants;
 
@@ -130,6 +128,7 @@ final class Attendance {
     if (!isFaulty(agent)) {
       statuses[agent] = MemberStatus.FAULTY;
       faultCounts.merge(agent, 1, Integer::sum);
+      accusations.discardEvidence(agent);
       LOG.warn("Run {} excludes the device of {}: {}", run.spec.id(), run.getAgentId(agent), cause);
     }
     settledAgents.set(agent);
@@ -141,18 +140,25 @@ final class Attendance {
   }
 
   void recordAccusation(int accuser, int accused) {
-    if (!isFaulty(accused) && accusations.recordAccusation(accuser, accused)) {
+    if (!isFaulty(accuser)
+        && !isFaulty(accused)
+        && accusations.recordAccusation(accuser, accused)) {
       excludeFaulty(accused, "its work in a role failed the checks of two other agents");
     }
   }
 
-  /** Records that a member and some of its holders disagree about a mask. Either may be faulty. */
-  void recordMaskDispute(int member, int holder) {
-    recordAccusation(member, holder);
-    Integer earlier = disputedHoldersByMember.put(member, holder);
-    if (earlier != null && earlier != holder && !isFaulty(earlier) && !isFaulty(holder)) {
-      excludeFaulty(member, "its masks differ from those of two holders");
+  /**
+   * Records a disagreement about a mask, and returns whether it takes another holder to settle it.
+   */
+  boolean recordMaskDispute(int member, int holder) {
+    if (isFaulty(member) || isFaulty(holder)) {
+      return false;
     }
+    Accusations.MaskVerdict verdict = accusations.recordMaskDispute(member, holder);
+    if (verdict == Accusations.MaskVerdict.MEMBER_IS_FAULTY) {
+      excludeFaulty(member, "its masks differ from those of three holders");
+    }
+    return verdict == Accusations.MaskVerdict.NEEDS_OTHER_HOLDER;
   }
 
   boolean isBarredFromRoles(int agent) {

@@ -102,7 +102,7 @@ final class CheckStep {
             () -> suspectHolders(cohort));
   }
 
-  /** A member that disagrees with all its holders is faulty. Otherwise a holder may be. */
+  /** Returns whether all holders agree with the member in {@code row}. */
   private boolean verifyMasks(
       PollStep.Result cohort, List<RoleResult.ListChecked> checks, int row) {
     int sideCount = checks.size();
@@ -112,18 +112,29 @@ final class CheckStep {
         mismatchBits |= 1 << side;
       }
     }
-    int member = cohort.sum().agents()[row];
-    if (Integer.bitCount(mismatchBits) == sideCount) {
-      attendance.excludeFaulty(member, "its masks match those of no holder");
-      return false;
-    }
-    for (int side = 0; side < sideCount; side++) {
-      if ((mismatchBits & (1 << side)) != 0) {
-        attendance.recordMaskDispute(member, cohort.holders().get(side).agent());
-        suspectHolder(cohort.holders().get(side));
-      }
+    if (mismatchBits != 0) {
+      recordDisputes(cohort, cohort.sum().agents()[row], mismatchBits);
     }
     return mismatchBits == 0;
+  }
+
+  private void recordDisputes(PollStep.Result cohort, int member, int sideBits) {
+    int sideCount = cohort.holders().size();
+    int replacedSide = -1;
+    for (int side = 0; side < sideCount; side++) {
+      int holder = cohort.holders().get(side).agent();
+      if ((sideBits & (1 << side)) != 0) {
+        replacedSide = attendance.recordMaskDispute(member, holder) ? side : replacedSide;
+        // A member that disagrees with all its holders is no evidence against one of them.
+        if (Integer.bitCount(sideBits) < sideCount) {
+          attendance.recordAccusation(member, holder);
+        }
+      }
+    }
+    if (replacedSide >= 0 && !attendance.isFaulty(member)) {
+      suspectHolder(cohort.holders().get(replacedSide));
+      context.layout().getSeat(cohort.sum().cohort(), replacedSide).markDisputed();
+    }
   }
 
   private void suspectHolders(PollStep.Result cohort) {

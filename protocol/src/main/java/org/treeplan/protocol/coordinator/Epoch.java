@@ -33,7 +33,6 @@ import org.treeplan.protocol.token.TokenTable;
  */
 final class Epoch {
   private static final Logger LOG = LoggerFactory.getLogger(Epoch.class);
-  private static final int SENDS_PER_LEASE = 4;
 
   private final CoordinatedRun run;
   private final CancellableScheduler scheduler;
@@ -51,7 +50,6 @@ final class Epoch {
   private long uncommittedNanos;
   private long lastIterationNanos;
   private @Nullable Iteration iteration;
-  private Call.@Nullable RoleRequest pendingDecision;
 
   Epoch(
       CoordinatedRun run,
@@ -121,35 +119,8 @@ final class Epoch {
             sums,
             run.spec.getStartAtMillis() - nowMillis,
             run.getMillisUntilClose());
-    boolean isSearching = hasRounds && sums.isPresent();
-    long sentNanos = scheduler.getNanoTime();
-    pendingDecision =
-        calls.createRequest(
-            root,
-            task,
-            result -> {
-              pendingDecision = null;
-              run.lease.getTimeout(isSearching).recordDuration(scheduler.getNanoTime() - sentNanos);
-              handleResult(task, result);
-            });
-    sendUntilAnswered(pendingDecision, isSearching, SENDS_PER_LEASE);
-  }
-
-  private void sendUntilAnswered(
-      Call.RoleRequest request, boolean isSearching, int remainingSends) {
-    if (pendingDecision == null || pendingDecision.id() != request.id()) {
-      return;
-    }
-    if (remainingSends == 0) {
-      run.lease.getTimeout(isSearching).recordExpiry();
-      end("its lease has expired");
-    } else if (run.sendRequest(request)) {
-      scheduler.schedule(
-          run.lease.getNanos(isSearching, uncommittedNanos) / SENDS_PER_LEASE,
-          () -> sendUntilAnswered(request, isSearching, remainingSends - 1));
-    } else {
-      end("it is disconnected");
-    }
+    new DecisionCall(run, scheduler, calls, root, this::end)
+        .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));
   }
 
   private void handleResult(RoleTask.Decide task, RoleResult result) {

@@ -7,11 +7,13 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.runtime.Scheduler;
+import org.treeplan.protocol.timing.StepWait;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
@@ -44,6 +46,17 @@ record IterationContext(
         : zoneSignals.get(layout.getZoneCohorts().getZone(cohort));
   }
 
+  private StepWait.Completeness getCompleteness() {
+    if (rules.waitNanos() == 0) {
+      return poll.kind() == IterationKind.JOIN
+          ? StepWait.Completeness.MOST
+          : StepWait.Completeness.ANY;
+    }
+    return run.spec.request().search().isClassic()
+        ? StepWait.Completeness.ALL
+        : StepWait.Completeness.ALL_AVAILABLE;
+  }
+
   Scope createScope(int cohort) {
     return new Scope(poll.iteration(), poll.layout(), cohort);
   }
@@ -53,7 +66,8 @@ record IterationContext(
       List<RoleCalls.Assignment> assignments,
       Class<T> resultType,
       Consumer<List<Optional<T>>> onResults) {
-    calls.callAll(step, assignments, resultType, getWaitNanos(), onResults);
+    calls.callAll(
+        step, assignments, resultType, new StepWait(getCompleteness(), getWaitNanos()), onResults);
   }
 
   /**

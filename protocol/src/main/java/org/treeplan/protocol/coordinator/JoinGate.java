@@ -26,6 +26,9 @@ final class JoinGate {
    */
   private static final int MAX_DEFERRALS = 3;
 
+  /** With this share of the cohorts, the others join after round 0 instead of delaying it. */
+  private static final double MIN_FIRST_COHORT_SHARE = 0.9;
+
   private final CoordinatedRun run;
   private final Committer committer;
   private final Consumer<Boolean> changeHorizon;
@@ -93,7 +96,7 @@ final class JoinGate {
     SumSize size = Batch.sumSizes(batches);
     boolean isIncomplete =
         !poll.hasRounds()
-            && batches.size() < context.layout().getTree().getCohortCount()
+            && batches.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
             && ++firstAttemptCount < MAX_FIRST_ATTEMPTS;
     canRetry = false;
     if (isIncomplete || size.joinCount() == 0) {

@@ -28,9 +28,15 @@ final class Layout {
   static final class Seat {
     private int agent = VACANT;
     private int keyId;
+    private boolean isDisputed;
 
     /** By member offset, the key that the holder is known to have. */
     private int[] deliveredKeyIds = {};
+
+    /** Gives the seat to any other candidate before the next poll. */
+    void markDisputed() {
+      isDisputed = true;
+    }
 
     int[] getDeliveredKeyIds() {
       return deliveredKeyIds;
@@ -128,7 +134,7 @@ final class Layout {
   List<Party> prepareHolders(int cohort, boolean needsThem) {
     List<Party> team = new ArrayList<>();
     for (Seat seat : seats.get(cohort)) {
-      if (seat.agent == VACANT || needsReplacement(cohort, seat.agent)) {
+      if (seat.agent == VACANT || seat.isDisputed || needsReplacement(cohort, seat.agent)) {
         fillSeat(cohort, seat);
       }
       if (seat.agent == VACANT) {
@@ -192,8 +198,10 @@ final class Layout {
         findFittest(
             topology
                 .streamCandidates(Role.HOLDER, cohort)
-                .filter(candidate -> !occupiedHosts.contains(run.getHost(candidate))),
-            seat.agent == VACANT ? UNFIT : computeRank(seat.agent));
+                .filter(
+                    candidate ->
+                        candidate != seat.agent && !occupiedHosts.contains(run.getHost(candidate))),
+            seat.agent == VACANT || seat.isDisputed ? UNFIT : computeRank(seat.agent));
     if (agent != VACANT) {
       replacementCounts[cohort] += seat.agent == VACANT ? 0 : 1;
       assignSeat(seat, agent);
@@ -208,6 +216,7 @@ final class Layout {
       seatCountsByAgent[agent]++;
     }
     seat.agent = agent;
+    seat.isDisputed = false;
   }
 
   /**

@@ -53,6 +53,10 @@ final class PollStep {
     int[] gateways = run.routes.listGateways();
     List<List<CohortPoll>> polls =
         Stream.<List<CohortPoll>>generate(ArrayList::new).limit(gateways.length).toList();
+    // A poll resets its members' promptness, by which the holders of all cohorts are chosen.
+    for (int cohort : cohorts) {
+      holdersByCohort.put(cohort, prepareHolders(cohort));
+    }
     for (int cohort : cohorts) {
       addPolls(cohort, feedbackByCohort.getOrDefault(cohort, new long[0]), gateways, polls);
     }
@@ -94,13 +98,16 @@ final class PollStep {
     }
   }
 
+  private List<Party> prepareHolders(int cohort) {
+    boolean isRollCall = context.poll().kind() == IterationKind.ROLL_CALL;
+    return isRollCall && !context.poll().hasRounds()
+        ? List.of()
+        : context.layout().prepareHolders(cohort, !isRollCall);
+  }
+
   private void addPolls(int cohort, long[] feedback, int[] gateways, List<List<CohortPoll>> polls) {
     Poll poll = context.poll();
-    List<Party> holders =
-        poll.kind() == IterationKind.ROLL_CALL && !poll.hasRounds()
-            ? List.of()
-            : context.layout().prepareHolders(cohort, poll.kind() != IterationKind.ROLL_CALL);
-    holdersByCohort.put(cohort, holders);
+    List<Party> holders = Objects.requireNonNull(holdersByCohort.get(cohort));
     List<IntStream.Builder> agentsByGateway =
         Stream.generate(IntStream::builder).limit(gateways.length).toList();
     LateJoiners joiners = new LateJoiners(run, context.tokens());

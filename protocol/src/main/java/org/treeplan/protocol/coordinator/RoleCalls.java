@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
@@ -21,12 +23,13 @@ import org.treeplan.protocol.message.Sealed;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.FailureDetector;
 import org.treeplan.protocol.timing.ReplyWindow;
+import org.treeplan.protocol.timing.StepWait;
 import org.treeplan.protocol.timing.Timeouts;
 
 /** The coordinator's requests to holders, collectors and the root in one epoch. */
 final class RoleCalls {
+  private static final Logger LOG = LoggerFactory.getLogger(RoleCalls.class);
   private static final long WAIT_TICK_NANOS = 50_000_000;
-  private static final long RESEND_NANOS = 400_000_000;
 
   /**
    * A task for one agent. {@code onResult} runs even if the result comes after its step is over.
@@ -91,26 +94,24 @@ final class RoleCalls {
   /**
    * Sends all {@code assignments}, and passes on the results that arrive in time, in the same
    * order.
-   *
-   * @param waitNanos how long to wait for an agent that may only have stalled
    */
   <T extends RoleResult> void callAll(
       CoordinatedRun.Step step,
       List<Assignment> assignments,
       Class<T> resultType,
-      long waitNanos,
+      StepWait wait,
       Consumer<List<Optional<T>>> onResults) {
     if (assignments.isEmpty()) {
       onResults.accept(List.of());
     } else {
-      new StepCall<>(run.getDetector(step), resultType, waitNanos, onResults).start(assignments);
+      new StepCall<>(run.getDetector(step), resultType, wait, onResults).start(assignments);
     }
   }
 
   private final class StepCall<T extends RoleResult> {
     private final FailureDetector detector;
     private final Class<T> resultType;
-    private final long waitNanos;
+    private final StepWait wait;
     private final long startNanos = scheduler.getNanoTime();
     private final Map<Integer, Call.RoleRequest> missingByIndex = new TreeMap<>();
     private final List<Optional<T>> results = new ArrayList<>();
@@ -121,15 +122,16 @@ final class RoleCalls {
     StepCall(
         FailureDetector detector,
         Class<T> resultType,
-        long waitNanos,
+        StepWait wait,
         Consumer<List<Optional<T>>> onResults) {
       this.detector = detector;
       this.resultType = resultType;
-      this.waitNanos = waitNanos;
+      this.wait = wait;
       this.onResults = onResults;
     }
 
     void start(List<Assignment> assignments) {
+      int sentCount = 0;
       int unsuspectedCount = 0;
       for (Assignment assignment : assignments) {
         int index = results.size();
@@ -141,8 +143,9 @@ final class RoleCalls {
                 assignment.party(),
                 assignment.task(),
                 result -> receiveResult(index, agent, result, onResult));
+        missingByIndex.put(index, request);
         if (run.sendRequest(request)) {
-          missingByIndex.put(index, request);
+          sentCount++;
           unsuspectedCount += detector.isSuspected(agent) ? 0 : 1;
         } else {
           detector.recordMiss(agent, startNanos);
@@ -152,10 +155,9 @@ final class RoleCalls {
           new ReplyWindow(
               scheduler,
               detector.getTimeout(),
-              missingByIndex.size(),
+              sentCount,
               Math.max(
-                  missingByIndex.size() / 2.0,
-                  run.spec.request().tree().closeFraction() * unsuspectedCount),
+                  sentCount / 2.0, run.spec.request().tree().closeFraction() * unsuspectedCount),
               () -> {
                 missingByIndex
                     .values()
@@ -188,17 +190,23 @@ final class RoleCalls {
 
     private void awaitSlowRoles() {
       long nowNanos = scheduler.getNanoTime();
+      long silenceNanos = Objects.requireNonNull(window).getSilenceNanos();
       if (missingByIndex.values().stream()
-          .noneMatch(request -> nowNanos - startNanos < getWaitNanos(request.agent()))) {
+          .noneMatch(request -> isAwaited(request.agent(), nowNanos - startNanos, silenceNanos))) {
+        if (silenceNanos >= Timeouts.MAX_STALL_NANOS) {
+          missingByIndex
+              .values()
+              .forEach(request -> detector.recordMiss(request.agent(), sentNanos));
+        }
         finish();
         return;
       }
-      if (Math.min(nowNanos - sentNanos, Objects.requireNonNull(window).getSilenceNanos())
-          >= RESEND_NANOS) {
+      if (Math.min(nowNanos - sentNanos, silenceNanos) >= Timeouts.RESEND_NANOS) {
         sentNanos = nowNanos;
         for (Call.RoleRequest request : missingByIndex.values()) {
+          run.sendRequest(request);
           // An agent that has just answered its poll is probably busy with key agreement.
-          if (run.sendRequest(request) && !run.attendance.isPrompt(request.agent())) {
+          if (!run.attendance.isPrompt(request.agent())) {
             detector.recordMiss(request.agent(), nowNanos);
           }
         }
@@ -206,11 +214,12 @@ final class RoleCalls {
       scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowRoles);
     }
 
-    private long getWaitNanos(int agent) {
-      if (run.getGateway(agent) == Routes.NONE) {
-        return 0;
-      }
-      return detector.hasFailed(agent) ? detector.getWaitNanos(agent) : waitNanos;
+    /** A disconnected agent is awaited like a stalled one, since it may be changing its gateway. */
+    private boolean isAwaited(int agent, long elapsedNanos, long silenceNanos) {
+      return detector.hasFailed(agent)
+          ? run.getGateway(agent) != Routes.NONE && elapsedNanos < detector.getWaitNanos(agent)
+          : wait.shouldContinue(
+              (double) missingByIndex.size() / results.size(), elapsedNanos, silenceNanos);
     }
 
     /** Releases the step's data, because its unanswered requests stay pending. */
@@ -218,6 +227,15 @@ final class RoleCalls {
       Consumer<List<Optional<T>>> callback = onResults;
       List<Optional<T>> finished = List.copyOf(results);
       onResults = null;
+      if (LOG.isDebugEnabled() && results.contains(Optional.empty())) {
+        LOG.debug(
+            "After {} ms, {} of {} results of type {} are missing; silent agents: {}",
+            (scheduler.getNanoTime() - startNanos) / 1_000_000,
+            results.stream().filter(Optional::isEmpty).count(),
+            results.size(),
+            resultType.getSimpleName(),
+            missingByIndex.values().stream().map(Call.RoleRequest::agent).toList());
+      }
       results.clear();
       missingByIndex.clear();
       if (callback != null) {

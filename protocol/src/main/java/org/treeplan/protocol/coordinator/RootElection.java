@@ -95,7 +95,8 @@ final class RootElection {
   private void inviteAgent(int agent) {
     long id = run.allocateRequestId();
     invitedByRequestId.put(id, agent);
-    invitations.schedule(run.lease.getNanos(false, 0), () -> invitedByRequestId.remove(id));
+    invitations.schedule(
+        run.lease.getDecisionTerm(false, 0).getNanos(), () -> invitedByRequestId.remove(id));
     run.sendRequest(
         new Call.RoleRequest(
             run.spec.key(), id, agent, Optional.empty(), 0, new RoleTask.Invite()));

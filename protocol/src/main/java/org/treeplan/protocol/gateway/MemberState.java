@@ -13,6 +13,12 @@ final class MemberState {
   long polledBasis;
   long polledNanos;
 
+  /** When the poll of {@link #polledIteration} was first sent. */
+  long firstPolledNanos;
+
+  /** Of the latest answer; negative before the first. */
+  long latencyNanos = -1;
+
   /** The time of the first poll since the member's last answer, if {@link #isSilent}. */
   long silentSinceNanos;
 
@@ -44,6 +50,7 @@ final class MemberState {
   }
 
   void recordPoll(long iteration, long basis, long nowNanos) {
+    firstPolledNanos = iteration == polledIteration ? firstPolledNanos : nowNanos;
     polledIteration = iteration;
     polledBasis = basis;
     polledNanos = nowNanos;
@@ -51,7 +58,12 @@ final class MemberState {
     isSilent = true;
   }
 
-  void holdAnswer(Message.MemberAnswer answer) {
+  void holdAnswer(Message.MemberAnswer answer, long nowNanos) {
+    // The time of an earlier poll is not kept, so the silence is only a lower bound.
+    latencyNanos =
+        answer.iteration() == polledIteration
+            ? nowNanos - firstPolledNanos
+            : Math.max(latencyNanos, nowNanos - silentSinceNanos);
     heldAnswer = answer;
     answeredIteration = answer.iteration();
     status = answer.status();

@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.timing.AdaptiveTimeout;
+import org.treeplan.protocol.timing.LatencyHistogram;
 
 /**
  * A gateway's part in one run. It polls its members and keeps their late answers for the next
@@ -23,6 +24,7 @@ final class Relay {
   final IntPredicate isConnected;
   final DropCounter drops;
   final AdaptiveTimeout timeout = new AdaptiveTimeout();
+  final LatencyHistogram latencies = new LatencyHistogram();
 
   private final BitSet requestingAgents = new BitSet();
   private @Nullable MemberState[] members = {};
@@ -56,7 +58,9 @@ final class Relay {
         answer.iteration() > member.answeredIteration
             && answer.iteration() <= member.polledIteration,
         DropReason.OUT_OF_TURN)) {
-      member.holdAnswer(answer);
+      long previousNanos = member.latencyNanos;
+      member.holdAnswer(answer, scheduler.getNanoTime());
+      latencies.replaceLatency(previousNanos, member.latencyNanos);
       if (member.row != null) {
         Objects.requireNonNull(current).receiveAnswer(member.row);
       } else {

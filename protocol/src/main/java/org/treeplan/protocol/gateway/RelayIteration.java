@@ -79,7 +79,11 @@ final class RelayIteration {
           && (rules.waitNanos() > 0
               || row.member.needsPoll(row.basis, rules.firstValidIteration(), startNanos))) {
         row.isAwaited = true;
-        responsiveCount += row.member.answeredIteration == row.member.polledIteration ? 1 : 0;
+        responsiveCount +=
+            row.member.answeredIteration == row.member.polledIteration
+                    && !relay.latencies.isSlow(row.member.latencyNanos)
+                ? 1
+                : 0;
         polled.add(row);
       }
     }
@@ -101,9 +105,9 @@ final class RelayIteration {
 
   void receiveAnswer(Row row) {
     boolean answersThisPoll = row.member.answeredIteration == poll.iteration();
-    if (!row.isSummed
-        && (useHeldAnswer(row, answersThisPoll && window.isOpen()) || answersThisPoll)
-        && row.isAwaited) {
+    boolean isPrompt =
+        answersThisPoll && window.isOpen() && !relay.latencies.isSlow(row.member.latencyNanos);
+    if (!row.isSummed && (useHeldAnswer(row, isPrompt) || answersThisPoll) && row.isAwaited) {
       row.isAwaited = false;
       window.recordAnswer();
     }
@@ -140,7 +144,8 @@ final class RelayIteration {
     long teamId = cohort.computeTeamId(poll.layout());
     for (int index = 0; index < cohort.agents().length; index++) {
       MemberState member = relay.getMember(request.hosts()[rows.size()], cohort.agents()[index]);
-      long basis = MaskedReply.computeBasis(teamId, cohort.tokens().get(index));
+      long basis =
+          MaskedReply.computeBasis(teamId, cohort.agents()[index], cohort.tokens().get(index));
       member.row = new Row(member, sum, index, basis, request.keyIds()[rows.size()]);
       rows.add(member.row);
     }

@@ -13,6 +13,7 @@ import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.token.Token;
 
@@ -84,7 +85,13 @@ final class HostedAgent {
           if (roles == null) {
             roles = new AgentRoles(context);
           }
-          roles.receiveRequest(request, respond);
+          AgentRoles recipient = roles;
+          if (request.task() instanceof RoleTask.Decide) {
+            // The answer to the preceding probe must leave before the computation begins.
+            context.schedule(0, () -> recipient.receiveRequest(request, respond));
+          } else {
+            recipient.receiveRequest(request, respond);
+          }
         });
   }
 

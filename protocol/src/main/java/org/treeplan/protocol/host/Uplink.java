@@ -37,6 +37,7 @@ final class Uplink {
   private boolean hasBeenAttached;
   private boolean isUrgent;
   private long chosenNanos;
+  private long lastUrgentNanos;
   private long queueingNanos;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
 
@@ -62,6 +63,7 @@ final class Uplink {
     this.network = network;
     this.host = host;
     gateway = getPreferredGateway();
+    lastUrgentNanos = scheduler.getNanoTime();
   }
 
   void start() {
@@ -107,6 +109,7 @@ final class Uplink {
       isUrgent =
           !(message instanceof Message.RunList list)
               || list.runs().stream().anyMatch(Message.RunSummary::isUrgent);
+      lastUrgentNanos = isUrgent ? scheduler.getNanoTime() : lastUrgentNanos;
       isAttached = true;
       silenceNanos = 0;
       timeoutNanos = FIRST_TIMEOUT_NANOS;
@@ -157,9 +160,13 @@ final class Uplink {
 
   /**
    * A probe between any two polls would double the gateway's load, and so lengthen the iteration.
+   * Another run often follows soon after a run or a start, so the delay then grows with the idle
+   * time.
    */
   private long getProbeDelayNanos() {
-    return isUrgent ? URGENT_PROBE_NANOS + queueingNanos : IDLE_PROBE_NANOS;
+    long idleNanos =
+        isUrgent ? 0 : Math.max(0, scheduler.getNanoTime() - silenceNanos - lastUrgentNanos);
+    return Math.min(IDLE_PROBE_NANOS, URGENT_PROBE_NANOS + queueingNanos + idleNanos);
   }
 
   private long computeRebalanceDelayNanos() {

@@ -95,6 +95,7 @@ public final class Member {
 
   /** Makes the next answer read the plan source again. */
   public void invalidatePlans() {
+    masker.requestKeyCheck();
     isLatestCurrent = false;
   }
 
@@ -129,6 +130,9 @@ public final class Member {
     }
     Optional<MaskedReply> reply = Optional.empty();
     if (status != MemberStatus.REFUSING) {
+      if (masker.detectsDamagedKey(poll)) {
+        return Optional.of(createAnswer(poll.poll(), MemberStatus.FAULTY, Optional.empty()));
+      }
       masker.agreeKeys(poll);
       reply = masker.hasKeys(poll) && !mayBeRepeated ? createReply(poll, token, status) : reply;
     }
@@ -450,7 +454,7 @@ public final class Member {
         words, blindingChange, statistics, moved && hidesOthers(), movedLookahead && hidesOthers());
     long[] maskResiduals = masker.addMasks(words, token.iteration());
     return new MaskedReply(
-        MaskedReply.computeBasis(masker.getTeamId(), base),
+        MaskedReply.computeBasis(masker.getTeamId(), context.getIndex(), base),
         words,
         token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange),
         maskResiduals);

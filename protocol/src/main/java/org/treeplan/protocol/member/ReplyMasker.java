@@ -15,6 +15,7 @@ final class ReplyMasker {
   private final int[] holderKeyIds;
   private int layout = -1;
   private long teamId;
+  private boolean needsKeyCheck;
 
   ReplyMasker(AgentContext context) {
     this.context = context;
@@ -28,6 +29,24 @@ final class ReplyMasker {
 
   boolean hasKeys(MemberPoll poll) {
     return layout == poll.poll().layout() && teamId == poll.teamId();
+  }
+
+  /** New plans readmit an excluded device, whose masks would void its cohort's sum once more. */
+  void requestKeyCheck() {
+    needsKeyCheck = true;
+  }
+
+  /**
+   * Returns whether the run key is found damaged. It is checked on request, and when {@code poll}
+   * replaces a holder: only that one would disagree with this member, which could as well be the
+   * holder's fault.
+   */
+  boolean detectsDamagedKey(MemberPoll poll) {
+    needsKeyCheck =
+        layout == poll.poll().layout()
+            && (needsKeyCheck || (!poll.holders().isEmpty() && !hasKeys(poll)))
+            && !context.getKey().isIntact();
+    return needsKeyCheck;
   }
 
   /** Agrees keys with the holders that have changed, unless the topology forbids the team. */

@@ -12,7 +12,7 @@ public sealed interface RoleTask {
     return Stream.empty();
   }
 
-  /** Asks an agent to become the root. */
+  /** Asks an agent to become the root, or whether the root is still responsive. */
   record Invite() implements RoleTask {}
 
   /**

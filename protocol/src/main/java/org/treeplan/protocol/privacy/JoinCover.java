@@ -39,7 +39,7 @@ public final class JoinCover {
    */
   public double computeFirstShare(boolean mayHaveBeenOpened, int joinerCount) {
     return mayHaveBeenOpened && policy.isPrivate()
-        ? computeShare(policy.minMovers(), joinerCount)
+        ? computeShare(requestFactor * policy.minMovers(), joinerCount)
         : 0;
   }
 
@@ -47,9 +47,14 @@ public final class JoinCover {
   public double computeLateShare(Participants participants) {
 
     int requiredCount = policy.getMinJoinMovers(participants.countAll());
-    return computeShare(
-        hadShortfall ? requiredCount : requiredCount - participants.joinerCount(),
-        participants.activeCount());
+    int joinerCount = hadShortfall ? 0 : participants.joinerCount();
+    double neededCount = requestFactor * (requiredCount - joinerCount);
+    // Joiners may be slow, or their holders may fail. The search must undo the cover, so the
+    // reserve for that ends at half of the members.
+    double reservedCount =
+        Math.min(
+            requestFactor * MARGIN * requiredCount - joinerCount, participants.activeCount() / 2.0);
+    return computeShare(Math.max(neededCount, reservedCount), participants.activeCount());
   }
 
   /**
@@ -66,8 +71,8 @@ public final class JoinCover {
     return hadShortfall;
   }
 
-  private double computeShare(int missingCount, int memberCount) {
-    double share = requestFactor * missingCount / Math.max(1, memberCount);
+  private static double computeShare(double requestedCount, int memberCount) {
+    double share = requestedCount / Math.max(1, memberCount);
     return Math.max(0, Math.min(1, share));
   }
 }

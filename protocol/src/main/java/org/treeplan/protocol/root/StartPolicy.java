@@ -15,6 +15,12 @@ final class StartPolicy {
   private final int agentCount;
   private int dryRunCount;
 
+  /** When the previous decision ordered a dry run, the time until the start; otherwise 0. */
+  private long dryRunMillisUntilStart;
+
+  /** The next dry run must not delay the start. It takes at least about half as long. */
+  private long lastDryRunMillis;
+
   StartPolicy(RunSpec spec) {
     this.spec = spec;
     agentCount = spec.roster().getAgentCount();
@@ -23,11 +29,16 @@ final class StartPolicy {
   Root.State selectState(RoleTask.Decide task) {
     Census census = task.census();
     boolean canStart = spec.canStart(task.millisUntilStart(), census.waitingCount());
+    if (dryRunMillisUntilStart > 0) {
+      lastDryRunMillis = Math.max(0, dryRunMillisUntilStart - task.millisUntilStart());
+      dryRunMillisUntilStart = 0;
+    }
     if (dryRunCount < DRY_RUN_COUNT
-        && task.millisUntilStart() > 0
+        && task.millisUntilStart() > lastDryRunMillis / 2
         && (canStart || task.millisUntilStart() <= Timeouts.WARM_UP_MILLIS)
         && isMajority(census.presentCount())) {
       dryRunCount++;
+      dryRunMillisUntilStart = task.millisUntilStart();
       return Root.State.WARMING_UP;
     }
     // The standard profiles take their shape from the joins, so these should be most of the roster.

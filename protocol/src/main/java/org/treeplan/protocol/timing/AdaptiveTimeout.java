@@ -3,7 +3,7 @@ package org.treeplan.protocol.timing;
 /** How long a repeated step may be silent. It follows the step's duration, and backs off. */
 public final class AdaptiveTimeout {
   /** Shorter silences, such as garbage collections and TCP retransmissions, are no failure. */
-  private static final long MIN_NANOS = 300_000_000;
+  static final long MIN_NANOS = 300_000_000;
 
   private static final int DURATION_FACTOR = 4;
 

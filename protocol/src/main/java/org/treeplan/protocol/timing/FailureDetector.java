@@ -10,8 +10,6 @@ import java.util.function.LongSupplier;
  * and which are gone.
  */
 public final class FailureDetector {
-  /** Each new holder exposes its cohort to one more coalition, so a brief stall is no failure. */
-  private static final long MAX_STALL_NANOS = 1_200_000_000;
 
   private static final long SUSPICION_NANOS = 3 * Timeouts.MAX_LATENCY_NANOS;
 
@@ -67,7 +65,7 @@ public final class FailureDetector {
 
   /** Returns whether {@code agent} has missed all requests for longer than a stall lasts. */
   public boolean hasFailed(int agent) {
-    return hasMissedFor(agent, MAX_STALL_NANOS);
+    return hasMissedFor(agent, Timeouts.MAX_STALL_NANOS);
   }
 
   /** Returns whether {@code agent} has not answered at all for longer than any answer takes. */

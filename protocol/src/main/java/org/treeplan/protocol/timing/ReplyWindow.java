@@ -11,8 +11,11 @@ import org.treeplan.protocol.runtime.Scheduler;
 public final class ReplyWindow {
   private static final long MIN_GRACE_NANOS = 10_000_000;
 
-  /** The grace period, as a share of the time that the quorum took. */
-  private static final double GRACE_SHARE = 0.25;
+  /** The longest grace period, as a share of the time that the quorum took. */
+  private static final double MAX_GRACE_SHARE = 0.25;
+
+  /** A few missing answers are worth less. Each can void those of a whole team of holders. */
+  private static final double GRACE_PER_MISSING_SHARE = 4;
 
   private final Scheduler scheduler;
   private final AdaptiveTimeout timeout;
@@ -23,6 +26,7 @@ public final class ReplyWindow {
   private final long startNanos;
   private long lastAnswerNanos;
   private long maxSilenceNanos;
+  private long quorumNanos;
   private long maxDurationNanos = Long.MAX_VALUE;
   private int answerCount;
   private boolean isOpen = true;
@@ -42,7 +46,8 @@ public final class ReplyWindow {
     expectsAnswers = quorum > 0;
     startNanos = scheduler.getNanoTime();
     lastAnswerNanos = startNanos;
-    maxSilenceNanos = expectedCount == 0 ? 0 : timeout.getNanos();
+    maxSilenceNanos =
+        expectedCount == 0 ? 0 : expectsAnswers ? timeout.getNanos() : AdaptiveTimeout.MIN_NANOS;
     scheduler.schedule(maxSilenceNanos, this::checkSilence);
   }
 
@@ -58,11 +63,17 @@ public final class ReplyWindow {
   public void recordAnswer() {
     lastAnswerNanos = scheduler.getNanoTime();
     if (++answerCount == quorum) {
-      long elapsedNanos = lastAnswerNanos - startNanos;
-      timeout.recordDuration(elapsedNanos);
-      maxSilenceNanos = Math.max(MIN_GRACE_NANOS, (long) (GRACE_SHARE * elapsedNanos));
-      maxDurationNanos = elapsedNanos + Math.max(MIN_GRACE_NANOS, elapsedNanos);
-      scheduler.schedule(maxSilenceNanos, this::checkSilence);
+      quorumNanos = lastAnswerNanos - startNanos;
+      if (expectsAnswers) {
+        timeout.recordDuration(quorumNanos);
+      }
+      maxDurationNanos = quorumNanos + Math.max(MIN_GRACE_NANOS, quorumNanos);
+      scheduler.schedule(MIN_GRACE_NANOS, this::checkSilence);
+    }
+    if (answerCount >= quorum) {
+      double missingShare = 1 - (double) answerCount / expectedCount;
+      double graceShare = Math.min(MAX_GRACE_SHARE, GRACE_PER_MISSING_SHARE * missingShare);
+      maxSilenceNanos = Math.max(MIN_GRACE_NANOS, (long) (graceShare * quorumNanos));
     }
     if (answerCount == expectedCount && isOpen) {
       close();
@@ -78,7 +89,10 @@ public final class ReplyWindow {
             maxSilenceNanos - getSilenceNanos(),
             maxDurationNanos - (scheduler.getNanoTime() - startNanos));
     if (remainingNanos > 0) {
-      scheduler.schedule(remainingNanos, this::checkSilence);
+      // Further answers shorten the grace period.
+      scheduler.schedule(
+          answerCount < quorum ? remainingNanos : Math.min(remainingNanos, MIN_GRACE_NANOS),
+          this::checkSilence);
       return;
     }
     if (answerCount == 0 && expectsAnswers) {

@@ -1,26 +1,35 @@
 package org.treeplan.protocol.timing;
 
 /**
- * How long a root may take to decide before it is replaced. It keeps its epoch only by completing
- * iterations.
+ * How long a root may take to answer before it is replaced. It keeps its epoch only by completing
+ * iterations. A term is short only during the search, when a stalled root costs time. A new root
+ * starts from the last round, so it grows with the duration of the uncommitted search.
  */
 public final class RootLease {
   private static final long RELAXED_NANOS = 2_000_000_000;
 
-  private final AdaptiveTimeout searchTimeout = new AdaptiveTimeout(RELAXED_NANOS);
-  private final AdaptiveTimeout idleTimeout = new AdaptiveTimeout();
-
-  /**
-   * Returns the lease. It is short only if {@code isSearching}, when a stalled root costs time. A
-   * new root starts from the last round, so the lease grows with the {@code uncommittedNanos} of
-   * search.
-   */
-  public long getNanos(boolean isSearching, long uncommittedNanos) {
-    return getTimeout(isSearching).getNanos()
-        + (isSearching ? Math.min(RELAXED_NANOS, uncommittedNanos) : RELAXED_NANOS);
+  /** The time for one answer. */
+  public record Term(AdaptiveTimeout timeout, long extraNanos) {
+    public long getNanos() {
+      return timeout.getNanos() + extraNanos;
+    }
   }
 
-  public AdaptiveTimeout getTimeout(boolean isSearching) {
-    return isSearching ? searchTimeout : idleTimeout;
+  private final AdaptiveTimeout searchTimeout = new AdaptiveTimeout(RELAXED_NANOS);
+  private final AdaptiveTimeout idleTimeout = new AdaptiveTimeout();
+  private final AdaptiveTimeout probeTimeout = new AdaptiveTimeout();
+
+  public Term getDecisionTerm(boolean isSearching, long uncommittedNanos) {
+    return createTerm(isSearching ? searchTimeout : idleTimeout, isSearching, uncommittedNanos);
+  }
+
+  public Term getProbeTerm(boolean isSearching, long uncommittedNanos) {
+    return createTerm(probeTimeout, isSearching, uncommittedNanos);
+  }
+
+  private static Term createTerm(
+      AdaptiveTimeout timeout, boolean isSearching, long uncommittedNanos) {
+    return new Term(
+        timeout, isSearching ? Math.min(RELAXED_NANOS, uncommittedNanos) : RELAXED_NANOS);
   }
 }

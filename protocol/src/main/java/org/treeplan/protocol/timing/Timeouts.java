@@ -5,6 +5,15 @@ public final class Timeouts {
   /** The slowest answer that is awaited. A member that is silent for longer counts as absent. */
   public static final long MAX_LATENCY_NANOS = 8_000_000_000L;
 
+  /**
+   * A role that is silent for longer has failed. Each new holder exposes its cohort to one more
+   * coalition, so a shorter stall is tolerated.
+   */
+  public static final long MAX_STALL_NANOS = 1_200_000_000;
+
+  /** The coordinator repeats an awaited request after this long. */
+  public static final long RESEND_NANOS = 200_000_000;
+
   /** A relay repeats an unanswered poll after this long. */
   public static final long REPOLL_NANOS = 1_000_000_000;
 

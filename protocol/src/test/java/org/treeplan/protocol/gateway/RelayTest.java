@@ -132,7 +132,8 @@ class RelayTest {
     Token token =
         new Token(iteration, (byte) 0, digest, 0)
             .withBlindedChecksum(ReplyLayout.computeResidual(words));
-    long basis = MaskedReply.computeBasis(createCohort(BASE_TOKEN).computeTeamId(0), BASE_TOKEN);
+    long basis =
+        MaskedReply.computeBasis(createCohort(BASE_TOKEN).computeTeamId(0), AGENT, BASE_TOKEN);
     return new Message.MemberAnswer(
         RUN,
         iteration,

@@ -42,6 +42,19 @@ class ReplyWindowTest {
     assertThat(closeMillis).hasSize(2);
   }
 
+  @Test
+  void shortensTheGracePeriodIfFewAnswersAreMissing() {
+    answerAtIntervals(openWindow(200, 150), 199, 1);
+    assertThat(closeMillis).containsExactly(209L);
+  }
+
+  @Test
+  void ignoresALongTimeoutIfNoAnswerIsExpected() {
+    timeout.recordDuration(TimeUnit.SECONDS.toNanos(1));
+    answerAtIntervals(openWindow(1, 0), 0, 0);
+    assertThat(closeMillis).containsExactly(300L);
+  }
+
   private ReplyWindow openWindow(int expectedCount, int quorum) {
     return new ReplyWindow(
         scheduler,

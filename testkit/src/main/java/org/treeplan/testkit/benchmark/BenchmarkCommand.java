@@ -42,7 +42,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
         "Default: all of these.",
         "solve: the solve command, cold",
         "traffic: bytes sent per agent",
-        "failover: the root's host, or the ledger leader, is killed",
+        "failover: the root's host, the ledger leader or a gateway is killed",
         "faults: runs under the standard faults",
         "fetch: every home fetches its final selection at once",
         "runs: fault-free runs"

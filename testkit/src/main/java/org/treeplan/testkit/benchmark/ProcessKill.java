@@ -12,26 +12,34 @@ import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.node.ledgerapi.RunView;
 
-/** Kills the root's host or the ledger leader early in the optimization, until the run is final. */
+/** Kills one process early in the optimization, until the run is final. */
 final class ProcessKill implements FaultSchedule {
   /** A commit this soon after the kill may have been in flight, so it does not prove a recovery. */
   private static final Duration IN_FLIGHT_WINDOW = Duration.ofMillis(100);
 
+  enum Target {
+    /** The root's host. */
+    ROOT,
+    LEADER,
+    /** A follower, whose gateway serves its share of the hosts. */
+    GATEWAY
+  }
+
   private final LocalCluster cluster;
-  private final Role role;
+  private final Target kind;
   private @Nullable ProcessEntry target;
   private Instant killTime = Instant.MAX;
 
-  ProcessKill(LocalCluster cluster, Role role) {
+  ProcessKill(LocalCluster cluster, Target kind) {
     this.cluster = cluster;
-    this.role = role;
+    this.kind = kind;
   }
 
   @Override
   public void injectDueFaults(RunView status) throws IOException, InterruptedException {
     String rootId = status.tree().rootAgentId();
     if (target == null && rootId != null) {
-      target = role == Role.HOST ? cluster.getManifest().findHost(rootId) : cluster.findLeader();
+      target = findTarget(rootId);
       killTime = Instant.now();
       cluster.killProcess(target);
     }
@@ -48,6 +56,19 @@ final class ProcessKill implements FaultSchedule {
   @Override
   public Set<String> getOfflineAgentIds() {
     return target == null || target.agentIds() == null ? Set.of() : Set.copyOf(target.agentIds());
+  }
+
+  private ProcessEntry findTarget(String rootId) throws IOException, InterruptedException {
+    ProcessEntry leader = cluster.findLeader();
+    return switch (kind) {
+      case ROOT -> cluster.getManifest().findHost(rootId);
+      case LEADER -> leader;
+      case GATEWAY ->
+          cluster.getManifest().listProcesses(Role.LEDGER).stream()
+              .filter(replica -> !replica.name().equals(leader.name()))
+              .findFirst()
+              .orElseThrow();
+    };
   }
 
   /** Returns the time from the kill to the next commit. */

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import org.treeplan.cli.generate.PlanFileWriter;
-import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
@@ -52,11 +52,9 @@ final class WorkloadBenchmark {
         }
       }
       case FAILOVER -> {
-        repeatTask(
-            separate, (cluster, date) -> measureFailover("root_kill", Role.HOST, cluster, date));
-        repeatTask(
-            separate,
-            (cluster, date) -> measureFailover("leader_kill", Role.LEDGER, cluster, date));
+        for (ProcessKill.Target target : ProcessKill.Target.values()) {
+          repeatTask(separate, (cluster, date) -> measureFailover(target, cluster, date));
+        }
       }
       case TRAFFIC -> repeatTask(shared, this::measureTraffic);
       case FAULTS -> repeatTask(shared, this::measureStandardFaults);
@@ -118,12 +116,12 @@ final class WorkloadBenchmark {
     figures.addRun("faults", measureRun(cluster, date, faults).computeConvergenceFigures());
   }
 
-  private void measureFailover(String name, Role role, LocalCluster cluster, LocalDate date)
+  private void measureFailover(ProcessKill.Target target, LocalCluster cluster, LocalDate date)
       throws IOException, InterruptedException {
-    ProcessKill kill = new ProcessKill(cluster, role);
+    ProcessKill kill = new ProcessKill(cluster, target);
     RunMeasurement run = measureRun(cluster, date, kill);
     figures.addRun(
-        name,
+        target.name().toLowerCase(Locale.ROOT) + "_kill",
         new TreeMap<>(
             Map.of(
                 "ms_to_next_commit",

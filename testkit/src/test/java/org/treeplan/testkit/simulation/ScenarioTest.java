@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -48,6 +49,13 @@ class ScenarioTest {
   @Test
   void memberThatDisagreesWithOneHolderAtATimeKeepsNobodyOut() {
     assertThat(executeRandomScenario(1923).getLatestRun().isFinal()).isTrue();
+  }
+
+  /** Each has once failed. {@code RareFaultTest} reproduces their causes without a random draw. */
+  @ParameterizedTest(name = "simulate --seed {0}")
+  @ValueSource(longs = {39944, 42446, 79804, 89034, 91261, 94593})
+  void invariantsHoldUnderRareFaults(long seed) {
+    assertThat(executeRandomScenario(seed).getLatestRun().isFinal()).isTrue();
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--seeds is " + seedCount + ", expected at least 1, and exactly 1 with --trace");
     }
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "off");
     long failureCount =
         LongStream.range(firstSeed, firstSeed + seedCount)
             .parallel()

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param replacer returns a copy of the whole message with another value here. It throws {@link
  *     IllegalArgumentException} if a constructor refuses the value
  */
-record RecordField(String path, Object value, UnaryOperator<Object> replacer) {
+public record RecordField(String path, Object value, UnaryOperator<Object> replacer) {
   static List<RecordField> listFields(Object message) {
     List<RecordField> fields = new ArrayList<>();
     new RecordField("", message, UnaryOperator.identity()).collectFields(fields);
@@ -53,14 +53,14 @@ record RecordField(String path, Object value, UnaryOperator<Object> replacer) {
       for (RecordComponent component : value.getClass().getRecordComponents()) {
         createChild(
                 "." + component.getName(),
-                readComponent(component),
+                readComponent(value, component),
                 other ->
                     createRecord(
                         value.getClass(),
                         each ->
                             each.getName().equals(component.getName())
                                 ? other
-                                : readComponent(each)))
+                                : readComponent(value, each)))
             .collectFields(fields);
       }
     } else if (value instanceof Optional<?> optional) {
@@ -78,7 +78,7 @@ record RecordField(String path, Object value, UnaryOperator<Object> replacer) {
     return new RecordField(path + suffix, child, other -> replacer.apply(rebuild.apply(other)));
   }
 
-  private Object readComponent(RecordComponent component) {
+  public static Object readComponent(Object value, RecordComponent component) {
     try {
       return Objects.requireNonNull(component.getAccessor().invoke(value));
     } catch (ReflectiveOperationException e) {

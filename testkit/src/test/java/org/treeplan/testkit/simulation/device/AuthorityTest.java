@@ -67,6 +67,7 @@ class AuthorityTest {
   @MethodSource("listRoles")
   void messagesOutOfRoleAndForOtherAgentsChangeNothing(Output role) {
     observeOffender(role, this::sendEveryMessage);
+    sendRemainingBurstsAfterRedraw();
 
     assertNothingChanged(homes.executeRun());
   }
@@ -151,6 +152,22 @@ class AuthorityTest {
     assertThat(offender).isNotNegative();
     assertThat(status.finalizedAtMillis())
         .isGreaterThanOrEqualTo(homes.cluster.getLatestRun().getSpec().getFinalizeAtMillis());
+  }
+
+  /** A redraw of the cohorts may end the offender's role before it has sent all bursts. */
+  private void sendRemainingBurstsAfterRedraw() {
+    simulation.addObserver(
+        new Observer() {
+          private boolean isRedrawn;
+
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            isRedrawn |= message instanceof Message.RelayPoll relay && relay.poll().layout() > 0;
+            if (isRedrawn && from == offender && message instanceof Message.MemberAnswer) {
+              sendEveryMessage(message);
+            }
+          }
+        });
   }
 
   /** Follows {@code own} with its repetition and with every other message. */
