@@ -47,6 +47,8 @@ A home rests on a share of the days: the weight times its recent burden.
 | mixed-5000-1 | 0.03 | 0.995 | 0.597 | 28.62 | 6.39 | 70.5% | 16.4% | 3.20% | 1.68% |
 | mixed-5000-1 | 0.1 | 0.933 | 0.522 | 25.97 | 5.70 | 63.9% | 0.2% | 12.68% | 6.64% |
 | mixed-5000-1 | 0.3 | 0.800 | 0.396 | 21.25 | 4.46 | 52.0% | 0.0% | 36.50% | 19.13% |
+| mixed-40000-1 | 0.0 | 1.000 | 0.568 | 30.02 | 6.56 | 66.9% | 58.5% | 0.03% | 0.01% |
+| mixed-40000-1 | 0.1 | 0.933 | 0.505 | 26.64 | 5.83 | 61.9% | 0.3% | 11.57% | 5.93% |
 
 On `mixed`, a gap of 6.6% leaves 0.2% of the homes burdened on every day; the price left 35% at a gap of 4.6%, and 10% at 16.5%. For the worst
 tenth's local cost, the price is as good or better at the same gap. Neither is free, so the weight is 0 by default.
