@@ -240,7 +240,9 @@ class LedgerStateTest {
     Query query =
         new Query.GetTokens(
             new Query.RoundSelector(RUN_ID, false, Optional.empty()), Optional.empty());
-    assertThat(((Reply.Tokens) requests.serveRequest(1, query).join()).agents())
+    var reply = requests.serveRequest(1, query);
+    scheduler.runFor(Duration.ZERO);
+    assertThat(((Reply.Tokens) reply.getNow(null)).agents())
         .isEqualTo(IntStream.range(30, 60).toArray());
   }
 
