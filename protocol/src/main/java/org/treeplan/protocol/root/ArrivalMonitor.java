@@ -2,7 +2,9 @@ package org.treeplan.protocol.root;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Tells whether new plans keep arriving, at any rate. A stream has ended when its last fifth has
@@ -13,6 +15,9 @@ final class ArrivalMonitor {
   private static final int SAMPLE_COUNT = 50;
   private static final int TAIL_DIVISOR = 5;
 
+  /** Keeps a burst, as after an outage or a rollback, from displacing the samples of the stream. */
+  private static final int MAX_SAMPLES_PER_CENSUS = SAMPLE_COUNT / TAIL_DIVISOR;
+
   /** Times are in milliseconds from the run's start. */
   private final List<Long> arrivalMillis = new ArrayList<>();
 
@@ -21,10 +26,15 @@ final class ArrivalMonitor {
 
   /** Spreads the plans that are new in {@code census} evenly over the time since the last one. */
   void recordCensus(Census census, long censusMillis) {
-    // A run can start early, so the first census can precede time 0.
-    long intervalMillis = Math.max(0, censusMillis - nowMillis);
-    int newCount = census.countPendingJoins() - pendingCount;
-    for (int rank = Math.min(newCount, SAMPLE_COUNT) - 1; rank >= 0; rank--) {
+    // The first census of a root follows none, and can even precede the start.
+    long intervalMillis =
+        Math.max(
+            0,
+            Math.min(
+                censusMillis - nowMillis,
+                TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS)));
+    int newCount = Math.min(MAX_SAMPLES_PER_CENSUS, census.countPendingJoins() - pendingCount);
+    for (int rank = newCount - 1; rank >= 0; rank--) {
       arrivalMillis.add(censusMillis - intervalMillis * rank / newCount);
     }
     arrivalMillis.subList(0, Math.max(0, arrivalMillis.size() - SAMPLE_COUNT)).clear();

@@ -1,7 +1,9 @@
 package org.treeplan.protocol.root;
 
+import java.util.concurrent.TimeUnit;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Decides when late joins are opened and when returning homes restart the search. Many homes do so
@@ -32,6 +34,9 @@ final class ResumptionPolicy {
   /** Times are in milliseconds until the final entry, so they fall. */
   private long nextJoinMillis = Long.MAX_VALUE;
 
+  /** When the joins that a large sum has missed are opened, without waiting for convergence. */
+  private long followUpMillis = Long.MIN_VALUE;
+
   private int repetitionCount;
   private int failedAttemptCount;
 
@@ -55,7 +60,8 @@ final class ResumptionPolicy {
 
     int pendingCount = task.census().countPendingJoins();
     return task.millisUntilFinal() <= nextJoinMillis
-        && (pendingCount >= significantCount || (pendingCount > 0 && isAffordable(task, search)));
+        && (pendingCount >= significantCount
+            || (pendingCount > 0 && (isFollowUpDue(task, search) || isAffordable(task, search))));
   }
 
   boolean hasPendingJoins(RoleTask.Decide task) {
@@ -66,8 +72,17 @@ final class ResumptionPolicy {
     return task.census().rejectedCount() > 0 || failedAttemptCount >= MAX_FAILED_ATTEMPTS;
   }
 
-  void recordJoinAttempt(RoleTask.Decide task, boolean wasOpened) {
+  /** Returns whether the next sum should await slow members, since the last could not be opened. */
+  boolean hasFailedAttempt() {
+    return failedAttemptCount > 0;
+  }
+
+  void recordJoinAttempt(RoleTask.Decide task, boolean wasOpened, boolean wasDeferred) {
     if (wasOpened) {
+      followUpMillis =
+          wasDeferred || task.census().countPendingJoins() >= significantCount
+              ? task.millisUntilFinal() - TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS)
+              : Long.MIN_VALUE;
 
       repetitionCount = 0;
       failedAttemptCount = 0;
@@ -92,6 +107,10 @@ final class ResumptionPolicy {
     return !hasPendingJoins(task)
         && isAffordable(task, search)
         && repetitionCount++ < MAX_REPETITIONS;
+  }
+
+  private boolean isFollowUpDue(RoleTask.Decide task, Search search) {
+    return task.millisUntilFinal() <= followUpMillis && !search.isDeferred();
   }
 
   /** Half of the iterations are available at the start, and the rest accrue over the window. */

@@ -171,7 +171,7 @@ public final class Root {
             : Optional.of(search.createJoinRound(approved));
       }
       case ADMITTING -> {
-        resumption.recordJoinAttempt(task, !approved.isEmpty());
+        resumption.recordJoinAttempt(task, !approved.isEmpty(), search.isDeferred());
         search.applyJoins(approved);
       }
       case SEARCHING, CERTIFYING ->
@@ -267,7 +267,7 @@ public final class Root {
           createOrder(
               IterationKind.JOIN,
               search.createSignal(),
-              search.isInherited() || (search.isConverged() && !search.isDeferred())
+              search.isInherited() || (search.isConverged() && resumption.hasFailedAttempt())
                   ? fullWaitNanos
                   : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
