@@ -215,11 +215,9 @@ class LedgerStateTest {
             new Command.StoreBackups(run, List.of(new Command.Backup(5, new byte[1]))),
             new Query.GetBackups(run, new int[] {5}),
             new Query.GetJoin("2027-01-12", 5))) {
-      assertThatThrownBy(requests.serveRequest(1, request)::join)
+      assertThatThrownBy(() -> serveRequest(requests, 1, request))
           .hasMessageContaining("agent 5 is not on host 1");
-      CompletableFuture<Reply> reply = requests.serveRequest(0, request);
-      scheduler.runFor(Duration.ZERO);
-      assertThat(reply).isCompleted();
+      assertThat(serveRequest(requests, 0, request)).isNotNull();
     }
     for (Command command :
         List.of(
@@ -240,9 +238,7 @@ class LedgerStateTest {
     Query query =
         new Query.GetTokens(
             new Query.RoundSelector(RUN_ID, false, Optional.empty()), Optional.empty());
-    var reply = requests.serveRequest(1, query);
-    scheduler.runFor(Duration.ZERO);
-    assertThat(((Reply.Tokens) reply.getNow(null)).agents())
+    assertThat(((Reply.Tokens) serveRequest(requests, 1, query)).agents())
         .isEqualTo(IntStream.range(30, 60).toArray());
   }
 
@@ -304,9 +300,9 @@ class LedgerStateTest {
                     new Query.GetAgents(numbers),
                     new Query.GetHosts(numbers),
                     new Query.GetBackups(run, numbers))
-                .map(query -> requests.serveRequest(0, query).join()))
+                .map(query -> serveRequest(requests, 0, query)))
         .hasOnlyElementsOfType(Reply.Refused.class);
-    assertThat(requests.serveRequest(0, new Query.GetAgents(new int[30])).join())
+    assertThat(serveRequest(requests, 0, new Query.GetAgents(new int[30])))
         .isInstanceOf(Reply.Agents.class);
   }
 
@@ -365,6 +361,13 @@ class LedgerStateTest {
         tokens.sumBlindedChecksums() - LinearChecksum.compute(total),
         tokens.computeUpdates(TokenTable.create(AGENT_COUNT)),
         addedLimitWatts);
+  }
+
+  private Reply serveRequest(HostRequests requests, int host, Request request) {
+    CompletableFuture<Reply> reply = requests.serveRequest(host, request);
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(reply).isDone();
+    return reply.join();
   }
 
   private HostRequests createHostRequests() {
