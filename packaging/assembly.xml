@@ -12,6 +12,10 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../packaging/jvm</directory>
+      <outputDirectory>jvm</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../packaging/systemd</directory>
       <outputDirectory>systemd</outputDirectory>
     </fileSet>

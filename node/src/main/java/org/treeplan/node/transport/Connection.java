@@ -63,6 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable PeerInfo peerInfo;
   private boolean isOutputShutDown;
   private boolean isClosed;
+  private boolean isCancelled;
   private long openedNanos;
   private long lastInputNanos;
   private int silentIntervalCount;
@@ -129,6 +130,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   void sendGoAway() {
     writeControlFrame(Frames.GO_AWAY);
     shutDownOutput();
+  }
+
+  /** Closes a connection that this node no longer needs, which is no refusal by the peer. */
+  void cancel() {
+    isCancelled = true;
+    close();
   }
 
   void close() {
@@ -217,7 +224,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
-    if (isOutbound() && isHelloSent && !isHelloReceived && !context.scheduler().isClosed()) {
+    if (isOutbound()
+        && isHelloSent
+        && !isHelloReceived
+        && !isCancelled
+        && !context.scheduler().isClosed()) {
       context
           .log()
           .logWarning(

@@ -124,7 +124,7 @@ final class Connector {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(address);
-    dial.setChannel(connecting.channel());
+    dial.setCloser(connecting.channel()::close);
     // TLS is added after the TCP handshake, so dialing a stopped peer allocates no TLS engine.
     connecting.addListener(
         result -> {
@@ -140,6 +140,7 @@ final class Connector {
     Connection connection =
         addConnection(
             channel, clientTls.newHandler(channel.alloc()), OptionalInt.of(dial.getPeer()));
+    dial.setCloser(connection::cancel);
     channel
         .closeFuture()
         .addListener(

@@ -1,11 +1,8 @@
 package org.treeplan.node.transport;
 
-import io.netty.channel.Channel;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt to connect to a peer. Used only on the event loop. */
-@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel cannot be retried.
 final class Dial {
   enum Failure {
     /** No TCP connection was established. */
@@ -16,7 +13,7 @@ final class Dial {
 
   private final int peer;
   private final Consumer<Failure> onFailure;
-  private @Nullable Channel channel;
+  private Runnable closer = () -> {};
   private boolean isCancelled;
 
   Dial(int peer, Consumer<Failure> onFailure) {
@@ -28,19 +25,18 @@ final class Dial {
     return peer;
   }
 
-  void setChannel(Channel channel) {
-    this.channel = channel;
+  /** Sets how to close what this attempt has opened so far. */
+  void setCloser(Runnable closer) {
+    this.closer = closer;
     if (isCancelled) {
-      channel.close();
+      closer.run();
     }
   }
 
   /** Closes the channel without reporting a failure. */
   void cancel() {
     isCancelled = true;
-    if (channel != null) {
-      channel.close();
-    }
+    closer.run();
   }
 
   void reportFailure(Failure failure) {

@@ -23,8 +23,7 @@ import org.treeplan.testkit.fleet.LocalFleetCluster;
  * collectors have moved, so that the run waits.
  */
 final class SmallHeapRoles implements FaultSchedule {
-  private static final List<String> JVM_OPTIONS =
-      List.of("-Xmx64m", "-XX:ActiveProcessorCount=1", "-XX:+ExitOnOutOfMemoryError");
+  private static final List<String> JVM_OPTIONS = List.of("-Xmx64m", "-XX:+ExitOnOutOfMemoryError");
   private static final int START_STEP_COUNT = 20;
   private static final long ROLL_CALL_MILLIS = 10_000;
 

@@ -20,6 +20,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
+import org.treeplan.node.http.Resources;
 import org.treeplan.node.storage.DurableFiles;
 
 /**
@@ -96,7 +97,8 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
     return startProcess(
         gateway.name(),
         Role.GATEWAY,
-        createOperatorCommand("gateway", configDirectory, jvmOptions),
+        createOperatorCommand(
+            "gateway", configDirectory, prependLauncherOptions("gateway", jvmOptions)),
         config.apiAddress(),
         null,
         null);
@@ -133,7 +135,7 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
       throws IOException {
     Path configDirectory =
         new ProcessDirectory(getHomesDirectory().resolve(agentId)).getConfigDirectory();
-    List<String> command = JavaCommand.createCliCommand(jvmOptions);
+    List<String> command = JavaCommand.createCliCommand(prependLauncherOptions("home", jvmOptions));
     Collections.addAll(command, "host", "--config=" + configDirectory, "--http-listen=" + address);
     return startProcess(
         "home-" + agentId,
@@ -142,6 +144,16 @@ record FleetLauncher(Path directory, DeploymentDirectory deployment, ProcessGrou
         address,
         HostConfig.read(configDirectory).apiToken(),
         List.of(agentId));
+  }
+
+  /** Adds the options with which the product's launcher starts a process of {@code kind}. */
+  private static List<String> prependLauncherOptions(String kind, List<String> jvmOptions) {
+    return Stream.concat(
+            Resources.readText("/" + kind + ".options")
+                .lines()
+                .filter(line -> !line.startsWith("#")),
+            jvmOptions.stream())
+        .toList();
   }
 
   private Path getHomesDirectory() {
