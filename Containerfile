@@ -11,6 +11,7 @@ RUN /source/treeplan --version
 
 FROM runtime
 COPY packaging/bin /opt/treeplan/bin
+COPY packaging/jvm /opt/treeplan/jvm
 COPY --from=build /source/cli/target/lib /opt/treeplan/lib
 COPY --from=build /source/cli/target/treeplan.jar /source/LICENSE /opt/treeplan/
 RUN useradd --uid 10001 treeplan && install -d -m 0700 -o treeplan -g treeplan /var/lib/treeplan

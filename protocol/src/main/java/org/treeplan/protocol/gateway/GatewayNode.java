@@ -29,6 +29,10 @@ public final class GatewayNode {
   private final ReplicaSelector replicas;
   private final BitSet hosts = new BitSet();
   private final Map<Long, Relay> relays = new HashMap<>();
+
+  /** The hosts whose probe has had no answer, for lack of a leader. */
+  private final BitSet probingHosts = new BitSet();
+
   private BitSet activeHosts = new BitSet();
   private Message.@Nullable RunList runList;
   private long runListNanos;
@@ -64,7 +68,7 @@ public final class GatewayNode {
       Optional.ofNullable(relays.get(request.run()))
           .ifPresent(relay -> relay.receivePollRequest(host, request.agents()));
     } else if (message instanceof Message.Watch) {
-      findRunList().ifPresent(list -> network.send(host, list));
+      findRunList().ifPresentOrElse(list -> network.send(host, list), () -> probingHosts.set(host));
     } else if (message instanceof Message.Forwarded forwarded
         && network.getReplicas().contains(forwarded.peer())
         && (forwarded.call() instanceof Call.LedgerRequest
@@ -102,25 +106,32 @@ public final class GatewayNode {
     if (Peers.isHost(peer) && hosts.get(peer)) {
       hosts.clear(peer);
       activeHosts.clear(peer);
+      probingHosts.clear(peer);
       schedulePresence();
     } else if (Peers.isReplica(peer)) {
       replicas.recordFailure(peer);
     }
   }
 
-  /** Returns whether the ledger's leader has answered recently. */
+  /**
+   * Returns whether the ledger's leader has answered recently. Its answer queues behind the hosts'
+   * requests.
+   */
   public boolean hasLeader() {
     return runList != null
-        && scheduler.getNanoTime() - runListNanos < Timeouts.LEADER_SILENCE_NANOS;
+        && scheduler.getNanoTime() - runListNanos
+            < Timeouts.LEADER_SILENCE_NANOS + Timeouts.computeQueueingNanos(runList.hostCount());
   }
 
   private void receiveRunList(Message.RunList list) {
-    boolean hasChanged = findRunList().filter(old -> old.runs().equals(list.runs())).isEmpty();
+    boolean hadLeader = hasLeader();
+    boolean hasChanged = runList == null || !runList.runs().equals(list.runs());
     runList = list;
     runListNanos = scheduler.getNanoTime();
-    if (hasChanged) {
+    if (hasChanged || !hadLeader) {
       relays.keySet().removeIf(run -> !isUnfinished(list, run));
-      hosts.stream().forEach(host -> network.send(host, list));
+      (hasChanged ? hosts : probingHosts).stream().forEach(host -> network.send(host, list));
+      probingHosts.clear();
       schedulePresence();
     }
   }

@@ -26,6 +26,12 @@ final class Uplink {
   /** A handshake costs a gateway about as much as this many requests. */
   private static final int REQUESTS_PER_HANDSHAKE = 50;
 
+  /**
+   * Outside a search, a host waits this many queueing times before it leaves a gateway that may
+   * only be busy.
+   */
+  private static final int IDLE_QUEUEING_FACTOR = 4;
+
   private final Scheduler scheduler;
   private final Network<Message> network;
   private final int host;
@@ -36,6 +42,7 @@ final class Uplink {
   private volatile boolean isAttached;
   private boolean hasBeenAttached;
   private boolean isUrgent;
+  private boolean isSearching;
   private long chosenNanos;
   private long lastUrgentNanos;
   private long queueingNanos;
@@ -110,6 +117,9 @@ final class Uplink {
           !(message instanceof Message.RunList list)
               || list.runs().stream().anyMatch(Message.RunSummary::isUrgent);
       lastUrgentNanos = isUrgent ? scheduler.getNanoTime() : lastUrgentNanos;
+      isSearching =
+          !(message instanceof Message.RunList list)
+              || list.runs().stream().anyMatch(run -> run.isUrgent() && !run.isClosed());
       isAttached = true;
       silenceNanos = 0;
       timeoutNanos = FIRST_TIMEOUT_NANOS;
@@ -141,11 +151,12 @@ final class Uplink {
     rebalanceDelayNanos =
         isUrgent ? computeRebalanceDelayNanos() : rebalanceDelayNanos - TICK_NANOS;
     long probingNanos = silenceNanos - (isAttached ? getProbeDelayNanos() : 0);
-    if (probingNanos >= timeoutNanos + queueingNanos) {
+    if (probingNanos
+        >= timeoutNanos + (isAttached && !isSearching ? IDLE_QUEUEING_FACTOR : 1) * queueingNanos) {
       timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
       chooseGateway(getNextGateway());
     } else if (probingNanos >= 0) {
-      if (!isAttached || probingNanos < timeoutNanos) {
+      if (probingNanos / TICK_NANOS % (1 + queueingNanos / 2 / TICK_NANOS) == 0) {
         send(new Message.Watch(!isAttached));
       }
     } else if (rebalanceDelayNanos < 0

@@ -16,11 +16,14 @@ import org.treeplan.protocol.timing.Timeouts;
 class UplinkTest {
   private static final int HOST_COUNT = 1000;
 
+  private int sentMessageCount;
   private final ManualScheduler scheduler = new ManualScheduler();
   private final Network<Message> network =
       new Network<>() {
         @Override
-        public void send(int peer, Message message) {}
+        public void send(int peer, Message message) {
+          sentMessageCount++;
+        }
 
         @Override
         public List<Integer> getReplicas() {
@@ -73,6 +76,19 @@ class UplinkTest {
     assertThat(uplink.getGateway()).isNotEqualTo(-2);
   }
 
+  @Test
+  void probesABusyGatewayRarelyAndKeepsItAfterARun() {
+    Uplink uplink = startUplink(0);
+    answerForOneSecond(List.of(uplink), false);
+    uplink.suspectGateway();
+    sentMessageCount = 0;
+    scheduler.runFor(Duration.ofSeconds(15));
+    assertThat(uplink.isAttached()).isTrue();
+    assertThat(sentMessageCount).isEqualTo(6);
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(uplink.isAttached()).isFalse();
+  }
+
   private Uplink startUplink(int host) {
     Uplink uplink = new Uplink(scheduler, network, host, false, () -> {});
     uplink.setQueueingNanos(Timeouts.computeQueueingNanos(40_000));
@@ -97,7 +113,7 @@ class UplinkTest {
             uplink.accept(
                 uplink.getGateway(), new Message.RunList(List.of(run), 1, 0, 0, 0, HOST_COUNT)));
     scheduler.runFor(Duration.ofSeconds(1));
-    return IntStream.range(0, HOST_COUNT)
+    return IntStream.range(0, uplinks.size())
         .filter(host -> uplinks.get(host).getGateway() != gateways.get(host))
         .count();
   }

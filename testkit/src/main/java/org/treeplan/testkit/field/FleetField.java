@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.cli.local.LocalRun;
@@ -31,6 +32,7 @@ import org.treeplan.testkit.simulation.device.DeviceFault.Output;
 /** One run of real processes under {@link FieldConditions}. */
 final class FleetField {
   private static final long POLL_INTERVAL_MILLIS = 250;
+  private static final int MAX_FAILED_QUERY_COUNT = 5;
 
   private final FleetCluster cluster;
   private final PlanSubmitter submitter;
@@ -43,6 +45,7 @@ final class FleetField {
   private final Map<String, DeviceFault> deviceFaults = new HashMap<>();
   private final List<DeviceFault> pendingDeviceFaults;
   private boolean isGatewayKilled;
+  private int failedQueryCount;
 
   /** The run starts in {@code leadSeconds}, over which the earlier submissions are spread. */
   FleetField(PlanSubmitter submitter, FieldConditions conditions, long seed, int leadSeconds) {
@@ -97,8 +100,13 @@ final class FleetField {
             run,
             status,
             Math.max(conditions.getLastArrivalSeconds(), toSeconds(lastSubmission.join())));
+    figures.put("failed_queries", failedQueryCount);
     figures.put("scoring_s", Duration.between(finalizedAt, Instant.now()).toSeconds());
     return figures;
+  }
+
+  int getFailedQueryCount() {
+    return failedQueryCount;
   }
 
   private LocalRun openRun() throws IOException, InterruptedException {
@@ -182,7 +190,7 @@ final class FleetField {
                     .mapToDouble(round -> firstSeconds + round.elapsedMs() / 1e3)
                     .toArray(),
                 lastArrivalSeconds,
-                number -> toAssignment(run.fetchVerifiedSelections(rounds.get(number))));
+                number -> toAssignment(fetchSelections(run, rounds.get(number))));
     RoundView last = rounds.get(rounds.size() - 1);
     Optional.ofNullable(last.lowerBoundWatts())
         .ifPresent(watts -> figures.put("published_bound_watts", watts));
@@ -190,6 +198,20 @@ final class FleetField {
     figures.putAll(conditions.summarize());
     figures.put("last_arrival_s", Math.round(lastArrivalSeconds));
     return figures;
+  }
+
+  /** A failed query fails the command, but is repeated so that the run still gets its score. */
+  private List<HostSelections.AgentEntry> fetchSelections(LocalRun run, RoundView round) {
+    while (true) {
+      try {
+        return run.fetchVerifiedSelections(round);
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof IOException) || ++failedQueryCount > MAX_FAILED_QUERY_COUNT) {
+          throw e;
+        }
+        System.err.println("treeplan: " + e.getMessage());
+      }
+    }
   }
 
   private static FieldScore.Assignment toAssignment(List<HostSelections.AgentEntry> selections) {

@@ -118,7 +118,12 @@ public final class FleetFieldCommand implements Callable<Integer> {
     PlanSubmitter submitter =
         new PlanSubmitter(
             cluster, agents.stream().map(HostSpec.Agent::id).toList(), plans, spec.day().date());
-    line.putAll(new FleetField(submitter, conditions, seed, leadSeconds).execute());
+    FleetField field = new FleetField(submitter, conditions, seed, leadSeconds);
+    line.putAll(field.execute());
     System.out.println(Json.format(line));
+    if (field.getFailedQueryCount() > 0) {
+      throw new IOException(
+          field.getFailedQueryCount() + " queries of all selections failed, expected none");
+    }
   }
 }

@@ -1,0 +1,34 @@
+package org.treeplan.protocol.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.runtime.RecordingNetwork;
+
+class GatewayNodeTest {
+  private static final Message.RunList LIST = new Message.RunList(List.of(), 0, 0, 0, 0, 40_000);
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final RecordingNetwork network = new RecordingNetwork();
+  private final GatewayNode gateway = new GatewayNode(scheduler, network, new DropCounter());
+
+  @Test
+  void answersOnlyThePendingProbesWhenABusyLeaderReturns() {
+    gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
+    gateway.receiveFromHost(0, new Message.Watch(true));
+    scheduler.runFor(Duration.ofSeconds(6));
+    assertThat(gateway.hasLeader()).isTrue();
+    scheduler.runFor(Duration.ofSeconds(2));
+    gateway.receiveFromHost(1, new Message.Watch(true));
+    assertThat(network.listMessages(1, Message.RunList.class)).isEmpty();
+
+    gateway.receiveFromReplica(RecordingNetwork.REPLICA, LIST);
+    assertThat(network.listMessages(0, Message.RunList.class)).hasSize(1);
+    assertThat(network.listMessages(1, Message.RunList.class)).hasSize(1);
+  }
+}
