@@ -120,8 +120,18 @@ public final class PlanSet {
     sum[plan.length + 2] += planIndex == defaultIndex ? 0 : sign;
   }
 
-  /** Returns whether {@code other} is the same, except for the values before {@code firstSlot}. */
-  public boolean equalsFrom(PlanSet other, int firstSlot) {
+  /**
+   * Returns whether {@code other} is the same, including its local costs, beta and default plan.
+   */
+  public boolean hasSameContent(PlanSet other) {
+    return equalsInSlots(other, 0, getSlotCount());
+  }
+
+  /**
+   * Like {@link #hasSameContent}, but compares only the values from {@code firstSlot} until {@code
+   * endSlot}.
+   */
+  public boolean equalsInSlots(PlanSet other, int firstSlot, int endSlot) {
     int slotCount = getSlotCount();
     return watts.length == other.watts.length
         && slotCount == other.getSlotCount()
@@ -132,12 +142,7 @@ public final class PlanSet {
             .allMatch(
                 index ->
                     Arrays.equals(
-                        watts[index],
-                        firstSlot,
-                        slotCount,
-                        other.watts[index],
-                        firstSlot,
-                        slotCount));
+                        watts[index], firstSlot, endSlot, other.watts[index], firstSlot, endSlot));
   }
 
   /** Returns a set with the results of {@code mapper}, which receives a copy of each plan. */

@@ -187,7 +187,7 @@ public final class PlanStore implements PlanSource {
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
     // An aligned version is newer than the submission that it stands for.
     return findLatestSubmission(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
-        && !getVersions(agent, date).get(0).equalsFrom(plans, 0);
+        && !getVersions(agent, date).get(0).hasSameContent(plans);
   }
 
   /** Returns the stored submission that has {@code plans}, for its annotations. */

@@ -71,6 +71,6 @@ public record Submission(
 
   /** Returns whether {@code other} has the same values, local costs, beta and default plan. */
   public boolean hasPlans(PlanSet other) {
-    return plans.equalsFrom(other, 0);
+    return plans.hasSameContent(other);
   }
 }

@@ -60,7 +60,18 @@ final class AdmissionService {
     AgentIdentity identity = Objects.requireNonNull(identities.get(agent));
     Function<PlanSet, Long> computeDigest = set -> identity.computeDigest(join.firstRun(), set);
     Optional<Long> digest = Optional.of(computeDigest.apply(submitted));
-    boolean isCounted = join.digest().equals(digest);
+    boolean isLatest =
+        plans
+            .findLatestVersion(agent, date, join.openedAtMillis())
+            .map(computeDigest)
+            .equals(digest);
+    // A counted version that is newer than the latest submission is its aligned form.
+    boolean isCounted =
+        join.digest().equals(digest)
+            || (isLatest
+                && join.digest()
+                    .equals(
+                        plans.getVersions(agent, date).stream().findFirst().map(computeDigest)));
     Set<Long> storedDigests =
         plans.getVersions(agent, date).stream().map(computeDigest).collect(Collectors.toSet());
     Optional<HostedRun> run = Optional.ofNullable(runs.get(join.run()));
@@ -73,11 +84,7 @@ final class AdmissionService {
       return isCounted ? Admission.COUNTED : Admission.NEXT_RUN;
     }
     Set<Long> offeredDigests = run.map(hosted -> hosted.getOfferedDigests(agent)).orElse(Set.of());
-    boolean isLatest =
-        plans
-            .findLatestVersion(agent, date, join.openedAtMillis())
-            .map(computeDigest)
-            .equals(digest);
+
     if (!isLatest) {
       return isCounted || offeredDigests.contains(digest.get())
           ? Admission.IF_COST_ALLOWS

@@ -44,7 +44,7 @@ public record InstructionFinder(
     if (followed.isEmpty()) {
       return plans.getDefaultIndex();
     }
-    return followed.get().plans().filter(set -> set.equalsFrom(plans, 0)).isPresent()
+    return followed.get().plans().filter(set -> set.hasSameContent(plans)).isPresent()
         ? followed.get().planIndex()
         : plans.findNearestPlan(
             followed.get().watts(), slot -> slot < request.getFrozenSlotCount());
@@ -64,8 +64,8 @@ public record InstructionFinder(
           : latest
               .filter(
                   plans ->
-                      plans.equalsFrom(
-                          selection.plans().orElseThrow(), round.request().getFrozenSlotCount()))
+                      new HorizonPlans(selection.plans().orElseThrow(), round.request())
+                          .equalsInUnfrozenSlots(plans))
               .map(plans -> selectPlan(plans, selection.planIndex()));
     }
     Optional<Long> revision =

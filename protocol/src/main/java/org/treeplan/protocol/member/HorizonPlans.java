@@ -101,36 +101,77 @@ public final class HorizonPlans {
    * latter.
    */
   PlanSet alignFrozenSlots(int followedIndex, int[] countedWatts) {
-    int count = request.getFrozenSlotCount();
     int[] followedWatts = stored.getWatts(followedIndex);
+    int end = getFrozenEnd(countedWatts);
     return stored.mapWatts(
         watts -> {
-          if (Arrays.equals(watts, 0, count, followedWatts, 0, count)) {
-            System.arraycopy(countedWatts, 0, watts, 0, count);
-          } else if (Arrays.equals(watts, 0, count, countedWatts, 0, count)) {
-            System.arraycopy(followedWatts, 0, watts, 0, count);
+          if (agreeInFrozenSlots(watts, followedWatts, end)) {
+            copyFrozenSlots(countedWatts, watts, end);
+          } else if (agreeInFrozenSlots(watts, countedWatts, end)) {
+            copyFrozenSlots(followedWatts, watts, end);
           }
           return watts;
         });
+  }
+
+  /** Returns whether {@code other} differs from the stored plans at most in frozen slots. */
+  public boolean equalsInUnfrozenSlots(PlanSet other) {
+    return stored.equalsInSlots(
+        other,
+        request.getFrozenSlotCount(),
+        freezesNextDay() ? request.getDaySlotCount() : stored.getSlotCount());
+  }
+
+  /**
+   * Returns whether a plan equals {@code watts} in the lookahead and in the morning that it
+   * repeats.
+   */
+  boolean hasLookaheadOf(int index, int[] watts) {
+    int[] counted = getCountedWatts(index);
+    return watts.length == counted.length
+        && IntStream.range(request.getDaySlotCount(), counted.length)
+            .allMatch(
+                slot ->
+                    counted[slot] == watts[slot]
+                        && counted[daySlots[slot]] == watts[daySlots[slot]]);
+  }
+
+  private boolean freezesNextDay() {
+    return request.amendment().filter(Amendment::freezesNextDay).isPresent();
+  }
+
+  /**
+   * Returns the end of the frozen slots after midnight that the stored plans share with {@code
+   * watts}.
+   */
+  private int getFrozenEnd(int[] watts) {
+    return freezesNextDay()
+        ? Math.min(stored.getSlotCount(), watts.length)
+        : request.getDaySlotCount();
+  }
+
+  private boolean agreeInFrozenSlots(int[] first, int[] second, int end) {
+    int count = request.getFrozenSlotCount();
+    int dayEnd = request.getDaySlotCount();
+    return Arrays.equals(first, 0, count, second, 0, count)
+        && Arrays.equals(first, dayEnd, end, second, dayEnd, end);
+  }
+
+  private void copyFrozenSlots(int[] source, int[] target, int end) {
+    int dayEnd = request.getDaySlotCount();
+    System.arraycopy(source, 0, target, 0, request.getFrozenSlotCount());
+    System.arraycopy(source, dayEnd, target, dayEnd, end - dayEnd);
   }
 
   /**
    * Returns the candidates that equal the stored plan {@code followedWatts} in all frozen slots.
    */
   int[] findAgreeingPlans(int[] followedWatts) {
-    int frozenCount = request.getFrozenSlotCount();
-    int dayEnd = request.getDaySlotCount();
-    int end =
-        request.amendment().filter(Amendment::freezesNextDay).isPresent()
-            ? Math.min(stored.getSlotCount(), followedWatts.length)
-            : dayEnd;
+    int end = getFrozenEnd(followedWatts);
     return IntStream.range(0, stored.getPlanCount())
         .filter(
-            index -> {
-              int[] watts = stored.getWatts(toEligibleIndex(index));
-              return Arrays.equals(watts, 0, frozenCount, followedWatts, 0, frozenCount)
-                  && Arrays.equals(watts, dayEnd, end, followedWatts, dayEnd, end);
-            })
+            index ->
+                agreeInFrozenSlots(stored.getWatts(toEligibleIndex(index)), followedWatts, end))
         .toArray();
   }
 

@@ -245,7 +245,7 @@ public final class Member {
         return status;
       }
       if (status == MemberStatus.ACTIVE
-          || counted.equalsFrom(latest.source().getStored(), request.getFrozenSlotCount())) {
+          || working.source().equalsInUnfrozenSlots(latest.source().getStored())) {
         latest = working;
         return MemberStatus.ACTIVE;
       }
@@ -268,12 +268,12 @@ public final class Member {
           set.source()
               .toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), unalignedLatest));
       PlanSet aligned = set.source().alignFrozenSlots(index, countedWatts);
-      if (!aligned.equalsFrom(unalignedLatest, 0)) {
+      if (!aligned.hasSameContent(unalignedLatest)) {
         set = LoadedPlans.load(aligned, key, request, inheritedWatts, context.isResting());
       }
       latest = set.withCandidates(set.source().findAgreeingPlans(aligned.getWatts(index)));
     }
-    if (!set.source().getStored().equalsFrom(unalignedLatest, 0)) {
+    if (!set.source().getStored().hasSameContent(unalignedLatest)) {
       source.storeAlignedVersion(
           identity.getNumber(), request.date(), unalignedLatest, set.source().getStored());
     }
@@ -359,7 +359,11 @@ public final class Member {
     Plan cancelled =
         coverShare > 0 && coverShare < 1 ? new Plan(set, set.plans().getDefaultIndex()) : current;
     boolean moved = cancelled == null || !next.hasWattsOf(cancelled) || search.isClassic();
-    boolean movedLookahead = next.movesLookaheadFrom(ownShare < 1 ? cancelled : current);
+    boolean movedLookahead =
+        next.movesLookaheadFrom(ownShare < 1 ? cancelled : current)
+            && !(current == null
+                && set.source()
+                    .hasLookaheadOf(next.index(), baseResult.computeProfile(context.getIndex())));
     return movedLookahead
             && poll.poll().kind() == IterationKind.JOIN
             && getCover(poll.poll()).lookaheadFactor() == 0

@@ -40,7 +40,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   /** The checkers read the version from the {@link #mirror}, which is never damaged. */
   @Override
   public void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    if (getVersions(agent, date).stream().noneMatch(plans -> plans.equalsFrom(aligned, 0))) {
+    if (getVersions(agent, date).stream().noneMatch(plans -> plans.hasSameContent(aligned))) {
       alignedVersions.add(aligned);
       addVersion(agent, date, aligned);
     }

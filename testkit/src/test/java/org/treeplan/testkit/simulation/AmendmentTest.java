@@ -226,6 +226,47 @@ class AmendmentTest {
                 simulation.submitPlans(agent, request.date(), new PlanSet(watts, new long[3], 0)));
     simulation.startMachines();
     executeRun(request);
+    executeNextDay();
+
+    RunTruth second =
+        executeRun(
+            createRequest(prices).withLookahead(8, prices).withAmendment(Amendment.REQUESTED));
+
+    assertThat(second.getLatestRound().total()[44]).isPositive();
+    assertThat(second.getLatestRound().total()[SLOT_COUNT + 2]).isZero();
+  }
+
+  @Test
+  void admitsALongPlanAfterTheNextDayIsFinal() {
+    int[][] watts = new int[8][SLOT_COUNT + FROZEN_SLOT_COUNT];
+    for (int index = 0; index < watts.length; index++) {
+      watts[index][36 + index] = 3000;
+      watts[index][SLOT_COUNT + 1] = 100;
+    }
+    RunRequest request = createRequest(PEAK).withLookahead(FROZEN_SLOT_COUNT, PEAK);
+    PlanSet plans = new PlanSet(watts, new long[watts.length], 0);
+    IntStream.range(1, AGENT_COUNT)
+        .forEach(agent -> simulation.submitPlans(agent, request.date(), plans));
+    simulation.startMachines();
+    RunTruth first = executeRun(request);
+    executeNextDay();
+    simulation.submitPlans(0, request.date(), plans);
+
+    RunTruth second =
+        executeRun(
+            createAmendment(PEAK)
+                .withLookahead(FROZEN_SLOT_COUNT, PEAK)
+                .withFrozenSlotCount(FROZEN_SLOT_COUNT));
+    simulation.getEvents().runFor(5 * SECOND);
+
+    assertThat(second.getLatestRound().total()[SLOT_COUNT + 1])
+        .isEqualTo(first.getLatestRound().total()[SLOT_COUNT + 1]);
+    Instruction instruction = listInstructions(new int[] {0}).get(0);
+    assertThat(instruction.source()).isEqualTo(Instruction.Source.SELECTION);
+    assertThat(instruction.plan().watts()[SLOT_COUNT + 1]).isEqualTo(100);
+  }
+
+  private void executeNextDay() {
     RunRequest next = createRequest(PEAK);
     executeRun(
         new RunRequest(
@@ -240,13 +281,6 @@ class AmendmentTest {
             true,
             next.tree(),
             next.search()));
-
-    RunTruth second =
-        executeRun(
-            createRequest(prices).withLookahead(8, prices).withAmendment(Amendment.REQUESTED));
-
-    assertThat(second.getLatestRound().total()[44]).isPositive();
-    assertThat(second.getLatestRound().total()[SLOT_COUNT + 2]).isZero();
   }
 
   private RunTruth executeFirstRun(int joinedCount) {
