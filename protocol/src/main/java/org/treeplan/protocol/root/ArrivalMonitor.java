@@ -2,14 +2,15 @@ package org.treeplan.protocol.root;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
  * Tells whether new plans keep arriving, at any rate. A stream has ended when its last fifth has
- * taken longer than the rest, which a steady stream of 50 arrivals does about once in 200,000
- * times.
+ * taken longer than the rest, which a steady stream hardly ever does.
  */
 final class ArrivalMonitor {
   private static final int SAMPLE_COUNT = 50;
@@ -47,7 +48,12 @@ final class ArrivalMonitor {
     if (count < TAIL_DIVISOR) {
       return false;
     }
-    long tailMillis = arrivalMillis.get(count - count / TAIL_DIVISOR);
-    return nowMillis - tailMillis < tailMillis - arrivalMillis.get(0);
+    int tailIndex = count - count / TAIL_DIVISOR;
+    // The longest interval may separate this stream from an earlier one.
+    LongSummaryStatistics intervals =
+        IntStream.range(0, tailIndex)
+            .mapToLong(index -> arrivalMillis.get(index + 1) - arrivalMillis.get(index))
+            .summaryStatistics();
+    return nowMillis - arrivalMillis.get(tailIndex) < intervals.getSum() - intervals.getMax();
   }
 }

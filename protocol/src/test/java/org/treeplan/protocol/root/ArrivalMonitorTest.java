@@ -35,6 +35,16 @@ class ArrivalMonitorTest {
     assertThat(monitor.expectsArrivals()).isFalse();
   }
 
+  @Test
+  void ignoresThePauseBetweenTwoBursts() {
+    recordWaitingCount(100, 1_000);
+    recordWaitingCount(100, 100_000);
+    recordWaitingCount(200, 101_000);
+    recordWaitingCount(200, 104_000);
+
+    assertThat(monitor.expectsArrivals()).isFalse();
+  }
+
   private void recordWaitingCount(int waitingCount, long nowMillis) {
     monitor.recordCensus(new Census(0, 0, 0, waitingCount, 0, 0, 0, 0, false), nowMillis);
   }
