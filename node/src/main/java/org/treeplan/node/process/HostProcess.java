@@ -59,13 +59,21 @@ public final class HostProcess {
         });
   }
 
+  private void runMaintenance(HostApi api) {
+    api.runMaintenance();
+    if (config.agents().size() == 1) {
+      // Only a full collection returns a home's unused heap to the operating system.
+      System.gc();
+    }
+  }
+
   private void startApi(NodeProcess process, HostApi api) {
     ScheduledExecutorService maintenance =
         Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "maintenance"));
     process.<AutoCloseable>addService(maintenance::shutdown);
     var unused =
         maintenance.scheduleWithFixedDelay(
-            api::runMaintenance,
+            () -> runMaintenance(api),
             MAINTENANCE_INTERVAL_MINUTES,
             MAINTENANCE_INTERVAL_MINUTES,
             TimeUnit.MINUTES);
