@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
 public record PersistentCover(int[] pseudonyms, double share) {
   public static final PersistentCover NONE = new PersistentCover(new int[0], 0);
 
-  private static final double HOMES_PER_JOINER = 56;
+  private static final double HOMES_PER_JOINER = 112;
 
   /** This cover ignores the prices, so the search must undo it before it can commit the joins. */
-  private static final double MAX_TOTAL_SHARE = 0.025;
+  private static final double MAX_TOTAL_SHARE = 0.05;
 
   /** Bounds the size of a poll. More joiners would each get too little cover to matter. */
   private static final int MAX_JOINER_COUNT = 256;
