@@ -41,6 +41,11 @@ final class AnnealingPolicy implements SignalPolicy {
   private static final double FINAL_EXCESS = 0.0025;
   private static final int MAX_STALL_COUNT = 40;
 
+  /** The smoothing has floors, so the rigidity also grows over this many iterations. */
+  private static final int FREEZING_ITERATION_COUNT = 100;
+
+  private static final double FREEZING_BUDGET_SHARE = 0.75;
+
   private final SearchContext context;
   private final Objective objective;
   private final boolean isPeak;
@@ -147,6 +152,16 @@ final class AnnealingPolicy implements SignalPolicy {
         maxMoverCount,
         limitPenalty,
         Optional.empty());
+  }
+
+  @Override
+  public double computeRigidity() {
+    double iterationCount =
+        Math.min(
+            FREEZING_ITERATION_COUNT, FREEZING_BUDGET_SHARE * context.settings().maxIterations());
+    return Math.max(
+        1 / computeRemainingShare(),
+        StrictMath.pow(NodeGains.MAX_RIGIDITY, progress.getIteration() / iterationCount));
   }
 
   @Override

@@ -89,7 +89,12 @@ public final class Controller {
     progress.setCommittedTotals(committedZoneTotals);
     Signal signal = policy.createSignal(Aggregate.sum(zoneTotals));
     boolean repeats = policy.repeatsBestBound();
-    sent = new Sent(signal, gridPricer.computePrices(signal, zoneTotals, repeats), repeats);
+
+    sent =
+        new Sent(
+            signal,
+            gridPricer.computePrices(signal, policy.computeRigidity(), zoneTotals, repeats),
+            repeats);
     return signal;
   }
 

@@ -46,6 +46,11 @@ final class CyclePolicy implements SignalPolicy {
 
   private static final double MIN_DAMPING_FACTOR = 1e-5;
 
+  /** Lets a descent meet the limits of grid nodes, in case no time is left for a cycle. */
+  private static final double DESCENT_RIGIDITY_GROWTH = 1.3;
+
+  private static final double AMPLITUDE_GAIN_PER_RIGIDITY = 300;
+
   /**
    * @param errorShare twice the deviation of the total, relative to the spread
    * @param dampingFactor multiplies the damping of the gains
@@ -165,6 +170,13 @@ final class CyclePolicy implements SignalPolicy {
                 bestWeights,
                 bestBoundWatts,
                 initialLocalCost)));
+  }
+
+  @Override
+  public double computeRigidity() {
+    double position = schedule.isDescending() ? schedule.getState().position() : 0;
+    return StrictMath.pow(DESCENT_RIGIDITY_GROWTH, position)
+        + computeGains().amplitudeGain() / AMPLITUDE_GAIN_PER_RIGIDITY;
   }
 
   @Override

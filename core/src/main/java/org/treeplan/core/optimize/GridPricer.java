@@ -12,14 +12,15 @@ import org.treeplan.core.plan.Aggregate;
 /** Combines the prices of all grid nodes into each zone's signal (journal/0220-node-prices.md). */
 final class GridPricer {
   /** Multiplies the damping of a priced zone whose proposals were all rejected. */
-  private static final double REJECTED_DAMPING_RATIO = 1.5;
+  private static final double REJECTED_DAMPING_RATIO = 2;
 
   private static final double APPROVED_DAMPING_RATIO = 0.8;
 
   /** Multiplies the damping of a zone that had too few movers for a proposal. */
   private static final double UNOPENED_DAMPING_RATIO = 0.6;
 
-  private static final double MIN_DAMPING_FACTOR = 1;
+  /** Only a zone under a violated node gets a factor below 1, so that it has a proposal. */
+  private static final double MIN_DAMPING_FACTOR = 1e-3;
 
   /**
    * The grid's part of one iteration.
@@ -34,6 +35,8 @@ final class GridPricer {
       BigInteger slackTerm) {}
 
   private final Grid grid;
+
+  private final int agentCount;
   private final int slotCount;
   private final List<int[]> paths;
   private final List<NodePricer> nodes;
@@ -44,6 +47,7 @@ final class GridPricer {
 
   GridPricer(Grid grid, int agentCount, int slotCount, List<NodePricer.State> saved) {
     this.grid = grid;
+    this.agentCount = agentCount;
     this.slotCount = slotCount;
     paths = IntStream.range(0, grid.getZoneCount()).mapToObj(grid::findPath).toList();
     maxNodeWeightSum =
@@ -64,10 +68,22 @@ final class GridPricer {
   }
 
   /** With {@code repeatsBestBound}, the bound has the prices of {@link #retainBoundPrices}. */
-  Prices computePrices(Signal signal, List<long[]> zoneTotals, boolean repeatsBestBound) {
+  Prices computePrices(
+      Signal signal, double rigidity, List<long[]> zoneTotals, boolean repeatsBestBound) {
     List<long[]> totals = grid.computeNodeTotals(zoneTotals);
     List<double[]> watts = totals.stream().map(Vectors::convertWatts).toList();
-    List<NodePenalty> penalties = createPenalties(signal, zoneTotals);
+    double homeWatts =
+        zoneTotals.stream().mapToDouble(GridPricer::computeMeanMagnitude).sum() / agentCount;
+    List<NodeGains> gains =
+        mapNodes(
+            node ->
+                NodeGains.create(
+                    signal,
+                    rigidity,
+                    nodes.get(node).findOpenShortfall(totals.get(node)),
+                    computeMeanMagnitude(totals.get(node)),
+                    homeWatts));
+    List<NodePenalty> penalties = mapNodes(node -> nodes.get(node).createPenalty(gains.get(node)));
     List<double[]> prices = mapNodes(node -> penalties.get(node).computePrices(watts.get(node)));
     List<int[]> weights =
         mapNodes(
@@ -77,7 +93,9 @@ final class GridPricer {
                     : Certifier.createNodeWeights(
                         nodes.get(node).getBoundPrices(repeatsBestBound), maxNodeWeightSum));
     List<ZoneSignal> zoneSignals =
-        IntStream.range(0, paths.size()).mapToObj(zone -> sumPath(zone, prices, weights)).toList();
+        IntStream.range(0, paths.size())
+            .mapToObj(zone -> sumPath(zone, prices, weights, gains))
+            .toList();
     return new Prices(
         zoneTotals.stream().map(long[]::clone).toList(),
         zoneSignals,
@@ -92,6 +110,7 @@ final class GridPricer {
 
   void update(Prices sent, IterationOutcome outcome) {
     List<long[]> totals = grid.computeNodeTotals(outcome.zoneTotals());
+
     for (int node = 0; node < nodes.size(); node++) {
       nodes
           .get(node)
@@ -107,33 +126,31 @@ final class GridPricer {
   private void updateDamping(Prices sent, IterationOutcome outcome) {
     BitSet openedZones = new BitSet();
     Arrays.stream(outcome.proposalZones()).forEach(openedZones::set);
+    BitSet violatedNodes = new BitSet();
+    grid.findViolations(outcome.zoneTotals(), 0)
+        .forEach(violation -> violatedNodes.set(violation.nodeIndex()));
     for (int zone = 0; zone < dampingFactors.length; zone++) {
-      boolean isRejected =
-          Arrays.equals(sent.zoneTotals().get(zone), outcome.zoneTotals().get(zone));
-      double openedRatio = isRejected ? REJECTED_DAMPING_RATIO : APPROVED_DAMPING_RATIO;
-      double ratio = openedZones.get(zone) ? openedRatio : UNOPENED_DAMPING_RATIO;
-      dampingFactors[zone] =
-          sent.zoneSignals().get(zone).prices().length == 0
-              ? 1
-              : Math.max(MIN_DAMPING_FACTOR, dampingFactors[zone] * ratio);
+      double factor = dampingFactors[zone];
+      if (sent.zoneSignals().get(zone).prices().length == 0) {
+        factor = 1;
+      } else if (!openedZones.get(zone)) {
+        factor *= UNOPENED_DAMPING_RATIO;
+      } else if (Arrays.equals(sent.zoneTotals().get(zone), outcome.zoneTotals().get(zone))) {
+        factor *= REJECTED_DAMPING_RATIO;
+      } else if (factor > 1) {
+        factor = Math.max(1, factor * APPROVED_DAMPING_RATIO);
+      }
+      boolean isViolated = Arrays.stream(paths.get(zone)).anyMatch(violatedNodes::get);
+      dampingFactors[zone] = Math.max(isViolated ? MIN_DAMPING_FACTOR : 1, factor);
     }
   }
 
-  private List<NodePenalty> createPenalties(Signal signal, List<long[]> zoneTotals) {
-    List<long[]> zoneLoads =
-        zoneTotals.stream()
-            .map(total -> new long[] {1 + Arrays.stream(total, 0, slotCount).map(Math::abs).sum()})
-            .toList();
-    List<long[]> nodeLoads = grid.computeNodeTotals(zoneLoads);
-    double cityLoad = (double) Aggregate.sum(zoneLoads)[0];
-    return mapNodes(
-        node ->
-            nodes
-                .get(node)
-                .createPenalty(NodeGains.create(signal, nodeLoads.get(node)[0] / cityLoad)));
+  private static double computeMeanMagnitude(long[] total) {
+    return 1 + Arrays.stream(Aggregate.getWatts(total)).map(Math::abs).average().orElseThrow();
   }
 
-  private ZoneSignal sumPath(int zone, List<double[]> prices, List<int[]> weights) {
+  private ZoneSignal sumPath(
+      int zone, List<double[]> prices, List<int[]> weights, List<NodeGains> gains) {
     double[] priceSum = new double[slotCount];
     int[] weightSum = new int[slotCount];
     for (int node : paths.get(zone)) {
@@ -143,7 +160,12 @@ final class GridPricer {
     return new ZoneSignal(
         Vectors.compactVector(priceSum),
         Arrays.stream(weightSum).allMatch(weight -> weight == 0) ? new int[0] : weightSum,
-        (float) dampingFactors[zone]);
+        (float) dampingFactors[zone],
+        (float)
+            Arrays.stream(paths.get(zone))
+                .mapToDouble(node -> gains.get(node).amplitudeGain())
+                .min()
+                .orElse(0));
   }
 
   private <T> List<T> mapNodes(IntFunction<T> mapper) {

@@ -3,36 +3,62 @@ package org.treeplan.core.optimize;
 import static java.lang.StrictMath.pow;
 
 /**
- * The gains of one {@link NodePricer} in one iteration. They follow the city's signal, so they suit
- * every policy. The effect of each is in journal/0220-node-prices.md.
+ * The gains of one {@link NodePricer} in one iteration. The effect of each is in
+ * journal/0220-node-prices.md.
  *
  * @param marginWatts narrows the limits, so that the noise of the search stays within them
  * @param stiffness the price per watt beyond the margin that members and approval see
  * @param multiplierRate the price per watt beyond the margin that is added to the multiplier
  * @param violationPrice what approval adds per watt beyond the limits themselves
+ * @param amplitudeGain replaces {@link Signal#amplitudeGain} while the node has prices
  */
 record NodeGains(
-    double marginWatts, double stiffness, double multiplierRate, double violationPrice) {
-  /** The amplitude gain, times the smoothing, from which large loads stop moving. */
-  private static final double FREEZING_GAIN = 300;
+    double marginWatts,
+    double stiffness,
+    double multiplierRate,
+    double violationPrice,
+    double amplitudeGain) {
+  /** The amplitude gain, times the mean load of a home, that adds 1 to the rigidity. */
+  private static final double AMPLITUDE_GAIN_PER_RIGIDITY = 0.0075;
 
-  private static final double MARGIN = 0.034;
-  private static final double MARGIN_EXPONENT = 0.2;
-  private static final double STIFFNESS = 1;
+  /** The rigidity at the end of a cycle. */
+  static final double MAX_RIGIDITY = 10_000;
+
+  /** In mean loads of a home, per square root of the node's homes, like the noise of a proposal. */
+  private static final double MARGIN = 7;
+
+  private static final double MARGIN_EXPONENT = 0.35;
+  private static final double STIFFNESS = 4;
   private static final double STIFFNESS_EXPONENT = 0.6;
-  private static final double RATE = 0.12;
-  private static final double RATE_EXPONENT = 0.4;
-  private static final double VIOLATION_PRICE = 0.01;
 
-  /** Returns the gains of a node that carries {@code loadShare} of the city's load. */
-  static NodeGains create(Signal signal, double loadShare) {
-    // As loads freeze, the node's total responds less to its prices and has less noise.
-    double rigidity = 1 + signal.amplitudeGain() * signal.smoothing() / FREEZING_GAIN;
-    double scaleWatts = loadShare * signal.smoothing();
+  private static final double RATE = 0.08;
+  private static final double RATE_EXPONENT = 0.4;
+  private static final double VIOLATION_PRICE = 0.05;
+
+  /** A large load may cause a shortfall, so loads up to this share of it are not frozen at all. */
+  private static final double LOAD_PER_SHORTFALL = 0.1;
+
+  /**
+   * With more rigidity, a node's total responds less to its prices and has less noise.
+   *
+   * @param nodeWatts the mean magnitude of the node's total, and {@code homeWatts} of one home
+   */
+  static NodeGains create(
+      Signal signal,
+      double policyRigidity,
+      double shortfallWatts,
+      double nodeWatts,
+      double homeWatts) {
+    double gainPerRigidity = AMPLITUDE_GAIN_PER_RIGIDITY / homeWatts;
+    double maxAmplitudeGain = 1 / (LOAD_PER_SHORTFALL * shortfallWatts);
+    double cityRigidity = Math.min(policyRigidity, MAX_RIGIDITY);
+    double rigidity = Math.min(cityRigidity, 1 + maxAmplitudeGain / gainPerRigidity);
     return new NodeGains(
-        MARGIN * Math.sqrt(loadShare) * signal.smoothing() / pow(rigidity, MARGIN_EXPONENT),
-        STIFFNESS * pow(rigidity, STIFFNESS_EXPONENT) / scaleWatts,
-        RATE * pow(rigidity, RATE_EXPONENT) / scaleWatts,
-        VIOLATION_PRICE * rigidity);
+        MARGIN * Math.sqrt(nodeWatts * homeWatts) / pow(cityRigidity, MARGIN_EXPONENT),
+        STIFFNESS * pow(rigidity, STIFFNESS_EXPONENT) / nodeWatts,
+        RATE * pow(rigidity, RATE_EXPONENT) / nodeWatts,
+        VIOLATION_PRICE * Math.sqrt(rigidity * cityRigidity),
+        Math.min(
+            maxAmplitudeGain, Math.max(signal.amplitudeGain(), gainPerRigidity * (rigidity - 1))));
   }
 }

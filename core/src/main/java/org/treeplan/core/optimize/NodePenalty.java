@@ -8,7 +8,7 @@ import org.treeplan.core.grid.Grid;
  */
 final class NodePenalty {
   /** The price of a limit that cannot be met. It is the same for all, as in the exact cost. */
-  private static final double MAX_PRICE = 30;
+  static final double MAX_PRICE = 30;
 
   private final NodeGains gains;
   private final double[] multipliers;

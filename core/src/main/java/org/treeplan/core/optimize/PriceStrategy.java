@@ -104,7 +104,7 @@ final class PriceStrategy implements SearchStrategy {
     return new MemberSignal(
         Arrays.stream(prices).mapToInt(price -> (int) Math.round(scale * price)).toArray(),
         (float) damping,
-        (float) (damping * signal.amplitudeGain()),
+        (float) (damping * zone.selectAmplitudeGain(signal)),
         (float) (scale * signal.localCostPrice()),
         zone.addBoundWeights(signal.boundWeights()),
         (float) (scale * cost.getScale(prices.length)),

@@ -18,6 +18,11 @@ interface SignalPolicy {
   /** Restarts the {@link Progress} because agents have joined or returned. */
   void resume();
 
+  /** Returns how far the next signal has frozen large loads: 1 at first, and then more. */
+  default double computeRigidity() {
+    return 1;
+  }
+
   /** Returns whether the next signal repeats the weights of the best bound. */
   default boolean repeatsBestBound() {
     return false;

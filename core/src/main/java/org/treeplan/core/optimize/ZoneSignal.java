@@ -7,9 +7,11 @@ package org.treeplan.core.optimize;
  * @param prices relative to the mean magnitude of the city's prices
  * @param boundWeights in the unit of {@link Signal#boundWeights}
  * @param dampingFactor multiplies {@link Signal#damping}
+ * @param amplitudeGain replaces {@link Signal#amplitudeGain}, unless {@code prices} is empty
  */
-public record ZoneSignal(float[] prices, int[] boundWeights, float dampingFactor) {
-  public static final ZoneSignal NONE = new ZoneSignal(new float[0], new int[0], 1);
+public record ZoneSignal(
+    float[] prices, int[] boundWeights, float dampingFactor, float amplitudeGain) {
+  public static final ZoneSignal NONE = new ZoneSignal(new float[0], new int[0], 1, 0);
 
   /** Returns whether this applies to a signal of {@code slotCount} slots. */
   public boolean hasSlotCount(int slotCount) {
@@ -24,6 +26,10 @@ public record ZoneSignal(float[] prices, int[] boundWeights, float dampingFactor
       sum += Math.abs(price);
     }
     return sum > 0 ? sum / cityPrices.length : 1;
+  }
+
+  double selectAmplitudeGain(Signal signal) {
+    return prices.length == 0 ? signal.amplitudeGain() : amplitudeGain;
   }
 
   void addPricesTo(double[] cityPrices) {

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.root;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.cost.Limits;
@@ -19,11 +20,14 @@ final class GainThreshold {
   /** The movers of one iteration that are aimed for, as a share of the replies. */
   private static final double MOVER_SHARE = 0.005;
 
-  /** The least of that target, in multiples of {@code min_movers} per zone. */
+  /** The least of that target, in multiples of {@code min_movers}. */
   private static final double MOVER_MARGIN = 1.5;
 
   /** The smallest factor by which one iteration multiplies the threshold. */
   private static final double MIN_RATIO = 0.6;
+
+  /** Multiplies the threshold if the movers are spread over too many zones to be opened. */
+  private static final double UNOPENED_RATIO = 0.8;
 
   /** Above this share of the initial threshold, a lack of movers is no fault of the prices. */
   private static final double RESTRICTIVE_SHARE = 0.01;
@@ -63,6 +67,19 @@ final class GainThreshold {
     watts = initialWatts;
   }
 
+  /** Returns whether too few movers have left the city, or a violated node, without a proposal. */
+  private boolean lacksProposals(IterationOutcome outcome) {
+    if (outcome.proposals().isEmpty()) {
+      return outcome.moverCount() < minMovers * grid.getZoneCount();
+    }
+    BitSet openedNodes = new BitSet();
+    Arrays.stream(outcome.proposalZones())
+        .flatMap(zone -> Arrays.stream(grid.findPath(zone)))
+        .forEach(openedNodes::set);
+    return grid.findViolations(outcome.zoneTotals(), 0).stream()
+        .anyMatch(violation -> !openedNodes.get(violation.nodeIndex()));
+  }
+
   private boolean meetsLimits(List<long[]> zoneTotals) {
     return limits.computeViolationWatts(Aggregate.sum(zoneTotals)) == 0
         && grid.computeViolationWatts(zoneTotals, 0) == 0;
@@ -93,11 +110,11 @@ final class GainThreshold {
       }
       return true;
     }
-    double targetCount =
-        Math.max(
-            MOVER_MARGIN * minMovers * grid.getZoneCount(), MOVER_SHARE * outcome.replyCount());
+    double targetCount = Math.max(MOVER_MARGIN * minMovers, MOVER_SHARE * outcome.replyCount());
     if (outcome.moverCount() < targetCount) {
       watts *= Math.max(MIN_RATIO, StrictMath.pow(outcome.moverCount() / targetCount, 0.3));
+    } else if (lacksProposals(outcome)) {
+      watts *= UNOPENED_RATIO;
     } else if (!seeksLimits) {
       // If the root approves most proposals, the result is far from the optimum.
       int proposalCount = outcome.proposals().size();

@@ -147,22 +147,27 @@ final class Knowledge {
   private void checkRoundDifferences() {
     for (int later = 1; later < run.getRounds().size(); later++) {
       for (int earlier = 0; earlier < later; earlier++) {
-        checkRoundDifference(earlier, later);
+        for (int zone = 0; zone < run.getSpec().getGrid().getZoneCount(); zone++) {
+          checkRoundDifference(earlier, later, zone);
+        }
       }
     }
   }
 
-  private void checkRoundDifference(int earlier, int later) {
+  private void checkRoundDifference(int earlier, int later, int zone) {
     long homeCount =
         IntStream.range(0, run.getLatestRound().agentCount())
-            .filter(agent -> !parties.isKnownToOperator(agent))
+            .filter(
+                agent -> run.getSpec().getZone(agent) == zone && !parties.isKnownToOperator(agent))
             .filter(
                 agent -> !Arrays.equals(run.getWatts(earlier, agent), run.getWatts(later, agent)))
             .limit(minMovers)
             .count();
     requireInvariant(
         homeCount == 0 || homeCount == minMovers,
-        () -> "rounds %d and %d differ in %d homes".formatted(earlier, later, homeCount));
+        () ->
+            "rounds %d and %d differ in %d homes of zone %d"
+                .formatted(earlier, later, homeCount, zone));
   }
 
   private void addDeltas(int party, List<ReplyTruth> summed) {

@@ -19,12 +19,15 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.field.SimulatedField;
+import org.treeplan.testkit.search.GridOption;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -59,6 +62,8 @@ public final class PrivacyCommand implements Runnable {
   @Option(names = "--min-movers", description = "The fewest nonzero deltas in an opened sum.")
   private int minMovers = TreeSettings.DEFAULT_MIN_MOVERS;
 
+  @Mixin private GridOption gridOption = new GridOption();
+
   @Option(names = "--seed", description = "Determines the secrets, the tree and the timing.")
   private long seed = 1;
 
@@ -67,6 +72,9 @@ public final class PrivacyCommand implements Runnable {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     if (extrapolatesYear) {
+      if (!gridOption.readDefinition().nodes().isEmpty()) {
+        throw new ParameterException(spec.commandLine(), "--year does not support --grid");
+      }
       directories.forEach(
           directory ->
               output.println(
@@ -110,6 +118,7 @@ public final class PrivacyCommand implements Runnable {
     if (usesFieldConditions) {
       SimulatedField field = new SimulatedField(seed, plans, createTree());
       PrivacyAudit audit = PrivacyAudit.observeCluster(field.getCluster());
+      field.getCluster().setGrid(gridOption.readDefinition());
       field.execute();
       return decodeTranscript(field.getCluster(), audit);
     }
@@ -134,6 +143,7 @@ public final class PrivacyCommand implements Runnable {
     for (int agent = 0; agent < plans.size(); agent++) {
       cluster.getSimulation().submitPlans(agent, request.date(), plans.get(agent));
     }
+    cluster.setGrid(gridOption.readDefinition());
     cluster.openRun(request, 0);
     cluster.getSimulation().startMachines();
     cluster.awaitFinalRuns();

@@ -57,17 +57,22 @@ final class TranscriptAnalysis {
     return exposure;
   }
 
-  /** Decodes the differences between consecutive rounds, which every API client can read. */
+  /**
+   * Decodes each zone's differences between consecutive rounds, which every API client can read.
+   */
   static Exposure decodeRounds(RunTruth run) {
     Exposure exposure = new Exposure();
     for (int round = 1; round < run.getRounds().size(); round++) {
-      Map<Integer, long[]> deltas = new HashMap<>();
+      Map<Integer, Map<Integer, long[]>> deltasByZone = new TreeMap<>();
       for (int agent = 0; agent < run.getLatestRound().agentCount(); agent++) {
-        deltas.put(
-            agent,
-            ReplyTruth.subtractWatts(run.getWatts(round, agent), run.getWatts(round - 1, agent)));
+        deltasByZone
+            .computeIfAbsent(run.getSpec().getZone(agent), zone -> new HashMap<>())
+            .put(
+                agent,
+                ReplyTruth.subtractWatts(
+                    run.getWatts(round, agent), run.getWatts(round - 1, agent)));
       }
-      exposure.decodeSum(deltas);
+      deltasByZone.values().forEach(exposure::decodeSum);
     }
     return exposure;
   }

@@ -19,10 +19,12 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.PlanFiles;
 import org.treeplan.protocol.model.SearchModel;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,6 +42,8 @@ public final class SearchCommand implements Callable<Integer> {
 
   @Parameters(arity = "1..*", paramLabel = "DIR", description = "Directories of plan files in kW.")
   private List<Path> directories = new ArrayList<>();
+
+  @Mixin private GridOption gridOption = new GridOption();
 
   @Option(names = "--cost", description = "The cost to minimize.")
   private String cost = "peak";
@@ -81,8 +85,8 @@ public final class SearchCommand implements Callable<Integer> {
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     output.println(
-        "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost |");
-    output.println("| --- ".repeat(9) + "|");
+        "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost | limits met |");
+    output.println("| --- ".repeat(10) + "|");
     for (Path directory : directories) {
       List<PlanSet> distinct = readPlans(directory);
       double bound =
@@ -122,8 +126,15 @@ public final class SearchCommand implements Callable<Integer> {
             subtreeFeedback,
             0,
             1);
+    RunGrid grid = gridOption.planRun(plans.size(), plans.size() / copyCount, tree);
     SearchModel model =
-        new SearchModel(plans, (int) (plans.size() * (1 - lateShare)), search, tree);
+        new SearchModel(
+            plans,
+            (int) (plans.size() * (1 - lateShare)),
+            search,
+            tree,
+            grid.grid(),
+            grid::getZone);
     model.setEffort(effort);
     model.setDropRate(dropRate);
     SplittableRandom random = new SplittableRandom(seed).split();
@@ -145,7 +156,7 @@ public final class SearchCommand implements Callable<Integer> {
         totals.stream().filter(total -> Aggregate.getPeakWatts(total) > targetWatts).count();
     return String.format(
         Locale.ROOT,
-        "%d | %s | %d | %s | %s | %.3f | %s | %s |",
+        "%d | %s | %d | %s | %s | %.3f | %s | %s | %d of %d |",
         seed,
         missCount < totals.size() ? String.valueOf(missCount + 1) : "never",
         totals.size(),
@@ -155,7 +166,10 @@ public final class SearchCommand implements Callable<Integer> {
             .orElse("none"),
         (double) Aggregate.getLocalCost(result) / Aggregate.LOCAL_COST_SCALE / plans.size(),
         formatPercent((double) Aggregate.getMovedCount(result) / plans.size()),
-        search.objective().computeCost(result).terms().get(0));
+        search.objective().computeCost(result).terms().get(0),
+        grid.grid().nodes().size()
+            - grid.grid().findViolations(model.getCommittedZoneTotals(), 0).size(),
+        grid.grid().nodes().size());
   }
 
   private static String formatPercent(double share) {

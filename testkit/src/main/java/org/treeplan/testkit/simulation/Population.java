@@ -56,7 +56,7 @@ public final class Population {
       byte[] publicKey = getIdentity(agent).computePublicKey(cryptography);
       enrollments.add(
           new AgentTable.Row(
-              "agent-" + agent,
+              formatAgentId(agent),
               publicKey,
               declaredWattHours.isPresent()
                   ? declaredWattHours.get().applyAsLong(agent)
@@ -74,6 +74,10 @@ public final class Population {
           0);
     }
     registry = enrolled.createSnapshot();
+  }
+
+  public static String formatAgentId(int agent) {
+    return "agent-" + agent;
   }
 
   public AgentIdentity getIdentity(int agent) {

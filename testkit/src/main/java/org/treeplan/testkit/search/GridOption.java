@@ -1,0 +1,59 @@
+package org.treeplan.testkit.search;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.grid.GridFiles;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.grid.GridPlanner;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
+import org.treeplan.testkit.simulation.Population;
+import picocli.CommandLine.Option;
+
+/** The grid of a command that measures plan files. Its agent ids are the indexes of those files. */
+public final class GridOption {
+  @Option(
+      names = "--grid",
+      paramLabel = "DIR",
+      description = "Directory of grid.csv and homes.csv.")
+  private @Nullable Path directory;
+
+  /** Returns the grid with the agent ids of a simulation. */
+  public GridDefinition readDefinition() {
+    if (directory == null) {
+      return GridDefinition.NONE;
+    }
+    try {
+      GridDefinition definition =
+          GridFiles.readGrid(directory, null).createDefinition(id -> id.matches("\\d{1,9}"));
+      return new GridDefinition(
+          definition.nodes().stream().map(GridOption::renameAgents).toList(),
+          definition.minHomeCount());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the enforced nodes of a roster that repeats {@code fileCount} plan files. */
+  RunGrid planRun(int agentCount, int fileCount, TreeSettings tree) {
+    Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)), new BitSet());
+    return new GridPlanner(
+            readDefinition(),
+            new RosterPolicy(new RosterIndex(roster, 0), tree),
+            agent -> Population.formatAgentId(agent % fileCount))
+        .planRun();
+  }
+
+  private static GridDefinition.Entry renameAgents(GridDefinition.Entry entry) {
+    return new GridDefinition.Entry(
+        entry.node(),
+        entry.agentIds().stream().map(Integer::parseInt).map(Population::formatAgentId).toList());
+  }
+}
