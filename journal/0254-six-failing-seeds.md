@@ -1,7 +1,7 @@
 # 0254: The six failing seeds of the first 100,000
 
 All six reproduced at dace404. `--trace` printed arrays as hash codes, so it first had to learn to print agent lists.
-`RareFaultTest` has each cause without the random draw, because any change to the protocol gives a seed another history.
+`RareFaultTest` and `UplinkTest` have each cause without the random draw, because any change to the protocol gives a seed another history.
 
 | seed | cause | change |
 | --- | --- | --- |

@@ -67,7 +67,11 @@ record IterationContext(
       Class<T> resultType,
       Consumer<List<Optional<T>>> onResults) {
     calls.callAll(
-        step, assignments, resultType, new StepWait(getCompleteness(), getWaitNanos()), onResults);
+        step,
+        assignments,
+        resultType,
+        new StepWait(getCompleteness(), getWaitNanos(), scheduler.getNanoTime() - startNanos),
+        onResults);
   }
 
   /**

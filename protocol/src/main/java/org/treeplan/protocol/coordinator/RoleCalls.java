@@ -2,6 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ import org.treeplan.protocol.timing.Timeouts;
 /** The coordinator's requests to holders, collectors and the root in one epoch. */
 final class RoleCalls {
   private static final Logger LOG = LoggerFactory.getLogger(RoleCalls.class);
-  private static final long WAIT_TICK_NANOS = 50_000_000;
+  private static final long WAIT_TICK_NANOS = 10_000_000;
 
   /**
    * A task for one agent. {@code onResult} runs even if the result comes after its step is over.
@@ -114,6 +115,7 @@ final class RoleCalls {
     private final StepWait wait;
     private final long startNanos = scheduler.getNanoTime();
     private final Map<Integer, Call.RoleRequest> missingByIndex = new TreeMap<>();
+    private final BitSet responsiveIndexes = new BitSet();
     private final List<Optional<T>> results = new ArrayList<>();
     private @Nullable Consumer<List<Optional<T>>> onResults;
     private @Nullable ReplyWindow window;
@@ -133,6 +135,7 @@ final class RoleCalls {
     void start(List<Assignment> assignments) {
       int sentCount = 0;
       int unsuspectedCount = 0;
+
       for (Assignment assignment : assignments) {
         int index = results.size();
         int agent = assignment.party().agent();
@@ -147,6 +150,7 @@ final class RoleCalls {
         if (run.sendRequest(request)) {
           sentCount++;
           unsuspectedCount += detector.isSuspected(agent) ? 0 : 1;
+          responsiveIndexes.set(index, !detector.isSilent(agent));
         } else {
           detector.recordMiss(agent, startNanos);
         }
@@ -171,7 +175,7 @@ final class RoleCalls {
       boolean isExpected = resultType.isInstance(result);
       if (!isExpected) {
         detector.recordMiss(agent, startNanos);
-      } else if (replies.isOpen()) {
+      } else if (replies.isOpen() || (missingByIndex.containsKey(index) && isInGracePeriod())) {
         detector.recordPromptAnswer(agent);
       } else {
         detector.recordLateAnswer(agent, startNanos);
@@ -191,8 +195,10 @@ final class RoleCalls {
     private void awaitSlowRoles() {
       long nowNanos = scheduler.getNanoTime();
       long silenceNanos = Objects.requireNonNull(window).getSilenceNanos();
-      if (missingByIndex.values().stream()
-          .noneMatch(request -> isAwaited(request.agent(), nowNanos - startNanos, silenceNanos))) {
+      if (!isInGracePeriod()
+          && missingByIndex.values().stream()
+              .noneMatch(
+                  request -> isAwaited(request.agent(), nowNanos - startNanos, silenceNanos))) {
         if (silenceNanos >= Timeouts.MAX_STALL_NANOS) {
           missingByIndex
               .values()
@@ -212,6 +218,16 @@ final class RoleCalls {
         }
       }
       scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowRoles);
+    }
+
+    /**
+     * A missing answer voids those of its team. An agent that was already silent is no new loss.
+     */
+    private boolean isInGracePeriod() {
+      long missingCount = missingByIndex.keySet().stream().filter(responsiveIndexes::get).count();
+      double lostShare =
+          (double) missingCount * run.rosterPolicy.getHolderCount() / Math.max(1, results.size());
+      return Objects.requireNonNull(window).getSilenceNanos() < wait.computeGraceNanos(lostShare);
     }
 
     /** A disconnected agent is awaited like a stalled one, since it may be changing its gateway. */

@@ -63,6 +63,14 @@ public final class FailureDetector {
     return findMisses(agent).isPresent();
   }
 
+  /** Returns whether {@code agent} has not answered since the request that it missed last. */
+  public boolean isSilent(int agent) {
+    return findMisses(agent)
+        .filter(
+            misses -> misses.lateLatencyNanos == 0 || misses.lateAnswerNanos - misses.lastNanos < 0)
+        .isPresent();
+  }
+
   /** Returns whether {@code agent} has missed all requests for longer than a stall lasts. */
   public boolean hasFailed(int agent) {
     return hasMissedFor(agent, Timeouts.MAX_STALL_NANOS);

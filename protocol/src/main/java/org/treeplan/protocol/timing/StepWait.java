@@ -4,8 +4,10 @@ package org.treeplan.protocol.timing;
  * How long a step awaits the roles that have missed its {@link ReplyWindow}.
  *
  * @param maxNanos the wait from the start of the step, while many answers are missing
+ * @param investedNanos the duration of the iteration before this step, which a lost answer wastes
+ *     in part
  */
-public record StepWait(Completeness completeness, long maxNanos) {
+public record StepWait(Completeness completeness, long maxNanos, long investedNanos) {
   /** At most this share of the holders belongs to about a tenth of the cohorts. */
   private static final double MINOR_SHARE = 0.035;
 
@@ -18,6 +20,14 @@ public record StepWait(Completeness completeness, long maxNanos) {
     /** It outwaits every stall, but not the loss of a few roles. */
     ALL_AVAILABLE,
     ALL
+  }
+
+  /**
+   * Returns how long the {@code lostShare} of the iteration is worth waiting for in any case. A
+   * process that hosts many roles may pause for longer than a short step's grace period.
+   */
+  public long computeGraceNanos(double lostShare) {
+    return Math.min(AdaptiveTimeout.MIN_NANOS, (long) (Math.min(1, lostShare) * investedNanos));
   }
 
   /**

@@ -3,6 +3,7 @@ package org.treeplan.protocol.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -87,6 +88,25 @@ class UplinkTest {
     assertThat(sentMessageCount).isEqualTo(6);
     scheduler.runFor(Duration.ofSeconds(5));
     assertThat(uplink.isAttached()).isFalse();
+  }
+
+  /** A gateway that loses power closes no connection, so only a probe finds that out. */
+  @Test
+  void probesSoonAfterARunAndRarelyLater() {
+    Uplink uplink = startUplink(0);
+    uplink.setQueueingNanos(0);
+    answerForOneSecond(List.of(uplink), true);
+    List<Integer> delaySeconds = new ArrayList<>();
+    while (delaySeconds.size() < 6) {
+      sentMessageCount = 0;
+      answerForOneSecond(List.of(uplink), false);
+      int seconds = 1;
+      for (; sentMessageCount == 0; seconds++) {
+        scheduler.runFor(Duration.ofSeconds(1));
+      }
+      delaySeconds.add(seconds);
+    }
+    assertThat(delaySeconds).containsExactly(3, 6, 12, 24, 30, 30);
   }
 
   private Uplink startUplink(int host) {

@@ -51,7 +51,7 @@ class ScenarioTest {
     assertThat(executeRandomScenario(1923).getLatestRun().isFinal()).isTrue();
   }
 
-  /** Each has once failed. {@code RareFaultTest} reproduces their causes without a random draw. */
+  /** Their causes are in journal/0254-six-failing-seeds.md. */
   @ParameterizedTest(name = "simulate --seed {0}")
   @ValueSource(longs = {39944, 42446, 79804, 89034, 91261, 94593})
   void invariantsHoldUnderRareFaults(long seed) {

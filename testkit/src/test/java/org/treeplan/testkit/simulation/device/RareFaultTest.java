@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleResult;
@@ -25,7 +26,6 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
-import org.treeplan.testkit.simulation.DeviceFaultTable;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
@@ -105,7 +105,7 @@ class RareFaultTest {
         });
     steps.addTrigger(
         1,
-        step -> matchStep(IterationKind.DRY_RUN, RoleTask.CheckList.class, cohort[0]).test(step),
+        step -> matchStep(IterationKind.MOVE, RoleTask.CheckList.class, cohort[0]).test(step),
         step -> {
           simulation.getDeviceFaults().markFaulty(0);
           simulation.getCryptography().damagePrivateKey(publicKey[0]);
@@ -121,6 +121,11 @@ class RareFaultTest {
     cluster.openRun(request, 0);
 
     assertThat(awaitFinalStatus().health().faultyAgents()).containsExactly(0);
+    assertThat(
+            getRounds().stream()
+                .map(committed -> committed.round().standardProfileCount())
+                .distinct())
+        .containsExactly(40, 1);
   }
 
   @Test
@@ -191,21 +196,32 @@ class RareFaultTest {
         .isLessThan(SECOND);
   }
 
-  /** The crash closes no connection, so only a probe tells the idle hosts. */
   @Test
-  void hostsOfARestartedGatewayJoinARunThatFollowsAnother() {
-    executeRun(createRequest(3));
-    simulation.getEvents().runFor(SECOND);
-    simulation.getReplicas().get(1).crashFor(50 * MILLISECOND);
-    simulation.getEvents().runFor(SECOND);
-    Set<Integer> answeringAgents = new HashSet<>();
+  void briefPauseOfAHostDuringTheReleaseCostsNoCohort() {
+    IntStream.range(0, AGENT_COUNT)
+        .forEach(agent -> simulation.getAgentFaults().setPermanentDelay(agent, 100 * MILLISECOND));
+    steps.addTrigger(
+        1,
+        matchStep(IterationKind.MOVE, RoleTask.ReleaseMasks.class, 0),
+        step ->
+            simulation
+                .getMachine(simulation.getShape().getHost(step.agent()))
+                .pauseFor(40 * MILLISECOND));
+    List<Integer> poolCounts = new ArrayList<>();
     observeMessages(
-        message -> DeviceFaultTable.findSender(message).ifPresent(answeringAgents::add));
+        message -> {
+          if (message instanceof Message.Forwarded forwarded
+              && forwarded.call() instanceof Call.RoleRequest request
+              && request.task() instanceof RoleTask.Decide task) {
+            task.sums()
+                .filter(sums -> sums.kind() == IterationKind.MOVE)
+                .ifPresent(sums -> poolCounts.add(sums.pools().size()));
+          }
+        });
 
-    cluster.openRunWithPlans(createRequest(3, 0));
-    cluster.awaitFinalRuns();
+    executeRun(createRequest(3));
 
-    assertThat(answeringAgents).hasSize(AGENT_COUNT);
+    assertThat(poolCounts).isNotEmpty().doesNotContain(0);
   }
 
   /**
@@ -252,16 +268,13 @@ class RareFaultTest {
   }
 
   private RunRequest createRequest(int holderCount) {
-    return createRequest(holderCount, START_NANOS);
-  }
 
-  private RunRequest createRequest(int holderCount, long startNanos) {
     return cluster
         .createRequest(
             new TreeSettings(4, COHORT_SIZE, 1, 1, false, holderCount, 0.75),
             new SearchSettings(Objective.of("peak"), 10, false),
-            startNanos,
-            startNanos + 30 * SECOND,
+            START_NANOS,
+            START_NANOS + 20 * SECOND,
             false)
         .withFixedStart();
   }
