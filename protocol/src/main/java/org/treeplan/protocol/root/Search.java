@@ -27,7 +27,6 @@ import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
-import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.tree.Collector;
 
@@ -36,17 +35,17 @@ import org.treeplan.protocol.tree.Collector;
  */
 final class Search {
   private static final Logger LOG = LoggerFactory.getLogger(Search.class);
-  private static final Codec<RootCheckpoint> CHECKPOINT = Codec.of(RootCheckpoint.class);
 
   private final RunSpec spec;
   private final RunRequest request;
   private final ZoneCohorts cohorts;
   private final WorkingTotals totals;
+  private final RoundSelector rounds;
   private Controller controller;
   private Optional<GainThreshold> threshold;
 
   private int iterationCount;
-  private RoundProposal proposed;
+  private Optional<Certificate> proposedBound;
   private @Nullable Signal signal;
 
   /** The best bound that has covered every active member since the last join or return. */
@@ -57,17 +56,7 @@ final class Search {
    */
   private Optional<List<long[]>> initialTotals;
 
-  private boolean hasUncommittedJoins;
   private boolean isMarkedConverged;
-
-  private final Reserve reserve = new Reserve();
-  private PublicationGuard guard;
-
-  /** Also counts the reserve's round as published. */
-  private PublicationGuard reserveGuard;
-
-  /** Whether the working total could be committed, but the reserve holds it back. */
-  private boolean isDeferred;
 
   Search(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
@@ -79,16 +68,18 @@ final class Search {
         Optional.of(totals.copyUnfrozenSlots()).filter(unused -> baseline.isInherited());
     iterationCount = committed.iterationCount();
     bound = committed.certificate();
-    proposed = committed;
+    proposedBound = bound;
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
     controller = createController(checkpoint.map(RootCheckpoint::search));
     int zoneCount = spec.getGrid().getZoneCount();
-    guard =
-        checkpoint
-            .map(RootCheckpoint::guard)
-            .filter(saved -> saved.zones().size() == zoneCount)
-            .orElse(PublicationGuard.create(zoneCount, baseline.isInherited()));
-    reserveGuard = guard;
+    rounds =
+        new RoundSelector(
+            spec,
+            committed,
+            checkpoint
+                .map(RootCheckpoint::guard)
+                .filter(saved -> saved.zones().size() == zoneCount)
+                .orElse(PublicationGuard.create(zoneCount, baseline.isInherited())));
     threshold = createThreshold();
   }
 
@@ -124,19 +115,19 @@ final class Search {
   }
 
   boolean hasUncommittedJoins() {
-    return hasUncommittedJoins;
+    return rounds.hasUncommittedJoins();
   }
 
   boolean isDeferred() {
-    return isDeferred;
+    return rounds.isDeferred();
   }
 
   long getDeferredBlinding() {
-    return reserve.getDeferredBlinding();
+    return rounds.getDeferredBlinding();
   }
 
   boolean hasUncommittedMoves() {
-    return !totals.hasTotalsOf(proposed);
+    return rounds.hasUncommittedMoves(totals);
   }
 
   /** Takes over from a search that converged after {@code spentIterationCount} iterations. */
@@ -160,7 +151,7 @@ final class Search {
       signal =
           controller.createSignal(
               totals.copyUnfrozenSlots(),
-              initialTotals.orElseGet(new WorkingTotals(spec, proposed)::copyUnfrozenSlots));
+              initialTotals.orElseGet(rounds.getLastTotals()::copyUnfrozenSlots));
     }
     return Optional.of(signal);
   }
@@ -199,7 +190,7 @@ final class Search {
   void applyJoins(List<SealedContent.Proposal> joins) {
     if (!joins.isEmpty()) {
       addProposals(joins);
-      hasUncommittedJoins = true;
+      rounds.recordJoins();
       bound = Optional.empty();
       resume();
       if (isInherited()) {
@@ -241,94 +232,29 @@ final class Search {
         "Iteration {} has a peak of {} W; the last round has {} W",
         iterationCount,
         Aggregate.getPeakWatts(totals.sumUnfrozenSlots()),
-        Aggregate.getPeakWatts(proposed.total()));
+        Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots()));
     signal = null;
     return isComplete;
   }
 
   /**
-   * Returns the next round, if any: the working total if it is no worse than the last round, and
-   * otherwise that round's total with a changed bound. An amendment's first joins may raise the
-   * cost, once the search has converged.
+   * Returns the next round, if its total or its bound has changed. An amendment's first joins may
+   * raise the cost, once the search has converged.
    */
   Optional<RoundProposal> proposeRound(boolean keepsReserve) {
 
-    boolean mayRaiseCost = isInherited() && hasUncommittedJoins && isConverged();
-    boolean advances =
-        (hasUncommittedJoins || hasUncommittedMoves())
-            && (mayRaiseCost || canCommit(totals))
-            && guard.canPublish(request.tree().toOpeningPolicy());
-    double saving = computeSaving(totals);
-    isDeferred =
-        advances
-            && keepsReserve
-            && !(hasUncommittedJoins
-                && Reserve.isNegligible(saving, computeSaving(new WorkingTotals(spec, proposed))));
-    if (isDeferred) {
-      Optional<RoundProposal> earlier = deferWorkingRound(saving);
-      // The reserve compares savings, but the violation of node limits ranks before them.
-      if (earlier.isPresent() && canCommit(new WorkingTotals(spec, earlier.get()))) {
-        return recordProposal(earlier.get(), Optional.empty());
-      }
-      advances = false;
-    } else if (advances) {
-      reserve.discardRound();
-      guard = guard.addPublication();
-      reserveGuard = guard;
-    }
-    RoundProposal round = advances ? createWorkingRound(guard) : proposed;
-    hasUncommittedJoins &= !advances;
+    boolean mayRaiseCost = isInherited() && hasUncommittedJoins() && isConverged();
+    boolean advances = rounds.offerTotals(totals, controller, mayRaiseCost, keepsReserve);
+    long peakWatts = Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots());
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
-        bound.filter(
-            proof ->
-                !hasUncommittedJoins
-                    && proof.lowerBoundWatts()
-                        <= Aggregate.getPeakWatts(
-                            new WorkingTotals(spec, round).sumUnfrozenSlots()));
-    if (!advances && certificate.equals(proposed.certificate())) {
+        bound.filter(proof -> !hasUncommittedJoins() && proof.lowerBoundWatts() <= peakWatts);
+    if (!advances && certificate.equals(proposedBound)) {
       return Optional.empty();
     }
-    return recordProposal(round, certificate);
-  }
-
-  private boolean canCommit(WorkingTotals candidate) {
-    return candidate.computeCost().compareTo(new WorkingTotals(spec, proposed).computeCost()) <= 0;
-  }
-
-  private double computeSaving(WorkingTotals candidate) {
-    return controller.computeSaving(candidate.sumUnfrozenSlots());
-  }
-
-  private Optional<RoundProposal> deferWorkingRound(double saving) {
-    if (!reserveGuard.canPublish(request.tree().toOpeningPolicy())) {
-      return Optional.empty();
-    }
-    PublicationGuard nextGuard = reserveGuard.addPublication();
-    RoundProposal round = createWorkingRound(nextGuard);
-    Optional<RoundProposal> earlier = reserve.deferRound(round, saving);
-    if (earlier.isPresent()) {
-      guard = reserveGuard;
-    }
-    if (reserve.getDeferredBlinding() == round.blinding()) {
-      reserveGuard = nextGuard;
-    }
-    return earlier;
-  }
-
-  private RoundProposal createWorkingRound(PublicationGuard nextGuard) {
-    return totals.createRound(
-        iterationCount,
-        Optional.empty(),
-        CHECKPOINT.encode(new RootCheckpoint(controller.getCheckpoint(), nextGuard)));
-  }
-
-  private Optional<RoundProposal> recordProposal(
-      RoundProposal round, Optional<Certificate> certificate) {
     initialTotals = Optional.empty();
-    proposed =
-        new WorkingTotals(spec, round).createRound(iterationCount, certificate, round.checkpoint());
-    return Optional.of(proposed);
+    proposedBound = certificate;
+    return Optional.of(rounds.createProposal(iterationCount, certificate));
   }
 
   private void addProposals(List<SealedContent.Proposal> proposals) {
@@ -340,8 +266,7 @@ final class Search {
                     this::getZone,
                     Collectors.mapping(
                         proposal -> ReplyLayout.getSketch(proposal.words()), Collectors.toList())));
-    guard = guard.addIteration(sketchesByZone);
-    reserveGuard = reserveGuard.addIteration(sketchesByZone);
+    rounds.recordSketches(sketchesByZone);
   }
 
   private int getZone(SealedContent.Proposal proposal) {
@@ -352,7 +277,7 @@ final class Search {
   private Optional<RootCheckpoint> readCheckpoint(RoundProposal committed) {
     if (committed.checkpoint().length > 0) {
       try {
-        RootCheckpoint checkpoint = CHECKPOINT.decode(committed.checkpoint());
+        RootCheckpoint checkpoint = RootCheckpoint.CODEC.decode(committed.checkpoint());
         createController(Optional.of(checkpoint.search()))
             .createSignal(totals.copyUnfrozenSlots(), totals.copyUnfrozenSlots());
         return Optional.of(checkpoint);

@@ -1,0 +1,126 @@
+package org.treeplan.protocol.root;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.Controller;
+import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.OpeningPolicy;
+import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.run.RunSpec;
+
+/**
+ * Chooses the working totals that become rounds: those that are no worse than the last round, that
+ * differ enough from all earlier ones, and that the {@link Reserve} does not hold back.
+ */
+final class RoundSelector {
+  private final RunSpec spec;
+  private final OpeningPolicy openingPolicy;
+  private final Reserve reserve = new Reserve();
+  private RoundProposal lastRound;
+  private PublicationGuard guard;
+
+  /** Also counts the reserve's round as published. */
+  private PublicationGuard reserveGuard;
+
+  private boolean hasUncommittedJoins;
+  private boolean isDeferred;
+
+  RoundSelector(RunSpec spec, RoundProposal committed, PublicationGuard guard) {
+    this.spec = spec;
+    this.guard = guard;
+    openingPolicy = spec.request().tree().toOpeningPolicy();
+    lastRound = committed;
+    reserveGuard = guard;
+  }
+
+  WorkingTotals getLastTotals() {
+    return new WorkingTotals(spec, lastRound);
+  }
+
+  boolean hasUncommittedJoins() {
+    return hasUncommittedJoins;
+  }
+
+  boolean hasUncommittedMoves(WorkingTotals working) {
+    return !working.hasTotalsOf(lastRound);
+  }
+
+  /** Returns whether the working total could be committed, but the reserve holds it back. */
+  boolean isDeferred() {
+    return isDeferred;
+  }
+
+  long getDeferredBlinding() {
+    return reserve.getDeferredBlinding();
+  }
+
+  void recordJoins() {
+    hasUncommittedJoins = true;
+  }
+
+  void recordSketches(Map<Integer, List<long[]>> sketchesByZone) {
+    guard = guard.addIteration(sketchesByZone);
+    reserveGuard = reserveGuard.addIteration(sketchesByZone);
+  }
+
+  /** Returns whether {@code working}, or an earlier working total, has become the last round. */
+  boolean offerTotals(
+      WorkingTotals working, Controller controller, boolean mayRaiseCost, boolean keepsReserve) {
+    boolean isEligible =
+        (hasUncommittedJoins || hasUncommittedMoves(working))
+            && (mayRaiseCost || canCommit(working))
+            && guard.canPublish(openingPolicy);
+    double saving = controller.computeSaving(working.sumUnfrozenSlots());
+    double lastSaving = controller.computeSaving(getLastTotals().sumUnfrozenSlots());
+    isDeferred =
+        isEligible
+            && keepsReserve
+            && !(hasUncommittedJoins && Reserve.isNegligible(saving, lastSaving));
+    if (isDeferred) {
+      return reserveGuard.canPublish(openingPolicy) && deferTotals(working, controller, saving);
+    }
+    if (isEligible) {
+      reserve.discardRound();
+      guard = guard.addPublication();
+      reserveGuard = guard;
+      lastRound = createRound(working, controller, guard);
+      hasUncommittedJoins = false;
+    }
+    return isEligible;
+  }
+
+  RoundProposal createProposal(int iterationCount, Optional<Certificate> certificate) {
+    return getLastTotals().createRound(iterationCount, certificate, lastRound.checkpoint());
+  }
+
+  private boolean deferTotals(WorkingTotals working, Controller controller, double saving) {
+    PublicationGuard nextGuard = reserveGuard.addPublication();
+    RoundProposal round = createRound(working, controller, nextGuard);
+    Optional<RoundProposal> earlier = reserve.deferRound(round, saving);
+    if (earlier.isPresent()) {
+      guard = reserveGuard;
+    }
+    if (reserve.getDeferredBlinding() == round.blinding()) {
+      reserveGuard = nextGuard;
+    }
+    // The reserve compares savings, but the violation of node limits ranks before them.
+    Optional<RoundProposal> selected =
+        earlier.filter(candidate -> canCommit(new WorkingTotals(spec, candidate)));
+    lastRound = selected.orElse(lastRound);
+    return selected.isPresent();
+  }
+
+  private boolean canCommit(WorkingTotals candidate) {
+    return candidate.computeCost().compareTo(getLastTotals().computeCost()) <= 0;
+  }
+
+  private static RoundProposal createRound(
+      WorkingTotals working, Controller controller, PublicationGuard guard) {
+    return working.createRound(
+        0,
+        Optional.empty(),
+        RootCheckpoint.CODEC.encode(new RootCheckpoint(controller.getCheckpoint(), guard)));
+  }
+}
