@@ -8,12 +8,12 @@ import org.treeplan.node.enrollment.Provisioner.ProcessDirectory;
 /** Builds the command lines of a local cluster, with JVM options for a shared machine. */
 final class ProcessCommands {
   private static final long BASE_HEAP_BYTES = 256 << 20;
-  private static final long HOST_HEAP_BYTES_PER_AGENT = 32 << 10;
+  private static final long HOST_HEAP_BYTES_PER_AGENT = 8 << 10;
   private static final long REPLICA_HEAP_BYTES_PER_AGENT = 8 << 10;
   private static final long GATEWAY_HEAP_BYTES_PER_AGENT = 2 << 10;
 
   /** Plans exist in several copies while a host parses, encodes and stores them. */
-  private static final int PLAN_HEAP_FACTOR = 6;
+  private static final int PLAN_HEAP_FACTOR = 2;
 
   /**
    * With the default limits, C2 takes a quarter of a first run's CPU
@@ -90,10 +90,13 @@ final class ProcessCommands {
             List.of(
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-XX:+UseParallelGC",
+                // The default causes two full collections while the classes load.
+                "-XX:MetaspaceSize=256m",
                 "-XX:+ExitOnOutOfMemoryError"));
     // Either size from the user replaces both, because a JVM does not start if -Xms exceeds -Xmx.
     if (spec.jvmOptions().stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {
       long heapMebibytes = heapBytes >> 20;
+
       options.add("-Xms" + heapMebibytes / 2 + "m");
       options.add("-Xmx" + 2 * heapMebibytes + "m");
     }
