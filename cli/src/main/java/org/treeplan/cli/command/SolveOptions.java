@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.epos.EposTables;
 import org.treeplan.cli.grid.GridFiles;
 import org.treeplan.cli.grid.GridText;
+import org.treeplan.cli.local.ClassArchives;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalCluster;
@@ -65,6 +66,16 @@ final class SolveOptions {
           "Keep the cluster's data and logs in this new directory (default: a temporary directory).")
   private @Nullable Path dataDirectory;
 
+  /**
+   * Saves 2 s and 10 s of CPU in each later start. Off by default, because writing takes 5 s and
+   * 110 MB; use it once before many runs of one build (journal/0243-jvm-start.md).
+   */
+  @Option(
+      names = "--archive-classes",
+      description =
+          "Afterwards, write class archives beside treeplan.jar, which speed up later local clusters.")
+  private boolean archivesClasses;
+
   /** Solves the plan files on a new cluster, which {@code cleanup} stops, and prints the result. */
   void solveFiles(
       Path planDirectory,
@@ -88,6 +99,9 @@ final class SolveOptions {
     settings.classic = classic;
     settings.reshuffle = reshuffle;
     SearchSettings search = settings.createSearchSettings();
+    if (archivesClasses) {
+      clusterOptions.getJvmOptions().add(ClassArchives.RECORD_OPTION);
+    }
     ClusterSpec spec = createSpec(planDirectory, wattsPerUnit, settings, clusterOptions);
     if (grid != null) {
       validateGrid(grid, spec.plans());
@@ -126,6 +140,7 @@ final class SolveOptions {
     if (!search.objective().isPlainPeak()) {
       System.out.print(ResultSummary.describeCost(result, search.objective()));
     }
+    cluster.archiveClasses();
   }
 
   private static void validateGrid(GridBody grid, PlanDirectory plans) {

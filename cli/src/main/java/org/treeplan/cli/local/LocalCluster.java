@@ -4,7 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +116,21 @@ public final class LocalCluster extends ClusterClient {
   /** Sends SIGKILL and waits for the exit, which {@link #requireAllAlive} then ignores. */
   public void killProcess(ProcessEntry process) {
     processes.killProcess(Path.of(process.logFile()));
+  }
+
+  /** Writes the missing {@link ClassArchives}. The cluster is unusable afterwards. */
+  public void archiveClasses() throws IOException {
+    List<CompletableFuture<?>> exits = new ArrayList<>();
+    Set<Role> roles = EnumSet.noneOf(Role.class);
+    for (ProcessEntry process : getManifest().processes()) {
+      if (process.command().contains(ClassArchives.RECORD_OPTION) && roles.add(process.role())) {
+        Path archive = ClassArchives.getFile(process.role().name().toLowerCase(Locale.ROOT));
+        exits.add(processes.haltProcess(Path.of(process.logFile()), archive.toString()));
+      }
+    }
+    CompletableFuture.allOf(exits.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, 1, TimeUnit.MINUTES)
+        .join();
   }
 
   /** Starts a process again after its exit, and waits until it serves requests. */

@@ -64,6 +64,9 @@ final class ProcessCommands {
     boolean hasLightLoad =
         subcommand.equals("ledger") && spec.hostCount() > 0 && spec.layout().gatewayCount() == 0;
     jvmOptions.addAll(hasLightLoad ? REPLICA_JIT_OPTIONS : HOST_JIT_OPTIONS);
+    if (!spec.jvmOptions().contains(ClassArchives.RECORD_OPTION)) {
+      jvmOptions.addAll(ClassArchives.createJvmOptions(subcommand));
+    }
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);

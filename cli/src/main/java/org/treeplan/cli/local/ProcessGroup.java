@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** Child processes that end when this group is closed or this process dies. Thread-safe. */
 public final class ProcessGroup implements Closeable {
@@ -37,6 +38,15 @@ public final class ProcessGroup implements Closeable {
   public synchronized void killProcess(Path logFile) {
     waitForExit(
         Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().toHandle());
+  }
+
+  /** Ends the input of a process with {@code line}. The result completes when it has halted. */
+  synchronized CompletableFuture<?> haltProcess(Path logFile, String line) throws IOException {
+    Process process = Objects.requireNonNull(processesByLogFile.get(logFile));
+    try (var input = process.outputWriter(StandardCharsets.UTF_8)) {
+      input.write(line);
+    }
+    return process.onExit();
   }
 
   /** After an earlier exit, {@code onExit} alone would wait for the pid's next owner. */
