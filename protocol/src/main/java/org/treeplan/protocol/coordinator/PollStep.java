@@ -1,5 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
@@ -61,16 +64,15 @@ final class PollStep {
       addPolls(cohort, feedbackByCohort.getOrDefault(cohort, new long[0]), gateways, polls);
     }
     for (int index = 0; index < gateways.length; index++) {
-      int[] agents =
-          polls.get(index).stream().flatMapToInt(poll -> Arrays.stream(poll.agents())).toArray();
+      int[] agents = concatenateAgents(polls.get(index).stream().map(CohortPoll::agents).toList());
       pendingByGateway.put(
           gateways[index],
           new Message.RelayPoll(
               context.poll(),
               wave,
               polls.get(index),
-              Arrays.stream(agents).map(run::getHost).toArray(),
-              Arrays.stream(agents).map(run.attendance::getKeyId).toArray(),
+              mapAgents(agents, run::getHost),
+              mapAgents(agents, run.attendance::getKeyId),
               context.rules().withWaitNanos(context.getWaitNanos())));
     }
     pendingByGateway.forEach(run.environment.network()::send);
@@ -156,22 +158,31 @@ final class PollStep {
     }
   }
 
+  private static int[] concatenateAgents(List<int[]> parts) {
+    IntBuffer agents = IntBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+    parts.forEach(agents::put);
+    return agents.array();
+  }
+
+  private static int[] mapAgents(int[] agents, IntUnaryOperator function) {
+    int[] values = new int[agents.length];
+    for (int row = 0; row < agents.length; row++) {
+      values[row] = function.applyAsInt(agents[row]);
+    }
+    return values;
+  }
+
   private Result mergeParts(List<CohortSum> parts) {
-    int count = parts.stream().mapToInt(part -> part.agents().length).sum();
+    LongBuffer residuals =
+        LongBuffer.allocate(parts.stream().mapToInt(part -> part.residuals().length).sum());
+    parts.forEach(part -> residuals.put(part.residuals()));
     CohortSum merged =
         new CohortSum(
             parts.get(0).cohort(),
-            new int[count],
-            TokenTable.create(count),
-            parts.stream().flatMapToLong(part -> Arrays.stream(part.residuals())).toArray(),
+            concatenateAgents(parts.stream().map(CohortSum::agents).toList()),
+            TokenTable.concatenate(parts.stream().map(CohortSum::tokens).toList()),
+            residuals.array(),
             Aggregate.sum(parts.stream().map(CohortSum::words).toList()));
-    int row = 0;
-    for (CohortSum part : parts) {
-      for (int index = 0; index < part.agents().length; index++, row++) {
-        merged.agents()[row] = part.agents()[index];
-        merged.tokens().set(row, part.tokens().get(index));
-      }
-    }
     return new Result(merged, Objects.requireNonNull(holdersByCohort.get(merged.cohort())));
   }
 }

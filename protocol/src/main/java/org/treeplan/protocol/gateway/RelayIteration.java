@@ -18,6 +18,7 @@ import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.timing.ReplyWindow;
+import org.treeplan.protocol.token.Token;
 
 /** One poll at one relay, from the coordinator's request to the sums of the masked replies. */
 final class RelayIteration {
@@ -33,12 +34,15 @@ final class RelayIteration {
     private final MemberState member;
     private final SumBuilder sum;
     private final int index;
+    private final Token baseToken;
     private final long basis;
     private int keyId;
     private boolean isAwaited;
     private boolean isSummed;
 
-    private Row(MemberState member, SumBuilder sum, int index, long basis, int keyId) {
+    private Row(
+        MemberState member, SumBuilder sum, int index, Token baseToken, long basis, int keyId) {
+      this.baseToken = baseToken;
       this.member = member;
       this.sum = sum;
       this.index = index;
@@ -144,9 +148,9 @@ final class RelayIteration {
     long teamId = cohort.computeTeamId(poll.layout());
     for (int index = 0; index < cohort.agents().length; index++) {
       MemberState member = relay.getMember(request.hosts()[rows.size()], cohort.agents()[index]);
-      long basis =
-          MaskedReply.computeBasis(teamId, cohort.agents()[index], cohort.tokens().get(index));
-      member.row = new Row(member, sum, index, basis, request.keyIds()[rows.size()]);
+      Token token = cohort.tokens().get(index);
+      long basis = MaskedReply.computeBasis(teamId, cohort.agents()[index], token);
+      member.row = new Row(member, sum, index, token, basis, request.keyIds()[rows.size()]);
       rows.add(member.row);
     }
   }
@@ -182,13 +186,12 @@ final class RelayIteration {
             DropReason.STALE_BASIS)) {
       return false;
     }
-    if (!relay.drops.check(row.sum.isIntact(row.index, masked), DropReason.CHECKSUM)) {
+    if (!relay.drops.check(row.sum.isIntact(row.baseToken, masked), DropReason.CHECKSUM)) {
       answers.add(agent, MemberStatus.FAULTY, false);
       return false;
     }
     boolean isJoin =
-        poll.kind() != IterationKind.DRY_RUN
-            && masked.token().hasOtherPlansThan(row.sum.getPoll().tokens().get(row.index));
+        poll.kind() != IterationKind.DRY_RUN && masked.token().hasOtherPlansThan(row.baseToken);
     if (!isJoin
         && poll.kind() == IterationKind.JOIN
         && answer.status() == MemberStatus.READY
@@ -199,7 +202,7 @@ final class RelayIteration {
     row.isSummed =
         isJoin ? poll.kind() == IterationKind.JOIN : poll.kind() != IterationKind.ROLL_CALL;
     if (row.isSummed) {
-      row.sum.add(row.index, masked);
+      row.sum.add(agent, masked);
       member.summedCount++;
       member.summedIteration = poll.iteration();
     }

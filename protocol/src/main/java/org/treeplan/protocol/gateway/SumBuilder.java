@@ -6,6 +6,7 @@ import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /** Adds up the masked replies of one cohort's members at one relay. */
@@ -30,20 +31,18 @@ final class SumBuilder {
   }
 
   /** Returns whether the words of {@code reply}, less its masks, match the change of its token. */
-  boolean isIntact(int index, MaskedReply reply) {
+  boolean isIntact(Token baseToken, MaskedReply reply) {
     long residual = ReplyLayout.computeResidual(reply.words());
     for (long maskResidual : reply.maskResiduals()) {
       residual -= maskResidual;
     }
     return reply.maskResiduals().length == poll.holders().size()
-        && residual
-            == reply.token().getBlindedChecksum() - poll.tokens().get(index).getBlindedChecksum();
+        && residual == reply.token().getBlindedChecksum() - baseToken.getBlindedChecksum();
   }
 
-  /** Adds the reply of the member at {@code index} of the poll. */
-  void add(int index, MaskedReply reply) {
+  void add(int agent, MaskedReply reply) {
     Aggregate.add(words, reply.words());
-    agents[count] = poll.agents()[index];
+    agents[count] = agent;
     tokens.set(count, reply.token());
     int sideCount = poll.holders().size();
     System.arraycopy(reply.maskResiduals(), 0, residuals, sideCount * count++, sideCount);

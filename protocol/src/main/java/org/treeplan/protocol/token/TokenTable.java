@@ -26,6 +26,18 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
     return new TokenTable(new long[size], new byte[size], new long[size], new long[size]);
   }
 
+  /** Returns a new table with the rows of all {@code parts} in turn. */
+  public static TokenTable concatenate(List<TokenTable> parts) {
+    TokenTable joined = create(parts.stream().mapToInt(TokenTable::getSize).sum());
+    int row = 0;
+    for (TokenTable part : parts) {
+      for (int index = 0; index < part.getSize(); index++) {
+        joined.copyRow(row++, part, index);
+      }
+    }
+    return joined;
+  }
+
   public int getSize() {
     return iterations.length;
   }
@@ -43,7 +55,7 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
   }
 
   /** Sets the token at {@code index} to that of {@code source} at {@code sourceIndex}. */
-  public void copyRow(int index, TokenTable source, int sourceIndex) {
+  private void copyRow(int index, TokenTable source, int sourceIndex) {
     iterations[index] = source.iterations[sourceIndex];
     ciphertexts[index] = source.ciphertexts[sourceIndex];
     digests[index] = source.digests[sourceIndex];
