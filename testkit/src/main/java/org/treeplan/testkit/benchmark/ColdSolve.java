@@ -5,19 +5,25 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.JavaCommand;
 
 /** Times {@code treeplan solve} as a new process, from plan files to result files. */
 final class ColdSolve {
+  private static final long SAMPLE_INTERVAL_MILLIS = 100;
+
   private ColdSolve() {}
 
   static Map<String, Double> measureFigures(Workload workload, ClusterSpec spec)
@@ -44,7 +50,8 @@ final class ColdSolve {
               .redirectError(Redirect.INHERIT)
               .start();
       cleanup.<Closeable>addResource(process::destroy);
-      if (process.waitFor() != 0) {
+      Duration cpuTime = sampleCpuTimeUntilExit(process);
+      if (process.exitValue() != 0) {
         throw new IOException("solve exited with status " + process.exitValue());
       }
       double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -56,8 +63,27 @@ final class ColdSolve {
         throw new IllegalStateException("total.csv is not the sum of the plans in selections.csv");
       }
       double gap = workload.computeGap(Collections.max(total), workload.computeBound(List.of()));
-      return new TreeMap<>(Map.of("seconds", seconds, RunMeasurement.GAP_FIGURE, 100 * gap));
+      return new TreeMap<>(
+          Map.of(
+              "seconds",
+              seconds,
+              "cpu_seconds",
+              cpuTime.toMillis() / 1e3,
+              RunMeasurement.GAP_FIGURE,
+              100 * gap));
     }
+  }
+
+  /** Sums the last sample of {@code process} and of each of its children. */
+  private static Duration sampleCpuTimeUntilExit(Process process) throws InterruptedException {
+    Map<ProcessHandle, Duration> times = new HashMap<>();
+    while (!process.waitFor(SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+      Stream.concat(Stream.of(process.toHandle()), process.children())
+          .forEach(
+              handle ->
+                  handle.info().totalCpuDuration().ifPresent(time -> times.put(handle, time)));
+    }
+    return times.values().stream().reduce(Duration.ZERO, Duration::plus);
   }
 
   private static Map<String, Long> readColumns(Path file) throws IOException {

@@ -34,6 +34,7 @@ class ReleaseArchiveIT {
             installation.resolve("bin/treeplan").toString(),
             "demo",
             "--agents=2000",
+            "--archive-classes",
             "--output=result");
 
     assertThat(output).contains("After:  peak").doesNotContain("WARNING");
@@ -62,6 +63,19 @@ class ReleaseArchiveIT {
     assertThat(result.resolve("report.html"))
         .content(StandardCharsets.UTF_8)
         .contains("\"peak_watts\":" + finalRound.peakWatts());
+
+    runCommand(
+        installation.resolve("bin/treeplan").toString(),
+        "demo",
+        "--agents=100",
+        "--max-iterations=1",
+        "--data-dir=data",
+        "--jvm-option=-Xlog:class+load");
+    for (String process : List.of("ledger-1", "host-0")) {
+      assertThat(directory.resolve("data/deployment/" + process + "/output.log"))
+          .content(StandardCharsets.UTF_8)
+          .contains("NodeProcess source: shared objects file");
+    }
   }
 
   private String runCommand(String... command) throws Exception {
