@@ -133,6 +133,13 @@ final class FleetApi implements HttpApi {
   private CompletableFuture<AddedHome> addHome(HomeSpec home) {
     return CompletableFuture.supplyAsync(
             () -> ConcurrentCalls.applyCall(fleet::addHome, home), startupExecutor)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure.getCause() instanceof IOException cause
+                        ? new RefusedException(
+                            RefusedException.Reason.UNAVAILABLE, cause.toString())
+                        : failure))
         .thenApply(host -> new AddedHome(host.getConfig().apiToken()));
   }
 

@@ -30,9 +30,11 @@ import org.treeplan.testkit.simulation.device.DeviceFault;
  */
 public class FleetCluster extends ClusterClient {
   private static final int ENROLLMENT_THREAD_COUNT = 384;
+  private static final int MIN_ENROLLMENT_COUNT = 16;
+  private static final int PROCESSES_PER_ENROLLMENT = 32;
 
   /** The client retries each attempt for 15 s. */
-  private static final int LEDGER_ATTEMPT_COUNT = 40;
+  private static final int SETUP_ATTEMPT_COUNT = 40;
 
   private final Map<String, ApiClient> homeClientsById = new ConcurrentHashMap<>();
 
@@ -67,35 +69,52 @@ public class FleetCluster extends ClusterClient {
     // A random order keeps all fleets busy.
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, agents.size()).boxed().toList());
     Collections.shuffle(indexes, new Random(0));
+    // Hundreds of TLS handshakes at once starve the heartbeats of replicas whose code is not yet
+    // compiled.
+    ConcurrencyLimit limit =
+        new ConcurrencyLimit(
+            MIN_ENROLLMENT_COUNT + getManifest().processes().size() / PROCESSES_PER_ENROLLMENT,
+            ENROLLMENT_THREAD_COUNT);
     ConcurrentCalls.mapItems(
         indexes,
         ENROLLMENT_THREAD_COUNT,
-        index -> {
-          String id = agents.get(index).id();
-          HomeSpec home =
-              new HomeSpec(
-                  index,
-                  agents.get(index),
-                  tokensById.get(id),
-                  spec.dayCount() == 0 ? null : HomeSpec.Plans.readFile(spec, id));
-          ApiClient fleet = fleetsByIndex.get(index);
-          homeClientsById.put(
-              id,
-              fleet.withToken(
-                  fleet.sendJson("POST", "/v1/homes", home, FleetApi.AddedHome.class).apiToken()));
-          return id;
-        });
+        limit.wrapCall(
+            index -> {
+              String id = agents.get(index).id();
+              HomeSpec home =
+                  new HomeSpec(
+                      index,
+                      agents.get(index),
+                      tokensById.get(id),
+                      spec.dayCount() == 0 ? null : HomeSpec.Plans.readFile(spec, id));
+              ApiClient fleet = fleetsByIndex.get(index);
+              homeClientsById.put(
+                  id,
+                  fleet.withToken(
+                      repeatRequest(
+                              fleet,
+                              client ->
+                                  client.sendJson(
+                                      "POST", "/v1/homes", home, FleetApi.AddedHome.class))
+                          .apiToken()));
+              return id;
+            }));
     callHosts((fleet, client) -> waitUntilHealthy(fleet));
   }
 
   /** Waits until any replica reaches a quorum. */
   final void waitForLedger() throws IOException, InterruptedException {
+    repeatRequest(getLedgerClient(), client -> client.sendRequest("GET", "/health", null));
+  }
+
+  /** Repeats an idempotent request of the setup while its server is unavailable. */
+  private static <R> R repeatRequest(ApiClient client, ConcurrentCalls.Call<ApiClient, R> request)
+      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
-        getLedgerClient().sendRequest("GET", "/health", null);
-        return;
+        return request.apply(client);
       } catch (IOException e) {
-        if (attempt == LEDGER_ATTEMPT_COUNT) {
+        if (attempt == SETUP_ATTEMPT_COUNT) {
           throw e;
         }
       }
