@@ -160,6 +160,7 @@ final class RoleCalls {
               scheduler,
               detector.getTimeout(),
               sentCount,
+              sentCount,
               Math.max(
                   sentCount / 2.0, run.spec.request().tree().closeFraction() * unsuspectedCount),
               () -> {

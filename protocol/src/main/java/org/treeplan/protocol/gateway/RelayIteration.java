@@ -96,6 +96,7 @@ final class RelayIteration {
             relay.scheduler,
             relay.timeout,
             polled.size(),
+            responsiveCount,
             rules.closeFraction() * responsiveCount,
             this::awaitSlowMembers);
     sendPolls(polled);

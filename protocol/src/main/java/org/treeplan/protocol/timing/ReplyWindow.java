@@ -4,7 +4,7 @@ import org.treeplan.protocol.runtime.Scheduler;
 
 /**
  * Separates the prompt answers to simultaneous requests from the late ones. The window closes when
- * all have arrived, or when they stop arriving: after a short grace period once a quorum is in, and
+ * all have arrived, or when they slow down: after a short grace period once a quorum is in, and
  * otherwise after a timeout. It stays open for at most twice the time that the quorum took. Both
  * follow the observed latency.
  */
@@ -20,6 +20,7 @@ public final class ReplyWindow {
   private final Scheduler scheduler;
   private final AdaptiveTimeout timeout;
   private final int expectedCount;
+  private final int promptCount;
   private final int quorum;
   private final boolean expectsAnswers;
   private final Runnable onClosed;
@@ -31,16 +32,23 @@ public final class ReplyWindow {
   private int answerCount;
   private boolean isOpen = true;
 
-  /** Opens a window. {@code onClosed} never runs within this call. */
+  /**
+   * Opens a window. {@code onClosed} never runs within this call.
+   *
+   * @param promptCount the answers, of {@code expectedCount}, whose senders are not known to be
+   *     slow
+   */
   public ReplyWindow(
       Scheduler scheduler,
       AdaptiveTimeout timeout,
       int expectedCount,
+      int promptCount,
       double quorum,
       Runnable onClosed) {
     this.scheduler = scheduler;
     this.timeout = timeout;
     this.expectedCount = expectedCount;
+    this.promptCount = promptCount;
     this.quorum = Math.max(1, (int) Math.ceil(quorum));
     this.onClosed = onClosed;
     expectsAnswers = quorum > 0;
@@ -61,6 +69,7 @@ public final class ReplyWindow {
   }
 
   public void recordAnswer() {
+    long remainingNanos = Math.max(0, maxSilenceNanos - getSilenceNanos());
     lastAnswerNanos = scheduler.getNanoTime();
     if (++answerCount == quorum) {
       quorumNanos = lastAnswerNanos - startNanos;
@@ -71,9 +80,14 @@ public final class ReplyWindow {
       scheduler.schedule(MIN_GRACE_NANOS, this::checkSilence);
     }
     if (answerCount >= quorum) {
-      double missingShare = 1 - (double) answerCount / expectedCount;
+      double missingShare = 1 - (double) answerCount / Math.max(1, promptCount);
       double graceShare = Math.min(MAX_GRACE_SHARE, GRACE_PER_MISSING_SHARE * missingShare);
       maxSilenceNanos = Math.max(MIN_GRACE_NANOS, (long) (graceShare * quorumNanos));
+    }
+    if (answerCount > quorum) {
+      // Answers at less than half of the quorum's rate are those of slow senders, and use up the
+      // grace period.
+      maxSilenceNanos = Math.min(maxSilenceNanos, remainingNanos + 2 * quorumNanos / quorum);
     }
     if (answerCount == expectedCount && isOpen) {
       close();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.runtime.ManualScheduler;
 
@@ -55,10 +56,25 @@ class ReplyWindowTest {
     assertThat(closeMillis).containsExactly(300L);
   }
 
+  @Test
+  void closesOnceOnlySlowAnswersArrive() {
+    ReplyWindow window = openWindow(1000, 400);
+    IntStream.rangeClosed(1, 40)
+        .forEach(
+            index ->
+                scheduler.schedule(
+                    TimeUnit.MILLISECONDS.toNanos(400 + 10L * index), window::recordAnswer));
+
+    answerAtIntervals(window, 400, 1);
+
+    assertThat(closeMillis).containsExactly(524L);
+  }
+
   private ReplyWindow openWindow(int expectedCount, int quorum) {
     return new ReplyWindow(
         scheduler,
         timeout,
+        expectedCount,
         expectedCount,
         quorum,
         () -> closeMillis.add(TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime())));
