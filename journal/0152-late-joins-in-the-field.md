@@ -34,7 +34,7 @@ misses are simulated seeds 1004, 1009, 1026, 1027, 1033 and 1059, and real seed 
 so the first cycle ends while revisions still arrive. It commits a peak about 0.03% above the optimum, and a sum of
 revisions that raises the optimum by more can never be admitted. The 12 runs with the earlier, coarser search all passed.
 
-Not built yet:
+Proposed then (0154 has what was built):
 
 - Keep a reserve: stop at about half of the permitted gap, and run the cycles only in the last part of the window. The stop
   needs a bound that covers slow homes, which only an iteration that awaits everyone gives.
