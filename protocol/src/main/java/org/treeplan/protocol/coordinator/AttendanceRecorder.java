@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
@@ -85,16 +86,17 @@ final class AttendanceRecorder {
       startedNanos = OptionalLong.of(nowNanos);
     }
     Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
+    SoftwareReport.HostGroup group = null;
     for (int agent = 0; agent < run.rosterPolicy.roster().getSize(); agent++) {
       AgentCondition previous = stored.getCondition(agent);
-      AgentCondition condition = observeCondition(agent, committed, nowNanos);
-      String version = "";
-      for (SoftwareReport.HostGroup group : groups) {
-        if (group.hosts().get(run.getHost(agent))) {
-          condition = group.isCompatible() ? condition : AgentCondition.WRONG_WIRE_VERSION;
-          version = group.version();
-        }
+      if (agent == 0 || run.getHost(agent) != run.getHost(agent - 1)) {
+        group = findGroup(groups, run.getHost(agent));
       }
+      AgentCondition condition =
+          group == null || group.isCompatible()
+              ? observeCondition(agent, committed, nowNanos)
+              : AgentCondition.WRONG_WIRE_VERSION;
+      String version = group == null ? "" : group.version();
       boolean hasNewVersion =
           condition.isInContact()
               && !version.isEmpty()
@@ -113,6 +115,18 @@ final class AttendanceRecorder {
                 new AttendanceUpdate.Change(
                     observed.condition(), observed.version(), agents.build().toArray())));
     return changes;
+  }
+
+  /** Returns the last group with {@code host}, preferring an incompatible one. */
+  private static SoftwareReport.@Nullable HostGroup findGroup(
+      List<SoftwareReport.HostGroup> groups, int host) {
+    SoftwareReport.HostGroup found = null;
+    for (SoftwareReport.HostGroup group : groups) {
+      if (group.hosts().get(host) && (found == null || found.isCompatible())) {
+        found = group;
+      }
+    }
+    return found;
   }
 
   /** An idle root polls no settled member, and a dead connection stays open for minutes. */

@@ -4,6 +4,7 @@ import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,6 @@ import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
-import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -28,6 +28,9 @@ import org.treeplan.protocol.token.TokenTable;
 final class PollStep {
   private static final long TICK_NANOS = 50_000_000;
   private static final long FIRST_RESEND_NANOS = 500_000_000;
+
+  /** A relay that is still working on a large poll would only be slowed by a copy of it. */
+  private static final long RESEND_NANOS_PER_AGENT = 5_000;
 
   /** The masked sum of a whole cohort, and the holders that its members were told. */
   record Result(CohortSum sum, List<Party> holders) {}
@@ -60,11 +63,13 @@ final class PollStep {
     for (int cohort : cohorts) {
       holdersByCohort.put(cohort, prepareHolders(cohort));
     }
+    short[] gatewayIndexes = selectMembers(cohorts, gateways);
     for (int cohort : cohorts) {
-      addPolls(cohort, feedbackByCohort.getOrDefault(cohort, new long[0]), gateways, polls);
+      addPolls(cohort, feedbackByCohort.getOrDefault(cohort, new long[0]), gatewayIndexes, polls);
     }
     for (int index = 0; index < gateways.length; index++) {
       int[] agents = concatenateAgents(polls.get(index).stream().map(CohortPoll::agents).toList());
+      resendAfterNanos += RESEND_NANOS_PER_AGENT * agents.length;
       pendingByGateway.put(
           gateways[index],
           new Message.RelayPoll(
@@ -107,21 +112,42 @@ final class PollStep {
         : context.layout().prepareHolders(cohort, !isRollCall);
   }
 
-  private void addPolls(int cohort, long[] feedback, int[] gateways, List<List<CohortPoll>> polls) {
-    Poll poll = context.poll();
-    List<Party> holders = Objects.requireNonNull(holdersByCohort.get(cohort));
-    List<IntStream.Builder> agentsByGateway =
-        Stream.generate(IntStream::builder).limit(gateways.length).toList();
-    LateJoiners joiners = new LateJoiners(run, context.tokens());
-    for (int agent : context.layout().getMembers(cohort)) {
-      int gateway = run.getGateway(agent);
-      if (gateway != Routes.NONE
-          && !joiners.lacksCover(poll, agent)
-          && run.attendance.beginPoll(agent, gateway, poll.kind(), startNanos)) {
-        agentsByGateway.get(Arrays.binarySearch(gateways, gateway)).add(agent);
+  /**
+   * Returns for each agent its index in {@code gateways}, or -1 if it is not polled. Roster order
+   * saves several cache misses per agent.
+   */
+  private short[] selectMembers(int[] cohorts, int[] gateways) {
+    BitSet members = new BitSet();
+    for (int cohort : cohorts) {
+      for (int agent : context.layout().getMembers(cohort)) {
+        members.set(agent);
       }
     }
-    for (int index = 0; index < gateways.length; index++) {
+    short[] gatewayIndexes = new short[members.length()];
+    LateJoiners joiners = new LateJoiners(run, context.tokens());
+    for (int agent = 0; agent < gatewayIndexes.length; agent++) {
+      int gateway = run.getGateway(agent);
+      boolean isPolled =
+          members.get(agent)
+              && gateway != Routes.NONE
+              && !joiners.lacksCover(context.poll(), agent)
+              && run.attendance.beginPoll(agent, gateway, context.poll().kind(), startNanos);
+      gatewayIndexes[agent] = (short) (isPolled ? Arrays.binarySearch(gateways, gateway) : -1);
+    }
+    return gatewayIndexes;
+  }
+
+  private void addPolls(
+      int cohort, long[] feedback, short[] gatewayIndexes, List<List<CohortPoll>> polls) {
+    List<Party> holders = Objects.requireNonNull(holdersByCohort.get(cohort));
+    List<IntStream.Builder> agentsByGateway =
+        Stream.generate(IntStream::builder).limit(polls.size()).toList();
+    for (int agent : context.layout().getMembers(cohort)) {
+      if (gatewayIndexes[agent] >= 0) {
+        agentsByGateway.get(gatewayIndexes[agent]).add(agent);
+      }
+    }
+    for (int index = 0; index < polls.size(); index++) {
       int[] agents = agentsByGateway.get(index).build().toArray();
       if (agents.length > 0) {
         polls

@@ -83,7 +83,7 @@ public final class ReplicaNode {
 
   private void superviseRuns() {
     environment.scheduler().schedule(TICK_NANOS, this::superviseRuns);
-    routes.removeSilentGateways();
+    routes.removeSilentGateways(TICK_NANOS);
     List<RunSpec> ledRuns = ledgerNode.checkRuns();
     for (long key : List.copyOf(coordinators.keySet())) {
       if (ledRuns.stream().noneMatch(spec -> spec.key() == key)) {

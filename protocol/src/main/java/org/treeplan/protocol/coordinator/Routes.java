@@ -18,6 +18,10 @@ final class Routes {
 
   private final Scheduler scheduler;
   private final Map<Integer, Report> reportsByGateway = new TreeMap<>();
+
+  /** The time for which this replica has listened. Its own stalls are no silence of a gateway. */
+  private long listenedNanos;
+
   private int[] gatewaysByHost = {};
   private long[] lastActiveNanos = {};
 
@@ -27,8 +31,7 @@ final class Routes {
 
   /** A host that two gateways report belongs to the one that has heard from it last. */
   void recordPresence(int gateway, Message.Presence presence) {
-    Report previous =
-        reportsByGateway.put(gateway, new Report(presence.hosts(), scheduler.getNanoTime()));
+    Report previous = reportsByGateway.put(gateway, new Report(presence.hosts(), listenedNanos));
     BitSet changed = previous == null ? new BitSet() : previous.hosts();
     changed.xor(presence.hosts());
     changed.or(presence.activeHosts());
@@ -51,13 +54,16 @@ final class Routes {
     }
   }
 
-  /** A gateway sends no report while it writes a poll to each of its hosts. */
-  void removeSilentGateways() {
-    long nowNanos = scheduler.getNanoTime();
+  /**
+   * Must be called every {@code tickNanos}. A gateway sends no report while it writes a poll to
+   * each of its hosts.
+   */
+  void removeSilentGateways(long tickNanos) {
+    listenedNanos += tickNanos;
     reportsByGateway.entrySet().stream()
         .filter(
             entry ->
-                nowNanos - entry.getValue().receivedNanos()
+                listenedNanos - entry.getValue().receivedNanos()
                     > Timeouts.PRESENCE_EXPIRY_NANOS
                         + Timeouts.computeQueueingNanos(entry.getValue().hosts().cardinality()))
         .map(Map.Entry::getKey)
