@@ -60,6 +60,9 @@ final class ProcessCommands {
     ProcessDirectory directory = directories.get(0);
     List<String> jvmOptions =
         computeJvmOptions(directories.size(), BASE_HEAP_BYTES + dataHeapBytes);
+    // With a million agents, the parallel collector's pauses exceed the election timeout.
+    boolean needsShortPauses = !subcommand.equals("host") && spec.layout().gatewayCount() > 0;
+    jvmOptions.add(needsShortPauses ? "-XX:+UseG1GC" : "-XX:+UseParallelGC");
     // Without stand-ins, the replicas serve enrolled homes. With gateways, the roster is large.
     boolean hasLightLoad =
         subcommand.equals("ledger") && spec.hostCount() > 0 && spec.layout().gatewayCount() == 0;
@@ -92,7 +95,7 @@ final class ProcessCommands {
         new ArrayList<>(
             List.of(
                 "-XX:ActiveProcessorCount=" + processorCount,
-                "-XX:+UseParallelGC",
+
                 // The default causes two full collections while the classes load.
                 "-XX:MetaspaceSize=256m",
                 "-XX:+ExitOnOutOfMemoryError"));
