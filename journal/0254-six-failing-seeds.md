@@ -13,6 +13,13 @@ All six reproduced at dace404. `--trace` printed arrays as hash codes, so it fir
 | 42446 | Two faulty holders flipped the residual of the same member | It takes three holders to name a member. A faulty device's evidence is discarded |
 | 89034 | Agent 40's answer carried the number 41. Both were unjoined members of one cohort on one host, so the basis matched | The basis includes the agent |
 
+Later sweeps found:
+
+| seed | cause | change |
+| --- | --- | --- |
+| 110268 | A slow collector missed the timeout of the lowest level in every sum of late joins | Such a sum awaits its roles while many are missing |
+| 15345 | A slow home's answer between two polls counted as new plans, so its rejected join was opened every 2 s, and admitted in the last second | The relay reports such answers apart from requests for a poll |
+
 Considered for disputes:
 
 - Replace the holder at the first dispute. A faulty holder would then never meet its second accuser, and stay unnamed.

@@ -96,6 +96,7 @@ final class Attendance {
         recordAnswer(agent, group);
       }
     }
+    Arrays.stream(reply.lateAgents()).forEach(settledAgents::clear);
     for (int agent : reply.requestingAgents()) {
       settledAgents.clear(agent);
       rejectedJoins.recordChange(agent);

@@ -27,6 +27,7 @@ final class Relay {
   final LatencyHistogram latencies = new LatencyHistogram();
 
   private final BitSet requestingAgents = new BitSet();
+  private final BitSet lateAgents = new BitSet();
   private @Nullable MemberState[] members = {};
   private @Nullable RelayIteration current;
 
@@ -64,10 +65,10 @@ final class Relay {
       if (member.row != null) {
         Objects.requireNonNull(current).receiveAnswer(member.row);
       } else {
-        requestingAgents.set(answer.member().agent());
+        lateAgents.set(answer.member().agent());
       }
     } else if (answer.iteration() == member.answeredIteration && answer.status() != member.status) {
-      requestingAgents.set(answer.member().agent());
+      lateAgents.set(answer.member().agent());
     }
   }
 
@@ -83,8 +84,16 @@ final class Relay {
   }
 
   int[] takeRequestingAgents() {
-    int[] agents = requestingAgents.stream().toArray();
-    requestingAgents.clear();
+    return takeAgents(requestingAgents);
+  }
+
+  int[] takeLateAgents() {
+    return takeAgents(lateAgents);
+  }
+
+  private static int[] takeAgents(BitSet pending) {
+    int[] agents = pending.stream().toArray();
+    pending.clear();
     return agents;
   }
 

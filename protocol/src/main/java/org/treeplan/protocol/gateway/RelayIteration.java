@@ -131,7 +131,8 @@ final class RelayIteration {
               announcements,
               relay.takeRequestingAgents(),
               isFirst,
-              longPlanAgents.stream().toArray());
+              longPlanAgents.stream().toArray(),
+              relay.takeLateAgents());
       rows.clear();
       sums.clear();
     }

@@ -127,10 +127,10 @@ public sealed interface Message {
    * Gateway to coordinator.
    *
    * @param announcements the keys that differ from {@link RelayPoll#keyIds}
-   * @param requestingAgents members that have sent a {@link PollRequest}, or an answer between
-   *     polls
+   * @param requestingAgents members that have sent a {@link PollRequest}
    * @param isFirst whether the relay knows of no earlier poll, as after a restart
    * @param longPlanAgents those of {@code answers} with {@link MemberAnswer#hasLongPlans}
+   * @param lateAgents members that have answered between polls
    */
   record RelayReply(
       long run,
@@ -141,7 +141,8 @@ public sealed interface Message {
       List<Announcement> announcements,
       int[] requestingAgents,
       boolean isFirst,
-      int[] longPlanAgents)
+      int[] longPlanAgents,
+      int[] lateAgents)
       implements Message {}
 
   /**

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
@@ -22,7 +21,7 @@ final class ProcessKill implements FaultSchedule {
     /** The root's host. */
     ROOT,
     LEADER,
-    /** A standalone gateway, or without any a follower, whose gateway then serves hosts. */
+    /** A follower, whose gateway serves its share of the hosts. */
     GATEWAY
   }
 
@@ -65,9 +64,8 @@ final class ProcessKill implements FaultSchedule {
       case ROOT -> cluster.getManifest().findHost(rootId);
       case LEADER -> leader;
       case GATEWAY ->
-          Stream.of(Role.GATEWAY, Role.LEDGER)
-              .flatMap(role -> cluster.getManifest().listProcesses(role).stream())
-              .filter(process -> !process.name().equals(leader.name()))
+          cluster.getManifest().listProcesses(Role.LEDGER).stream()
+              .filter(replica -> !replica.name().equals(leader.name()))
               .findFirst()
               .orElseThrow();
     };

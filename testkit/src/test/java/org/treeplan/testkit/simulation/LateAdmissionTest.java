@@ -49,17 +49,7 @@ class LateAdmissionTest {
   void reportsAndRetriesABatchThatRaisesTheCost() {
     startRun(this::submitExcessivePlans);
 
-    Set<Long> joinIterations = new HashSet<>();
-    simulation.addObserver(
-        new Observer() {
-          @Override
-          public void onSend(int from, int to, Message message, byte[] bytes) {
-            if (message instanceof Message.RelayPoll relay
-                && relay.poll().kind() == IterationKind.JOIN) {
-              joinIterations.add(relay.poll().iteration());
-            }
-          }
-        });
+    Set<Long> joinIterations = recordJoinIterations();
     simulation.getEvents().runFor(65 * SECOND);
     RunStatus afterRejection = getStatus();
     cluster.awaitFinalRuns();
@@ -84,6 +74,38 @@ class LateAdmissionTest {
 
     cluster.checkFinalState();
     assertThat(getStatus().joinedCount()).isEqualTo(AGENT_COUNT - LATE_COUNT);
+  }
+
+  /** Each opening exposes the joins once more. */
+  @Test
+  void lateAnswersDoNotReopenARejectedBatch() {
+    IntStream.range(0, LATE_COUNT)
+        .forEach(agent -> simulation.getAgentFaults().setPermanentDelay(agent, SECOND / 2));
+    startRun(this::submitExcessivePlans);
+    Set<Long> joinIterations = recordJoinIterations();
+
+    simulation.getEvents().runFor(20 * SECOND);
+    simulation.getEvents().runUntil(() -> getStatus().health().hasRejectedJoins(), 60 * SECOND);
+    joinIterations.clear();
+    simulation.getEvents().runFor(10 * SECOND);
+
+    assertThat(joinIterations).isEmpty();
+    assertThat(getStatus().health().hasRejectedJoins()).isTrue();
+  }
+
+  private Set<Long> recordJoinIterations() {
+    Set<Long> joinIterations = new HashSet<>();
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (message instanceof Message.RelayPoll relay
+                && relay.poll().kind() == IterationKind.JOIN) {
+              joinIterations.add(relay.poll().iteration());
+            }
+          }
+        });
+    return joinIterations;
   }
 
   private void submitExcessivePlans() {
