@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +25,6 @@ import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
-import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.host.HostQueries;
 
 /** A host's HTTP API, through which households submit plans and read their selections. */
@@ -108,13 +106,10 @@ public final class HostApi implements HttpApi {
     routes.put(PLANS_PATH, this::putPlans);
     routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));
     routes.delete(
-        PLANS_PATH,
-        context ->
-            revisePlans(
-                context,
-                latest -> latest.optOut().isPresent() ? latest : latest.withOptOut(false)));
-    routes.put(OPT_OUT_PATH, context -> revisePlans(context, latest -> latest.withOptOut(true)));
-    routes.delete(OPT_OUT_PATH, context -> revisePlans(context, Submission::withoutOptOut));
+        PLANS_PATH, context -> plans.deletePlans(context, access.authorizeAgent(context)));
+    routes.get(OPT_OUT_PATH, context -> plans.getOptOut(context, access.authorizeAgent(context)));
+    routes.put(OPT_OUT_PATH, context -> setOptOut(context, true));
+    routes.delete(OPT_OUT_PATH, context -> setOptOut(context, false));
     routes.get(
         "/v1/runs/{id}/selections",
         context -> {
@@ -128,8 +123,12 @@ public final class HostApi implements HttpApi {
     plans.putPlans(context, access.authorizeAgent(context));
   }
 
-  private void revisePlans(Context context, UnaryOperator<Submission> revision) {
-    plans.revisePlans(context, access.authorizeAgent(context), revision);
+  private void setOptOut(Context context, boolean isOptedOut) {
+    plans.setOptOut(
+        context,
+        access.authorizeAgent(context),
+        isOptedOut,
+        instructions.getCurrentTime().toLocalDate());
   }
 
   @Override

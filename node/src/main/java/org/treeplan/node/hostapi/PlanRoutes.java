@@ -53,6 +53,9 @@ final class PlanRoutes {
   /** An agent may send this many submissions at once, and one per second after that. */
   static final int SUBMISSION_BURST = 300;
 
+  /** Keeps opt-outs without plans from exhausting the plan store's limit on dates. */
+  private static final int MAX_OPT_OUT_DAYS_AHEAD = 60;
+
   /** Bounds the bodies whose parsed plans wait for the ledger or the disk. */
   private static final int MAX_PENDING_BYTES = 4 * MAX_BODY_BYTES;
 
@@ -78,8 +81,11 @@ final class PlanRoutes {
       @Nullable Boolean nextRunOnly,
       boolean optedOut) {}
 
-  private interface PlanWriter {
-    Submission writePlans() throws IOException;
+  /** {@code optedOut}: later submissions for the date are reduced to their default plan. */
+  record OptOutState(String agentId, LocalDate date, boolean optedOut) {}
+
+  private interface PlanWriter<T> {
+    T writePlans() throws IOException;
   }
 
   private final ClusterConfig cluster;
@@ -127,8 +133,41 @@ final class PlanRoutes {
     context.json(PlanView.listPlans(getLatestSubmission(agent, day), day));
   }
 
-  /** Replaces the agent's last submission with its {@code revision}, for every run. */
-  void revisePlans(Context context, AgentConfig agent, UnaryOperator<Submission> revision) {
+  void getOptOut(Context context, AgentConfig agent) {
+    LocalDate date = parseDay(cluster, context.pathParam("date")).date();
+    context.json(
+        new OptOutState(
+            agent.id(), date, store.hasPersistentOptOut(agent.number(), date.toString())));
+  }
+
+  void setOptOut(Context context, AgentConfig agent, boolean isOptedOut, LocalDate today) {
+    checkRate(context, agent);
+    DeliveryDay day = parseDay(cluster, context.pathParam("date"));
+    String date = day.date().toString();
+    LocalDate lastDate = today.plusDays(MAX_OPT_OUT_DAYS_AHEAD);
+    if (isOptedOut
+        && (day.date().isBefore(today) || day.date().isAfter(lastDate))
+        && store.findLatestSubmission(agent.number(), date).isEmpty()) {
+      throw new RefusedException(
+          Reason.INVALID,
+          "date is %s, expected %s to %s for an opt-out without plans"
+              .formatted(date, today, lastDate));
+    }
+    storePlans(
+            agent,
+            date,
+            () -> store.setOptOut(agent.number(), date, isOptedOut, createRestriction(agent, day)))
+        .ifPresentOrElse(
+            stored -> context.future(() -> sendReceipt(context, agent, day, stored, true)),
+            () -> getOptOut(context, agent));
+  }
+
+  private UnaryOperator<Submission> createRestriction(AgentConfig agent, DeliveryDay day) {
+    return latest -> fixedSlots.findFollowedPlan(agent, day).restrictPlans(latest);
+  }
+
+  /** Opts out until the agent's next submission. */
+  void deletePlans(Context context, AgentConfig agent) {
     checkRate(context, agent);
     DeliveryDay day = parseDay(cluster, context.pathParam("date"));
     String date = day.date().toString();
@@ -142,8 +181,11 @@ final class PlanRoutes {
                         agent.number(),
                         date,
                         latest ->
-                            revision.apply(
-                                fixedSlots.findFollowedPlan(agent, day).restrictPlans(latest)))
+                            createRestriction(agent, day)
+                                .apply(
+                                    latest.optOut().isPresent()
+                                        ? latest
+                                        : latest.withOptOut(false)))
                     .orElseThrow(() -> refuseMissingPlans(agent, day)));
     context.future(() -> sendReceipt(context, agent, day, stored, true));
   }
@@ -223,9 +265,9 @@ final class PlanRoutes {
         context.req().getAsyncContext()::start);
   }
 
-  private Submission storePlans(AgentConfig agent, String date, PlanWriter writer) {
+  private <T> T storePlans(AgentConfig agent, String date, PlanWriter<T> writer) {
     try {
-      Submission stored = writer.writePlans();
+      T stored = writer.writePlans();
       host.notifyPlans(agent.number(), date);
       return stored;
     } catch (IOException e) {

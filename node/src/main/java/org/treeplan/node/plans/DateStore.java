@@ -32,7 +32,8 @@ import org.treeplan.node.storage.DurableFiles;
  * versions and versions with the same plans, and none that an earlier run must use in its stead.
  *
  * <p>A segment is named {@code SEQUENCE-AGENT.segment}, or {@code SEQUENCE.segment} if agents share
- * it, so the name of a damaged file tells whose latest submission may be lost.
+ * it, so the name of a damaged file tells whose latest submission may be lost. An empty file {@code
+ * AGENT.opt-out-1}, where 1 is its format version, is an opt-out that awaits a submission.
  */
 final class DateStore {
   private static final Logger LOG = LoggerFactory.getLogger(DateStore.class);
@@ -141,6 +142,22 @@ final class DateStore {
     for (Path file : obsoleteFiles) {
       Files.deleteIfExists(file);
     }
+  }
+
+  boolean hasPendingOptOut(int agent) {
+    return Files.exists(getOptOutFile(agent));
+  }
+
+  void writePendingOptOut(int agent) throws IOException {
+    DurableFiles.writeAtomically(getOptOutFile(agent), new byte[0]);
+  }
+
+  void deletePendingOptOut(int agent) throws IOException {
+    DurableFiles.deleteRecursively(getOptOutFile(agent));
+  }
+
+  private Path getOptOutFile(int agent) {
+    return directory.resolve(agent + ".opt-out-1");
   }
 
   /** Frees the memory of this date unless it was used since the previous call. */

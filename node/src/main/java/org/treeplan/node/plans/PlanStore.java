@@ -156,7 +156,7 @@ public final class PlanStore implements PlanSource {
     }
   }
 
-  /** Returns the ISO dates that have plans of any agent, newest first. */
+  /** Returns the ISO dates that have plans or an opt-out of any agent, newest first. */
   public List<String> listDates() {
     return dates.keySet().stream().sorted(Comparator.reverseOrder()).toList();
   }
@@ -207,13 +207,49 @@ public final class PlanStore implements PlanSource {
   public Submission submitPlans(int agent, String date, Submission received) throws IOException {
     synchronized (getLock(agent)) {
       Optional<Submission> latest = findLatestSubmission(agent, date);
-      boolean isOptedOut =
-          latest.flatMap(Submission::optOut).filter(Submission.OptOut::isPersistent).isPresent();
-      return addVersion(
-          agent,
-          date,
-          (isOptedOut ? received.withOptOut(true) : received)
-              .withReservation(latest.isEmpty() ? 0 : received.reservedAfterMillis()));
+      Submission stored =
+          addVersion(
+              agent,
+              date,
+              (hasPersistentOptOut(agent, date) ? received.withOptOut(true) : received)
+                  .withReservation(latest.isEmpty() ? 0 : received.reservedAfterMillis()));
+      openDate(date).deletePendingOptOut(agent);
+      return stored;
+    }
+  }
+
+  /**
+   * Returns whether the agent's next submission for {@code date} is reduced to its default plan.
+   */
+  public boolean hasPersistentOptOut(int agent, String date) {
+    DateStore store = dates.get(date);
+    return findLatestSubmission(agent, date)
+        .map(latest -> latest.optOut().filter(Submission.OptOut::isPersistent).isPresent())
+        .orElseGet(() -> store != null && store.hasPendingOptOut(agent));
+  }
+
+  /**
+   * Durably starts a persistent opt-out, or ends any opt-out. Returns the {@code restriction} of
+   * the last submission with that change, or empty if the change awaits the first submission.
+   */
+  public Optional<Submission> setOptOut(
+      int agent, String date, boolean isOptedOut, UnaryOperator<Submission> restriction)
+      throws IOException {
+    synchronized (getLock(agent)) {
+      Optional<Submission> latest = findLatestSubmission(agent, date).map(restriction);
+      if (latest.isPresent()) {
+        return Optional.of(
+            addVersion(
+                agent,
+                date,
+                isOptedOut ? latest.get().withOptOut(true) : latest.get().withoutOptOut()));
+      }
+      if (isOptedOut) {
+        openDate(date).writePendingOptOut(agent);
+      } else if (hasPersistentOptOut(agent, date)) {
+        openDate(date).deletePendingOptOut(agent);
+      }
+      return Optional.empty();
     }
   }
 

@@ -33,12 +33,13 @@ async function fetchOverview() {
   const day = await fetchJson(`${getAgentPath(agentId)}/days/${date}`).catch((error) => {
     if (error.status !== 404) throw error;
   });
+  const isOptedOut = (day ?? await fetchJson(`${getAgentPath(agentId)}/opt-out/${date}`)).opted_out;
   // The history reads every stored date from disk, so it is not polled.
   const historyKey = JSON.stringify([agentId, today, date, status.connected, day?.instruction.confirmed_at]);
   const history = session.overview?.historyKey === historyKey
     ? session.overview.history
     : (await fetchJson(`${getAgentPath(agentId)}/days`)).days.filter((past) => past.date < today);
-  return { status, agentId, today, date, day, historyKey, history };
+  return { status, agentId, today, date, day, isOptedOut, historyKey, history };
 }
 
 function renderStatus({ status, agentId }) {
@@ -65,28 +66,29 @@ function renderHistory({ history, date }) {
   ].map((cell) => createElement("td", {}, cell)))));
 }
 
-function renderOptOut({ agentId, today, date, day }) {
+function renderOptOut({ agentId, today, date, isOptedOut }) {
   const request = session.optOutRequest;
   const isCurrent = request?.agentId === agentId && request.date === date;
   Object.assign(getElement("opt-out"), { hidden: date < today, disabled: Boolean(request?.isPending) });
-  updateChildren("opt-out", [day.opted_out ? "Take part again" : "Opt out: keep my default plan this day"]);
+  updateChildren("opt-out", [isOptedOut ? "Take part again" : "Opt out: keep my default plan this day"]);
   updateChildren("opt-out-note", [isCurrent ? request.note : ""]);
 }
 
 function renderOverview(overview) {
-  const { status, today, date, day } = overview;
+  const { status, today, date, day, isOptedOut } = overview;
   const names = { [addDays(today, -1)]: "Yesterday", [today]: "Today", [addDays(today, 1)]: "Tomorrow" };
   getElement("content").hidden = false;
   renderStatus(overview);
   updateChildren("title", [names[date] ?? formatTime(date, "UTC", { weekday: "long" })]);
   updateChildren("subtitle", [formatTime(date, "UTC", { dateStyle: "full" })]);
   getElement("no-plans").hidden = Boolean(day);
-  updateChildren("no-plans", ["Your host has no plans for this day, so there is nothing to follow."]);
+  updateChildren("no-plans", [isOptedOut
+    ? "You opted out. Once your host gets plans for this day, you follow the default one."
+    : "Your host has no plans for this day, so there is nothing to follow."]);
   getElement("day").hidden = !day;
-  if (day) {
-    renderDay(day, status, session.comparedIndex);
-    renderOptOut(overview);
-  }
+  getElement("instruction").hidden = !day;
+  if (day) renderDay(day, status, session.comparedIndex);
+  renderOptOut(overview);
   renderHistory(overview);
 }
 
@@ -109,12 +111,12 @@ async function pollHost() {
 }
 
 async function changeOptOut() {
-  const { agentId, date, day } = session.overview;
+  const { agentId, date, isOptedOut } = session.overview;
   const request = { agentId, date, isPending: true, note: "Saving…" };
   session.optOutRequest = request;
   renderOptOut(session.overview);
   try {
-    const response = await fetchResponse(`${getAgentPath(agentId)}/opt-out/${date}`, day.opted_out ? "DELETE" : "PUT");
+    const response = await fetchResponse(`${getAgentPath(agentId)}/opt-out/${date}`, isOptedOut ? "DELETE" : "PUT");
     request.note = ADMISSION_NOTES[(await response.json()).admission] ?? "Saved.";
   } catch (error) {
     request.note = `Not confirmed: ${error.message}.`;

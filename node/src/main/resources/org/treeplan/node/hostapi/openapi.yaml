@@ -109,18 +109,33 @@ paths:
               schema: {$ref: "#/components/schemas/SelectedPlan"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/agents/{agent}/opt-out/{date}:
-    put:
-      operationId: putOptOut
-      summary: Keep the default plan on a delivery day, also after later submissions
+    get:
+      operationId: getOptOut
+      summary: Read whether later submissions are reduced to their default plan
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
       responses:
         "200":
-          description: The opt-out is synced to the host's disk.
+          description: The state, with or without plans for the date.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Receipt"}
+              schema: {$ref: "#/components/schemas/OptOut"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putOptOut
+      summary: Keep the default plan on a delivery day, also after later submissions
+      description: A date without plans must be from today to 60 days ahead.
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: The change is synced to the host's disk. Only a date with plans has a receipt.
+          content:
+            application/json:
+              schema:
+                anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/OptOut"}]
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteOptOut
@@ -130,10 +145,11 @@ paths:
         - $ref: "#/components/parameters/Date"
       responses:
         "200":
-          description: The plans are synced to the host's disk.
+          description: The change is synced to the host's disk. Only a date with plans has a receipt.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/Receipt"}
+              schema:
+                anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/OptOut"}]
         default: {$ref: "#/components/responses/Problem"}
   /v1/agents/{agent}/schedule:
     get:
@@ -353,6 +369,12 @@ components:
                   timestamp: {type: string, format: date-time}
                   P_grid: {type: number}
                   optim_status: {type: string, enum: [Optimal, Optimal_Inaccurate]}
+    OptOut:
+      type: object
+      properties:
+        agent_id: {type: string}
+        date: {type: string, format: date}
+        opted_out: {type: boolean}
     Receipt:
       type: object
       properties:

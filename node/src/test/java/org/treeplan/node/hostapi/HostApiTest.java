@@ -269,7 +269,6 @@ class HostApiTest {
 
   @Test
   void anOptOutOutlastsSubmissionsAndRestartsUntilItIsUndone() throws Exception {
-    parseResponse(server.sendRequest("PUT", OPT_OUT_PATH, "a-token", ""), 404);
     putTwoPlans(1);
     parseResponse(server.sendRequest("PUT", OPT_OUT_PATH, "a-token", ""), 200);
     assertThat(putTwoPlans(2).toString()).contains("\"opted_out\":true", "\"plan_count\":1");
@@ -285,6 +284,32 @@ class HostApiTest {
     PlanSet restored = new PlanStore(directory).findLatestVersion(0, DATE, 1).orElseThrow();
     assertThat(restored.getDefaultIndex()).isEqualTo(1);
     assertThat(restored.getWatts(0)).containsOnly(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT,1", "DELETE,2"})
+  void anOptOutWithoutPlansAppliesToTheFirstSubmission(String lastMethod, int expectedPlanCount)
+      throws Exception {
+    setHoursAfterDayStart(-7 * 24);
+    parseResponse(server.sendRequest("PUT", OPT_OUT_PATH, "a-token", ""), 200);
+    parseResponse(server.sendRequest(lastMethod, OPT_OUT_PATH, "a-token", ""), 200);
+    stopServer();
+    startServer();
+
+    assertThat(getJson(OPT_OUT_PATH, "a-token", 200).get("opted_out").asBoolean())
+        .isEqualTo(expectedPlanCount == 1);
+    assertThat(store.hasPersistentOptOut(1, DATE)).isFalse();
+    assertThat(putTwoPlans(1).get("plan_count").asInt()).isEqualTo(expectedPlanCount);
+    parseResponse(server.sendRequest("DELETE", OPT_OUT_PATH, "a-token", ""), 200);
+    assertThat(putTwoPlans(2).get("plan_count").asInt()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1,400", "0,200", "60,200", "61,400"})
+  void limitsTheDatesOfOptOutsWithoutPlans(int daysAhead, int expectedStatus) throws Exception {
+    setHoursAfterDayStart(12 - daysAhead * 24);
+    parseResponse(server.sendRequest("PUT", OPT_OUT_PATH, "a-token", ""), expectedStatus);
+    assertThat(store.listDates().contains(DATE)).isEqualTo(expectedStatus == 200);
   }
 
   @Test
@@ -305,6 +330,7 @@ class HostApiTest {
     "GET,days",
     "GET,days/" + DATE,
     "GET,schedule",
+    "GET,opt-out/" + DATE,
     "PUT,opt-out/" + DATE,
     "DELETE,opt-out/" + DATE
   })

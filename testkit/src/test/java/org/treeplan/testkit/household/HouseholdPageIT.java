@@ -69,6 +69,10 @@ class HouseholdPageIT {
       throws Exception {
     browser.page.click("#next-day");
     browser.assertText("#no-plans", "no plans");
+    browser.page.click("#opt-out");
+    browser.assertText("#no-plans", "You opted out");
+    cluster.submitPlans(cluster.tomorrow.plusDays(1), 400, "evening", "night");
+    browser.assertText("#state", "opted out");
     browser.assertText("#history-summary", "of 2 days");
     browser.page.locator("#history a").first().click();
     browser.assertText("#title", "Yesterday");
