@@ -8,8 +8,10 @@ import java.util.Locale;
 import java.util.Objects;
 import org.treeplan.cli.grid.GridText;
 import org.treeplan.cli.solve.ResultSummary;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.ReplicaView;
+import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.node.ledgerapi.RunView;
 
 /** Prints the ledger's state as labelled rows. */
@@ -40,9 +42,29 @@ final class StatusPrinter {
         "Schedule",
         "opens %s, starts %s, cutoff %s (%s)"
             .formatted(schedule.openAt(), schedule.startAt(), schedule.cutoff(), view.timeZone()));
+    if (schedule.options() != null) {
+      printOptions(schedule.options());
+    }
     printRow("Next cutoff", formatTime(next.cutoff()) + ", for " + next.date());
     if (view.problem() != null) {
       printRow("Warning", "this run cannot open: " + view.problem());
+    }
+  }
+
+  /** Prints every option that is set, by its name in the HTTP API. */
+  private void printOptions(RunOptions options) {
+    List<String> entries =
+        Json.MAPPER.valueToTree(options).properties().stream()
+            .map(
+                option ->
+                    option.getKey()
+                        + " "
+                        + (option.getValue().isArray()
+                            ? "(" + option.getValue().size() + " slots)"
+                            : option.getValue().asText()))
+            .toList();
+    if (!entries.isEmpty()) {
+      printRow("Options", String.join(", ", entries));
     }
   }
 
@@ -64,6 +86,9 @@ final class StatusPrinter {
                 run.joinedCount(), run.agentCount(), tree.offlineCount(), run.waitingCount()));
     if (run.amends() != null) {
       printRow("Amends", run.amends());
+    }
+    if (run.burdenWeight() > 0) {
+      printRow("Burden weight", String.valueOf(run.burdenWeight()));
     }
     if (run.frozenSlotCount() > 0) {
       printRow(

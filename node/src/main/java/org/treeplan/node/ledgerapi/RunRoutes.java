@@ -2,6 +2,7 @@ package org.treeplan.node.ledgerapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
@@ -75,14 +76,31 @@ final class RunRoutes {
                             RunRequests.findRun(state, nonce).orElseThrow().id())));
   }
 
-  /** The fields of {@code body} override the inputs that are stored for its date. */
+  /**
+   * The fields of {@code body} override the inputs that are stored for its date. An amendment
+   * defaults to the burden weight and the privacy floor of the result that it amends.
+   */
   private RunRequest createRequest(LedgerState state, OpenRunBody body, long nonce) {
     DailyInputs inputs =
         body.date == null ? new DailyInputs() : StoredSettings.getInputs(state, body.date);
     inputs.applyOverrides(body);
     OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
     completed.applyOverrides(inputs);
-    return RunRequests.createRequest(completed, nonce, cluster, clock.instant());
+    Instant now = clock.instant();
+    RunRequest request = RunRequests.createRequest(completed, nonce, cluster, now);
+    return state.listResults(List.of(request.date())).stream()
+        .map(RunStatus::request)
+        .filter(base -> request.amendment().isPresent() && !base.search().isClassic())
+        .findAny()
+        .map(
+            base -> {
+              completed.burdenWeight =
+                  Objects.requireNonNullElse(body.burdenWeight, base.search().burdenWeight());
+              completed.minMovers =
+                  Objects.requireNonNullElse(body.minMovers, base.tree().minMovers());
+              return RunRequests.createRequest(completed, nonce, cluster, now);
+            })
+        .orElse(request);
   }
 
   private void listRuns(Context context) {

@@ -45,6 +45,7 @@ public record RunView(
     @Nullable OffsetDateTime startedAt,
     @Nullable OffsetDateTime finalizedAt,
     String cost,
+    double burdenWeight,
     int agentCount,
     int joinedCount,
     int waitingCount,

@@ -117,6 +117,7 @@ final class RunViews {
         latest.isPresent() ? toDateTime(run.startedAtMillis(), zone) : null,
         run.phase() == RunPhase.FINAL ? toDateTime(run.finalizedAtMillis(), zone) : null,
         request.search().objective().name(),
+        request.search().burdenWeight(),
         run.agentCount(),
         run.joinedCount(),
         run.waitingCount(),

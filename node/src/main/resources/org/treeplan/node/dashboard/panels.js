@@ -27,6 +27,7 @@ function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem
     ["Opens", formatTime(next.open_at, timeZone)],
     ["Starts", formatTime(next.start_at, timeZone)],
     ["Cutoff", formatTime(next.cutoff, timeZone)],
+    ...(schedule.options?.burden_weight ? [["Burden weight", String(schedule.options.burden_weight)]] : []),
     ...(problem ? [["Cannot open", problem]] : []),
   ] : [["Not set", createElement("code", {}, "treeplan schedule set")]]);
 }

@@ -627,10 +627,10 @@ components:
         reshuffle: {type: boolean, description: "With classic: continue on a new tree after a stall."}
         fanout: {type: integer, minimum: 1, description: Children per tree node.}
         cohort_size: {type: integer, minimum: 1, description: Agents per tree node.}
-        min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum.}
+        min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum. An amendment defaults to that of the amended run.}
         max_iterations: {type: integer, minimum: 1}
         seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
-        burden_weight: {type: number, minimum: 0, maximum: 1, default: 0, description: "Each agent rests on a share of the days: this times its recent burden."}
+        burden_weight: {type: number, minimum: 0, maximum: 1, description: "Each agent rests on a share of the days: this times its recent burden. Default: that of the amended run, otherwise 0."}
         comfort_phase: {type: boolean, description: Prefer low local costs among near-optimal peaks.}
         subtree_feedback: {type: boolean, description: Members decide after their subtree.}
         holder_count: {type: integer, maximum: 8, description: "Mask holders per cohort, at least 3 with enrolled homes. 0 selects 3, or 2 on up to four stand-in hosts."}
@@ -774,6 +774,7 @@ components:
                     slot: {type: integer}
                     shortfall_watts: {type: integer, format: int64, description: "Positive above the import limit, negative beyond the export limit."}
         omitted_node_ids: {type: array, items: {type: string}, description: "Nodes that have enough homes, but are not enforced."}
+        burden_weight: {type: number}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}
         lower_limit_watts: {$ref: "#/components/schemas/Run/properties/upper_limit_watts"}

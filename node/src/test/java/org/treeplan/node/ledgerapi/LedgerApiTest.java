@@ -252,6 +252,23 @@ class LedgerApiTest {
     assertThat(fresh.get("frozen_slot_count").asInt()).isZero();
   }
 
+  @Test
+  void anAmendmentDefaultsToTheBurdenWeightAndMinMoversOfItsBase() {
+    openRun(REQUIRED + ", 'burden_weight': 0.25, 'min_movers': 5");
+    String fields = "'date': '2027-01-12', 'cutoff': '2027-01-12T%s:12:00+01:00'";
+
+    replica.advanceClock("2027-01-12T16:00:00+01:00");
+    JsonNode inherited = openRun(fields.formatted(16));
+    replica.advanceClock("2027-01-12T17:00:00+01:00");
+    JsonNode overridden = openRun(fields.formatted(17) + ", 'burden_weight': 0");
+    JsonNode fresh = openRun(fields.formatted(17) + ", 'fresh': true");
+
+    assertThat(inherited.get("burden_weight").asDouble()).isEqualTo(0.25);
+    assertThat(inherited.at("/settings/min_movers").asInt()).isEqualTo(5);
+    assertThat(overridden.get("burden_weight").asDouble()).isZero();
+    assertThat(fresh.get("burden_weight").asDouble()).isZero();
+  }
+
   private JsonNode openRun(String fields) {
     return replica.getJson(
         "/v1/runs/"

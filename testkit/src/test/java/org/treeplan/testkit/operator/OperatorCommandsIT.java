@@ -140,8 +140,9 @@ class OperatorCommandsIT {
   void setsAndClearsSchedule() {
     // The window is 2 ns long, so this schedule opens no run at any time of day.
     cluster.readOutput(
-        "schedule set --open-at 03:00 --start-at 03:00:00.000000001 --cutoff 03:00:00.000000002");
-    assertThat(cluster.readOutput("schedule show")).contains("opens 03:00", "Europe/Amsterdam");
+        "schedule set --open-at 03:00 --start-at 03:00:00.000000001 --cutoff 03:00:00.000000002 --burden-weight 0.1");
+    assertThat(cluster.readOutput("schedule show"))
+        .contains("opens 03:00", "burden_weight 0.1", "Europe/Amsterdam");
     assertThat(cluster.readOutput("schedule clear")).contains("none");
   }
 
