@@ -13,6 +13,7 @@ import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.ReplicaView;
 import org.treeplan.node.ledgerapi.RunOptions;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.node.ledgerapi.Warning;
 
 /** Prints the ledger's state as labelled rows. */
 final class StatusPrinter {
@@ -81,7 +82,7 @@ final class StatusPrinter {
     printRow("Cutoff", formatTime(run.cutoff()));
     printRow(
         "Homes",
-        "%s of %s joined, %s offline, %s waiting"
+        "%s of %s joined (%s offline since), %s waiting"
             .formatted(
                 run.joinedCount(), run.agentCount(), tree.offlineCount(), run.waitingCount()));
     if (run.amends() != null) {
@@ -137,8 +138,8 @@ final class StatusPrinter {
   }
 
   static String describeAbandonedRun(RunView run) {
-    return "run %s was unfinished in the restored backup; repeat it with 'treeplan run --date %s'"
-        .formatted(run.id(), run.date());
+    return "run %s was unfinished in the restored backup; repeat it with %s"
+        .formatted(run.id(), Warning.formatRepeatCommand(run.date().toString()));
   }
 
   void printRow(String label, String value) {

@@ -26,8 +26,8 @@ final class GridWarnings {
               NOT_MET, "Limits are not met yet at " + ids + ".", RunWarnings.WAIT_STEP, null));
     } else {
       String nextStep =
-          "Tell the grid operator, or get more flexible plans or a higher limit and amend the day with 'treeplan run --date %s'."
-              .formatted(request.date());
+          "Tell the grid operator, or get more flexible plans or a higher limit and amend the day with %s."
+              .formatted(Warning.formatRepeatCommand(request.date()));
       for (NodeView node : violated) {
         node.describeViolations((start, end) -> describePeriod(request, start, end))
             .forEach(message -> warnings.add(new Warning(NOT_MET, message, nextStep, null)));

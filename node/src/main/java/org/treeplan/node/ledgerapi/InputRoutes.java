@@ -147,8 +147,9 @@ record InputRoutes(
     if (!runs.isEmpty() && joining.isEmpty() && !opensLater) {
       throw new RefusedException(
           Reason.CONFLICT,
-          "run %s has started, so its inputs are fixed; pass the new ones to 'treeplan run --date %s'"
-              .formatted(runs.get(runs.size() - 1).id(), date));
+          "run %s has started, so its inputs are fixed; amend the day with %s"
+              .formatted(
+                  runs.get(runs.size() - 1).id(), Warning.formatRepeatCommand(date.toString())));
     }
     return joining;
   }

@@ -80,10 +80,10 @@ final class RunLogger {
   private void warnIfJoinsRejected(RunStatus run) {
     if (run.health().hasRejectedJoins() && runsWithRejectedJoins.add(run.id())) {
       LOG.warn(
-          "Run {} cannot admit {} late homes without a higher cost. To include them, repeat the day with 'treeplan run --date {}'",
+          "Run {} cannot admit {} late homes without a higher cost. To include them, repeat the day with {}",
           run.id(),
           run.waitingCount(),
-          run.request().date());
+          Warning.formatRepeatCommand(run.request().date()));
     }
   }
 

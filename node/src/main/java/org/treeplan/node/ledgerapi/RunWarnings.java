@@ -23,7 +23,7 @@ final class RunWarnings {
   private RunWarnings(RunStatus run, RunAttendance attendance) {
     this.run = run;
     this.attendance = attendance;
-    repeatStep = "repeat the day with 'treeplan run --date " + run.request().date() + "'.";
+    repeatStep = "repeat the day with " + Warning.formatRepeatCommand(run.request().date()) + ".";
   }
 
   static List<Warning> listWarnings(

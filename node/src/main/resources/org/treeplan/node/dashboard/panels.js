@@ -1,7 +1,13 @@
 // The dashboard's warnings and tables.
 
 function renderRows(id, rows) {
-  const createCell = (cell) => createElement("td", {}, cell);
+  const headers = getElement(id).closest("table").tHead?.rows[0].cells;
+  const createCell = (content, column) => {
+    const cell = createElement("td", {}, content);
+    // A narrow viewport shows this label in the cell, and hides the header row.
+    if (headers) cell.dataset.label = headers[column].textContent;
+    return cell;
+  };
   updateChildren(id, rows.map((row) => createElement("tr", {}, ...row.map(createCell))));
 }
 
