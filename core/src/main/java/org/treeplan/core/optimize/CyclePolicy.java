@@ -36,10 +36,10 @@ final class CyclePolicy implements SignalPolicy {
   private static final double DAMPING_RELAXATION = 0.15;
 
   /** The damping is lowered until a cohort has this share of {@code minMovers} movers. */
-  private static final double MOVER_SHARE = 0.625;
+  static final double MOVER_SHARE = 0.625;
 
   /** That target counts at least this many cohorts, so that their pool can be opened. */
-  private static final int MIN_POOLED_COHORTS = 4;
+  static final int MIN_POOLED_COHORTS = 4;
 
   /** The smallest factor by which one iteration with too few movers multiplies the damping. */
   private static final double MIN_DAMPING_RATIO = 0.6;
@@ -218,9 +218,11 @@ final class CyclePolicy implements SignalPolicy {
     double fullPoolTarget =
         outcome.computeAttendance()
             * zoneCount
-            * PoolSize.computeMoverCount(
-                context.minMovers(),
-                context.settings().objective().weights().agentCount() / zoneCount);
+            * new PoolSize(
+                    context.minMovers(),
+                    context.settings().objective().weights().agentCount() / zoneCount,
+                    context.cohortCount() / zoneCount)
+                .computeFinalMoverCount();
     double ratio =
         Math.min(
             StrictMath.exp(-DAMPING_GAIN * outcome.computeApprovalExcess(APPROVAL_SHARE))

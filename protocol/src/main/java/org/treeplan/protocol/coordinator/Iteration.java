@@ -160,6 +160,7 @@ final class Iteration {
             batches,
             batch -> batch.size().moverCount(),
             context.tokens().getSize(),
+            tree.getCohortCount(),
             context.layout().getOpeningCount()));
   }
 

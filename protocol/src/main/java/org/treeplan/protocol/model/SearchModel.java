@@ -313,6 +313,7 @@ public final class SearchModel {
                         zone,
                         cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
                         plans.size(),
+                        tree.getCohortCount(),
                         iteration)
                     .stream())
         .toList();

@@ -65,9 +65,15 @@ public record OpeningPolicy(int minMovers) {
    * fewer movers than the {@link PoolSize}.
    */
   public <T> List<List<T>> formPools(
-      List<T> sums, ToIntFunction<T> moverCounts, int rosterSize, int openingCount) {
+      List<T> sums,
+      ToIntFunction<T> moverCounts,
+      int rosterSize,
+      int cohortCount,
+      int openingCount) {
     long threshold =
-        isPrivate() ? PoolSize.computeMoverCount(minMovers, rosterSize, openingCount) : 0;
+        isPrivate()
+            ? new PoolSize(minMovers, rosterSize, cohortCount).computeMoverCount(openingCount)
+            : 0;
     List<List<T>> pools = new ArrayList<>();
     List<T> remainder = new ArrayList<>();
     int moverCount = 0;

@@ -104,6 +104,9 @@ public final class PrivacyCommand implements Runnable {
   }
 
   private TreeSettings createTree() {
+    if (holderCount == 2 && (hostCount == 0 || extrapolatesYear || usesFieldConditions)) {
+      throw new IllegalArgumentException("--holders is 2; enrolled homes require at least 3");
+    }
     return new TreeSettings(
         TreeSettings.DEFAULT_FANOUT,
         cohortSize,
