@@ -132,19 +132,41 @@ public final class PeakBound {
   private static void addCheapestPlan(double[] sum, int[][] plans, double[] prices) {
     int[] cheapestPlan = plans[0];
     double minCost = Double.POSITIVE_INFINITY;
-    for (int[] plan : plans) {
-      double cost = 0;
-      for (int slot = 0; slot < plan.length; slot++) {
-        cost += prices[slot] * plan[slot];
-      }
-      if (cost < minCost) {
-        minCost = cost;
-        cheapestPlan = plan;
+    for (int first = 0; first < plans.length; first += 4) {
+      double[] costs = computeFourCosts(plans, first, prices);
+      for (int offset = 0; offset < Math.min(4, plans.length - first); offset++) {
+        if (costs[offset] < minCost) {
+          minCost = costs[offset];
+          cheapestPlan = plans[first + offset];
+        }
       }
     }
     for (int slot = 0; slot < sum.length; slot++) {
       sum[slot] += cheapestPlan[slot];
     }
+  }
+
+  /**
+   * Interleaves the sums of the plans from {@code first}, because each addition waits for the
+   * previous one. The last plan fills any gap.
+   */
+  private static double[] computeFourCosts(int[][] plans, int first, double[] prices) {
+    int last = plans.length - 1;
+    int[] plan0 = plans[first];
+    int[] plan1 = plans[Math.min(last, first + 1)];
+    int[] plan2 = plans[Math.min(last, first + 2)];
+    int[] plan3 = plans[Math.min(last, first + 3)];
+    double cost0 = 0;
+    double cost1 = 0;
+    double cost2 = 0;
+    double cost3 = 0;
+    for (int slot = 0; slot < plan0.length; slot++) {
+      cost0 += prices[slot] * plan0[slot];
+      cost1 += prices[slot] * plan1[slot];
+      cost2 += prices[slot] * plan2[slot];
+      cost3 += prices[slot] * plan3[slot];
+    }
+    return new double[] {cost0, cost1, cost2, cost3};
   }
 
   private static double[] multiplyMatrix(double[][] matrix, double[] vector) {
