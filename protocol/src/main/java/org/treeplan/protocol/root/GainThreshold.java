@@ -44,6 +44,9 @@ final class GainThreshold {
   /** Whether the purpose is to meet limits. The threshold then stops falling once they are met. */
   private final boolean seeksLimits;
 
+  /** The global cost of the inherited result, or negative infinity if it is unknown. */
+  private final double inheritedCost;
+
   private boolean hasMetLimits;
   private double watts;
   private Cost bestCost;
@@ -65,6 +68,10 @@ final class GainThreshold {
             / spec.roster().getAgentCount();
     seeksLimits = !meetsLimits(zoneTotals) || (!isInherited && !limits.isEmpty());
     watts = initialWatts;
+    inheritedCost =
+        isInherited
+            ? objective.computeGlobalCost(Aggregate.getWatts(total))
+            : Double.NEGATIVE_INFINITY;
   }
 
   /** Returns whether too few movers have left the city, or a violated node, without a proposal. */
@@ -107,6 +114,11 @@ final class GainThreshold {
       if (cost.compareTo(bestCost) < 0) {
         bestCost = cost;
         stallCount = 0;
+      }
+      // Further moves would only improve on a cost that the operator had accepted.
+      if (meetsLimits(outcome.zoneTotals())
+          && objective.computeGlobalCost(Aggregate.getWatts(outcome.total())) <= inheritedCost) {
+        stallCount = MAX_STALL_COUNT;
       }
       return true;
     }
