@@ -64,6 +64,7 @@ public final class Controller {
     gridPricer =
         new GridPricer(
             grid,
+            effort,
             settings.objective().weights().agentCount(),
             Aggregate.getSlotCount(zoneTotals.get(0)),
             checkpoint.map(Checkpoint::nodes).orElse(List.of()));

@@ -2,7 +2,6 @@ package org.treeplan.core.optimize;
 
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -11,16 +10,6 @@ import org.treeplan.core.plan.Aggregate;
 
 /** Combines the prices of all grid nodes into each zone's signal (journal/0220-node-prices.md). */
 final class GridPricer {
-  /** Multiplies the damping of a priced zone whose proposals were all rejected. */
-  private static final double REJECTED_DAMPING_RATIO = 2;
-
-  private static final double APPROVED_DAMPING_RATIO = 0.8;
-
-  /** Multiplies the damping of a zone that had too few movers for a proposal. */
-  private static final double UNOPENED_DAMPING_RATIO = 0.6;
-
-  /** Only a zone under a violated node gets a factor below 1, so that it has a proposal. */
-  private static final double MIN_DAMPING_FACTOR = 1e-3;
 
   /**
    * The grid's part of one iteration.
@@ -42,10 +31,10 @@ final class GridPricer {
   private final List<NodePricer> nodes;
   private final double maxNodeWeightSum;
 
-  /** Per zone. They are not checkpointed: a few iterations restore them. */
-  private final double[] dampingFactors;
+  private final ZoneDamping damping;
 
-  GridPricer(Grid grid, int agentCount, int slotCount, List<NodePricer.State> saved) {
+  GridPricer(
+      Grid grid, Effort effort, int agentCount, int slotCount, List<NodePricer.State> saved) {
     this.grid = grid;
     this.agentCount = agentCount;
     this.slotCount = slotCount;
@@ -53,7 +42,7 @@ final class GridPricer {
     maxNodeWeightSum =
         Certifier.computeMaxZoneWeightSum(agentCount)
             / Math.max(1, paths.stream().mapToInt(path -> path.length).max().orElseThrow());
-    dampingFactors = Vectors.createVector(grid.getZoneCount(), zone -> 1);
+    damping = new ZoneDamping(grid, effort);
     nodes =
         mapNodes(
             node ->
@@ -116,33 +105,7 @@ final class GridPricer {
           .get(node)
           .update(sent.penalty().getNode(node), totals.get(node), outcome.computeAttendance());
     }
-    updateDamping(sent, outcome);
-  }
-
-  /**
-   * A zone often has a single proposal, so the root cannot shorten a step that overshoots the
-   * zone's limits by approving a part of it.
-   */
-  private void updateDamping(Prices sent, IterationOutcome outcome) {
-    BitSet openedZones = new BitSet();
-    Arrays.stream(outcome.proposalZones()).forEach(openedZones::set);
-    BitSet violatedNodes = new BitSet();
-    grid.findViolations(outcome.zoneTotals(), 0)
-        .forEach(violation -> violatedNodes.set(violation.nodeIndex()));
-    for (int zone = 0; zone < dampingFactors.length; zone++) {
-      double factor = dampingFactors[zone];
-      if (sent.zoneSignals().get(zone).prices().length == 0) {
-        factor = 1;
-      } else if (!openedZones.get(zone)) {
-        factor *= UNOPENED_DAMPING_RATIO;
-      } else if (Arrays.equals(sent.zoneTotals().get(zone), outcome.zoneTotals().get(zone))) {
-        factor *= REJECTED_DAMPING_RATIO;
-      } else if (factor > 1) {
-        factor = Math.max(1, factor * APPROVED_DAMPING_RATIO);
-      }
-      boolean isViolated = Arrays.stream(paths.get(zone)).anyMatch(violatedNodes::get);
-      dampingFactors[zone] = Math.max(isViolated ? MIN_DAMPING_FACTOR : 1, factor);
-    }
+    damping.updateFactors(sent.zoneSignals(), sent.zoneTotals(), outcome);
   }
 
   private static double computeMeanMagnitude(long[] total) {
@@ -160,7 +123,7 @@ final class GridPricer {
     return new ZoneSignal(
         Vectors.compactVector(priceSum),
         Arrays.stream(weightSum).allMatch(weight -> weight == 0) ? new int[0] : weightSum,
-        (float) dampingFactors[zone],
+        (float) damping.getFactor(zone),
         (float)
             Arrays.stream(paths.get(zone))
                 .mapToDouble(node -> gains.get(node).amplitudeGain())

@@ -171,7 +171,18 @@ final class Iteration {
   private Optional<Pool> planPool(List<Batch> batches, int node) {
     return reports
         .findCollector(node)
-        .map(collector -> new Pool(batches, node, collector, false, List.of()));
+        .map(collector -> new Pool(batches, node, collector, admitDelta(batches), List.of()));
+  }
+
+  /** An amendment moves as few homes as it can, so its pools are not withheld. */
+  private boolean admitDelta(List<Batch> batches) {
+    int cohort = batches.get(0).sum().cohort();
+    return getKind() != IterationKind.MOVE
+        || run.spec.request().findBase().isPresent()
+        || run.poolGate.admitPool(
+            context.layout().getZoneCohorts().getZone(cohort),
+            context.getZoneSignal(cohort),
+            Batch.sumSizes(batches).moverCount());
   }
 
   private void releaseMasks(int height, List<Pool> plannedPools) {

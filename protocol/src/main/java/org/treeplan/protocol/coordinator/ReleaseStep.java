@@ -120,10 +120,12 @@ final class ReleaseStep {
   }
 
   private boolean opensDelta(Gathered pool) {
-    return context
-        .run()
-        .openingPolicy
-        .canOpenDelta(Batch.sumSizes(pool.batches()), getParticipantCount(pool.batches().get(0)));
+    return pool.planned().opensDelta()
+        && context
+            .run()
+            .openingPolicy
+            .canOpenDelta(
+                Batch.sumSizes(pool.batches()), getParticipantCount(pool.batches().get(0)));
   }
 
   /** Returns the count of the zone of {@code batch}. */

@@ -29,6 +29,7 @@ import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.privacy.SmallPoolGate;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
@@ -56,6 +57,7 @@ public final class SearchModel {
   private final Grid grid;
   private final ZoneIndex zones;
   private final ZoneCohorts cohorts;
+  private final SmallPoolGate poolGate;
   private final CohortTree tree;
   private final Approver approver;
   private final SplittableRandom random;
@@ -113,6 +115,7 @@ public final class SearchModel {
     this.grid = grid;
     zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zonesByAgent);
     cohorts = new ZoneCohorts(zones, settings);
+    poolGate = new SmallPoolGate(settings.toOpeningPolicy(), zones);
     tree = new CohortTree(cohorts.countAll(), settings.fanout());
     approver = new Approver(this.search);
     random = new SplittableRandom(settings.seed());
@@ -287,7 +290,9 @@ public final class SearchModel {
         Batch sum = sumBatches(pool.stream().map(batches::get).toList());
         int memberCount = pool.stream().mapToInt(cohort -> cohortMembers.get(cohort).size()).sum();
         SumSize size = new SumSize(memberCount, sum.movers().size(), 0);
-        if (settings.toOpeningPolicy().canOpenDelta(size, joinedCount)
+        if (poolGate.admitPool(
+                sum.zone(), controller.getZoneSignals().get(sum.zone()), size.moverCount())
+            && settings.toOpeningPolicy().canOpenDelta(size, joinedCount)
             && random.nextDouble() >= dropRate) {
           offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
         }

@@ -38,7 +38,7 @@ public final class ZoneIndex {
     return sizes.length == 1 ? 0 : zonesByAgent.applyAsInt(agent);
   }
 
-  int getSize(int zone) {
+  public int getSize(int zone) {
     return sizes[zone];
   }
 
