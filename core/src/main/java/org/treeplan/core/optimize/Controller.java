@@ -61,20 +61,15 @@ public final class Controller {
     maxIterations = settings.maxIterations();
     progress =
         new Progress(settings.objective(), grid, zoneTotals, checkpoint.map(Checkpoint::progress));
+    SearchContext context = new SearchContext(settings, grid, effort, cohortCount, minMovers);
     gridPricer =
         new GridPricer(
-            grid,
-            effort,
-            settings.objective().weights().agentCount(),
+            context,
             Aggregate.getSlotCount(zoneTotals.get(0)),
             checkpoint.map(Checkpoint::nodes).orElse(List.of()));
     policy =
         SearchStrategy.create(settings)
-            .createPolicy(
-                new SearchContext(settings, grid, effort, cohortCount, minMovers),
-                progress,
-                Aggregate.sum(zoneTotals),
-                checkpoint);
+            .createPolicy(context, progress, Aggregate.sum(zoneTotals), checkpoint);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 
@@ -33,16 +34,20 @@ final class GridPricer {
 
   private final ZoneDamping damping;
 
-  GridPricer(
-      Grid grid, Effort effort, int agentCount, int slotCount, List<NodePricer.State> saved) {
-    this.grid = grid;
-    this.agentCount = agentCount;
+  /** An amendment for a cap on the city could not commit it after a node's shortfall has risen. */
+  private final boolean keepsShortfall;
+
+  GridPricer(SearchContext context, int slotCount, List<NodePricer.State> saved) {
+    grid = context.grid();
+    Objective objective = context.settings().objective();
+    agentCount = objective.weights().agentCount();
+    keepsShortfall = context.effort() == Effort.INCREMENTAL && !objective.limits().isEmpty();
     this.slotCount = slotCount;
     paths = IntStream.range(0, grid.getZoneCount()).mapToObj(grid::findPath).toList();
     maxNodeWeightSum =
         Certifier.computeMaxZoneWeightSum(agentCount)
             / Math.max(1, paths.stream().mapToInt(path -> path.length).max().orElseThrow());
-    damping = new ZoneDamping(grid, effort);
+    damping = new ZoneDamping(grid, context.effort());
     nodes =
         mapNodes(
             node ->
@@ -72,7 +77,15 @@ final class GridPricer {
                     nodes.get(node).findOpenShortfall(totals.get(node)),
                     computeMeanMagnitude(totals.get(node)),
                     homeWatts));
-    List<NodePenalty> penalties = mapNodes(node -> nodes.get(node).createPenalty(gains.get(node)));
+    List<NodePenalty> penalties =
+        mapNodes(
+            node ->
+                nodes
+                    .get(node)
+                    .createPenalty(
+                        keepsShortfall
+                            ? gains.get(node).withMaxViolationPrice()
+                            : gains.get(node)));
     List<double[]> prices = mapNodes(node -> penalties.get(node).computePrices(watts.get(node)));
     List<int[]> weights =
         mapNodes(

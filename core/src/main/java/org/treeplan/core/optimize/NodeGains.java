@@ -38,6 +38,12 @@ record NodeGains(
   /** A large load may cause a shortfall, so loads up to this share of it are not frozen at all. */
   private static final double LOAD_PER_SHORTFALL = 0.1;
 
+  /** Returns gains under which approval accepts practically no rise of the shortfall. */
+  NodeGains withMaxViolationPrice() {
+    return new NodeGains(
+        marginWatts, stiffness, multiplierRate, VIOLATION_PRICE * MAX_RIGIDITY, amplitudeGain);
+  }
+
   /**
    * With more rigidity, a node's total responds less to its prices and has less noise.
    *

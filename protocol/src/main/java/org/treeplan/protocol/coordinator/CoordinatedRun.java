@@ -80,7 +80,7 @@ final class CoordinatedRun {
     openingPolicy = spec.request().tree().toOpeningPolicy();
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
     zones = spec.createZoneIndex();
-    poolGate = new SmallPoolGate(openingPolicy, zones);
+    poolGate = new SmallPoolGate(spec.request().tree(), zones);
     attendance = new Attendance(this, hosts.length);
     joinCovers =
         Stream.generate(() -> new JoinCover(openingPolicy)).limit(zones.getZoneCount()).toList();

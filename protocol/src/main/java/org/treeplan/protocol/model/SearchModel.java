@@ -115,7 +115,7 @@ public final class SearchModel {
     this.grid = grid;
     zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zonesByAgent);
     cohorts = new ZoneCohorts(zones, settings);
-    poolGate = new SmallPoolGate(settings.toOpeningPolicy(), zones);
+    poolGate = new SmallPoolGate(settings, zones);
     tree = new CohortTree(cohorts.countAll(), settings.fanout());
     approver = new Approver(this.search);
     random = new SplittableRandom(settings.seed());

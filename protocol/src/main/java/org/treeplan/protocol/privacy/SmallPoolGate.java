@@ -3,6 +3,8 @@ package org.treeplan.protocol.privacy;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.PoolSize;
 import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
@@ -19,12 +21,18 @@ public final class SmallPoolGate {
   private final long[] minCounts;
   private final int[] withheldCounts;
 
-  public SmallPoolGate(OpeningPolicy policy, ZoneIndex zones) {
+  public SmallPoolGate(TreeSettings settings, ZoneIndex zones) {
+    OpeningPolicy policy = settings.toOpeningPolicy();
+    ZoneCohorts cohorts = new ZoneCohorts(zones, settings);
     boolean isNeeded = policy.isPrivate() && zones.getZoneCount() > 1;
     long maxCount = isNeeded ? (long) MOVER_FACTOR * policy.minMovers() : 0;
     minCounts =
         IntStream.range(0, zones.getZoneCount())
-            .mapToLong(zone -> PoolSize.computeMoverCount(policy.minMovers(), zones.getSize(zone)))
+            .mapToLong(
+                zone ->
+                    new PoolSize(
+                            policy.minMovers(), zones.getSize(zone), cohorts.getCohortCount(zone))
+                        .computeMoverCount(0))
             .map(count -> Math.min(count, maxCount))
             .toArray();
     withheldCounts = new int[minCounts.length];

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.topology.ZoneIndex;
 
 class SmallPoolGateTest {
@@ -30,6 +31,7 @@ class SmallPoolGateTest {
 
   private static SmallPoolGate createGate(int zoneCount) {
     return new SmallPoolGate(
-        new OpeningPolicy(32), new ZoneIndex(4000, zoneCount, agent -> agent % zoneCount));
+        TreeSettings.create(12, 512, 32, 1),
+        new ZoneIndex(4000, zoneCount, agent -> agent % zoneCount));
   }
 }
