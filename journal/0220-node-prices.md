@@ -21,7 +21,7 @@ first met varies by 10 or more between seeds. A shortfall is summed over nodes a
 | Loads of the size of the shortfall stay unfrozen | A frozen site held one slot 546 kW above its limit; `heavy_tail` under `price` left 1.9 MW | Met at 59 |
 | A violated zone's damping may fall below the city's | In an amendment at 5,000 homes, the other zone's rejections raised the damping until the violated zone had no proposal for 30 iterations; nothing moved | It has proposals, but that limit, 1.9% above the node's mean load, is still missed |
 | A wide margin that falls faster (exponent 0.35, not 0.2) | Gaps of 0.16-0.17% on `mixed` | 0.09% |
-| Multipliers of slots with room decay by 4% | The bound of `GridSearchTest` was 16% below the optimum | Within a 1% gap |
+| Multipliers of slots with room decay by 4% | The bound of `GridSearchTest` was 16% below the optimum | Within 6%, and 8% after later changes. That test now requires only a valid bound |
 
 The margin was first proportional to the geometric mean of the node's and the city's load. That is 76% of a feeder at a
 million homes. It now depends on the node's and one home's load; only 5,000 and 40,000 homes were measured.

@@ -87,11 +87,14 @@ class GridRunTest {
 
   @Test
   void amendmentMeetsLoweredLimits() {
-    executeFirstRun(createRequest(true), 9, agent -> true);
+    executeFirstRun(createRequest(true, 3), 9, agent -> true);
     cluster.setGrid(StressGrid.createDefinition(simulation, HEADROOM));
 
     RunTruth amendment =
-        executeRun(createRequest(true).withAmendment(Amendment.REQUESTED).withFrozenSlotCount(2));
+        executeRun(
+            createRequest(true, SearchSettings.DEFAULT_MAX_ITERATIONS)
+                .withAmendment(Amendment.REQUESTED)
+                .withFrozenSlotCount(2));
 
     assertThat(findViolations(amendment, amendment.getRounds().get(0).round())).isNotEmpty();
     assertThat(findViolations(amendment, amendment.getLatestRound())).isEmpty();
@@ -145,9 +148,13 @@ class GridRunTest {
   }
 
   private RunRequest createRequest(boolean finalizeWhenConverged) {
+    return createRequest(finalizeWhenConverged, 40);
+  }
+
+  private RunRequest createRequest(boolean finalizeWhenConverged, int maxIterations) {
     return cluster.createRequest(
         TreeSettings.create(3, 75, 8, 1),
-        new SearchSettings(PEAK, 40, true),
+        new SearchSettings(PEAK, maxIterations, true),
         10 * SECOND,
         90 * SECOND,
         finalizeWhenConverged);
