@@ -68,6 +68,12 @@ public class DailyInputs {
     }
   }
 
+  /** Completes these inputs from {@code defaults}, which it modifies. */
+  void applyDefaults(DailyInputs defaults) {
+    defaults.applyOverrides(this);
+    applyOverrides(defaults);
+  }
+
   /** Maps each curve of 24 wall-clock hours to the slots of {@code day}. */
   void alignToDay(DeliveryDay day) {
     if (prices != null && prices.length == day.getWallClockSlotCount()) {

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 
 /** The optional settings of a run, as JSON. A null field takes its default. */
@@ -36,6 +38,21 @@ public class RunOptions extends DailyInputs {
   public @Nullable Integer slotCount;
 
   public @Nullable Integer lookaheadHours;
+
+  /** Completes the objective and the privacy floor from {@code base}, the run that is amended. */
+  void inheritSettings(RunRequest base) {
+    Objective objective = base.withLookaheadIncluded(true).search().objective();
+    applyDefaults(DailyInputs.of(objective));
+    alpha = requireNonNullElse(alpha, objective.weights().alpha());
+    beta = requireNonNullElse(beta, objective.weights().beta());
+    costUnitWatts = requireNonNullElse(costUnitWatts, objective.weights().unitWatts());
+    lookaheadHours =
+        requireNonNullElse(
+            lookaheadHours,
+            (int) Math.ceil(objective.lookaheadSlotCount() * base.slotSeconds() / 3600.0));
+    burdenWeight = requireNonNullElse(burdenWeight, base.search().burdenWeight());
+    minMovers = requireNonNullElse(minMovers, base.tree().minMovers());
+  }
 
   public TreeSettings createTreeSettings(long defaultSeed) {
     TreeSettings shape =

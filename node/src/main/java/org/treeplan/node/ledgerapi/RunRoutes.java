@@ -78,27 +78,25 @@ final class RunRoutes {
 
   /**
    * The fields of {@code body} override the inputs that are stored for its date. An amendment
-   * defaults to the burden weight and the privacy floor of the result that it amends.
+   * defaults to the settings of the result that it amends.
    */
   private RunRequest createRequest(LedgerState state, OpenRunBody body, long nonce) {
-    DailyInputs inputs =
-        body.date == null ? new DailyInputs() : StoredSettings.getInputs(state, body.date);
-    inputs.applyOverrides(body);
     OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
-    completed.applyOverrides(inputs);
+    if (body.date != null) {
+      completed.applyDefaults(StoredSettings.getInputs(state, body.date));
+    }
     Instant now = clock.instant();
     RunRequest request = RunRequests.createRequest(completed, nonce, cluster, now);
     return state.listResults(List.of(request.date())).stream()
         .map(RunStatus::request)
         .filter(base -> request.amendment().isPresent() && !base.search().isClassic())
+        .filter(base -> base.getDaySlotCount() == request.getDaySlotCount())
         .findAny()
         .map(
             base -> {
-              completed.burdenWeight =
-                  Objects.requireNonNullElse(body.burdenWeight, base.search().burdenWeight());
-              completed.minMovers =
-                  Objects.requireNonNullElse(body.minMovers, base.tree().minMovers());
-              return RunRequests.createRequest(completed, nonce, cluster, now);
+              OpenRunBody amending = Json.MAPPER.convertValue(body, OpenRunBody.class);
+              amending.inheritSettings(base);
+              return RunRequests.createRequest(amending, nonce, cluster, now);
             })
         .orElse(request);
   }

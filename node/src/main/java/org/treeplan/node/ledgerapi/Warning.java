@@ -9,11 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param agentStatus the status of the homes that it concerns, if any
  */
 public record Warning(String code, String message, String nextStep, @Nullable String agentStatus) {
-  /**
-   * Returns the quoted command that repeats the ISO {@code date}, and the options that it lacks.
-   */
+  /** Returns the quoted command that repeats the ISO {@code date}. */
   public static String formatRepeatCommand(String date) {
-    return "'treeplan run --date %s --cutoff PT5M --finalize converged', adding any cost and limit options"
-        .formatted(date);
+    return "'treeplan run --date %s --cutoff PT5M --finalize converged'".formatted(date);
   }
 }

@@ -669,7 +669,8 @@ components:
           type: boolean
           default: false
           description: >-
-            Plans the whole day from the default plans, including elapsed slots. Otherwise the run amends the
+            Plans the whole day from the default plans, including elapsed slots. Otherwise the run, whose cost, curves,
+            weights, limits and lookahead then default to those of the earlier run, amends the
             date's result, if it has one. Classic runs and runs for past dates are always fresh.
         lead_minutes:
           type: integer

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -267,6 +268,21 @@ class LedgerApiTest {
     assertThat(inherited.at("/settings/min_movers").asInt()).isEqualTo(5);
     assertThat(overridden.get("burden_weight").asDouble()).isZero();
     assertThat(fresh.get("burden_weight").asDouble()).isZero();
+  }
+
+  @Test
+  void anAmendmentKeepsTheCostOfItsBaseUnlessItNamesAnother() {
+    openRun(REQUIRED + ", 'lookahead_hours': 6, 'prices': " + Collections.nCopies(96, 0.25));
+    String fields = "'date': '2027-01-12', 'cutoff': '2027-01-12T%s:12:00+01:00'";
+
+    replica.advanceClock("2027-01-12T16:00:00+01:00");
+    JsonNode capped =
+        openRun(fields.formatted(16) + ", 'upper_limit_watts': " + Collections.nCopies(96, 9000));
+    replica.advanceClock("2027-01-12T17:00:00+01:00");
+    JsonNode overridden = openRun(fields.formatted(17) + ", 'cost': 'peak'");
+
+    assertThat(capped.get("cost").asText()).isEqualTo("price");
+    assertThat(overridden.get("cost").asText()).isEqualTo("peak");
   }
 
   private JsonNode openRun(String fields) {
