@@ -31,14 +31,17 @@ also keep a trickle going for 6 s. So the root compares the last 10 of 50 arriva
 - A slow home is seldom polled in the very iteration that opens the joins: in seed 1004, 62, 75, 110 and then 141 revisions were left after
   successive sums. A home now sends its revision at once, and its relay holds it.
 - A sum loses the cohorts with a late holder, about 4%. The rest waited for a cycle's end, and 31 homes then no longer fitted (seed 1035). One
-  more sum now follows 8 s after a large one.
+  more sum now follows 16 s after a large one. After 8 s, its cover raised the peak just before a 1% gap in four of the six slowest runs.
 - A rejected sum was retried together with every later join, so one home that did not fit kept all later ones out.
   `RejectedJoins` leaves them out, and replaces four counters at the root.
 - Slow homes' answers kept each poll open for twice the time of its quorum. Only answers at half of the quorum's rate now extend it.
 
+- If an outage takes two thirds of the homes, a few cohorts have no prompt candidate left, and every iteration waited 4-9 s for their
+  slow holders (seeds 1023 and 1025). They are now awaited once in 24 s. Never waiting would freeze those cohorts.
+- A new root took a paused search for a finished one, and spent 10 s on a certificate (seed 1018).
+
 ## Left
 
-- If an outage takes two thirds of the homes, a few cohorts have no prompt candidate left, and every iteration waits 4-9 s for their
-  slow holders (seed 1025). Skipping them would freeze those cohorts for as long as the outage lasts.
+- An iteration for the certificate can take 14 s during such an outage, and homes that return meanwhile wait for its end.
 - After a mass return, a slow home needs two round trips of up to 6 s to join, because a restarted agent answers its first poll
   without a reply.

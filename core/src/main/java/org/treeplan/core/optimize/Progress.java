@@ -79,7 +79,8 @@ final class Progress {
         maxCoveredCount,
         localCostPrice,
         initialCost,
-        converged,
+        // A search that only pauses for joins must not look finished to the next root.
+        converged && !deadline.expectsJoins(),
         bestViolationWatts);
   }
 

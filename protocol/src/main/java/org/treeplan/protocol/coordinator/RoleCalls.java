@@ -30,6 +30,10 @@ import org.treeplan.protocol.timing.Timeouts;
 /** The coordinator's requests to holders, collectors and the root in one epoch. */
 final class RoleCalls {
   private static final Logger LOG = LoggerFactory.getLogger(RoleCalls.class);
+
+  /** A few roles that are always slow delay the whole tree only once in this interval. */
+  private static final long SLOW_ROLE_INTERVAL_NANOS = 3 * Timeouts.MAX_LATENCY_NANOS;
+
   private static final long WAIT_TICK_NANOS = 10_000_000;
 
   /**
@@ -48,7 +52,10 @@ final class RoleCalls {
   private final SignedGrant grant;
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
 
+  private long lastSlowWaitNanos;
+
   RoleCalls(CoordinatedRun run, Scheduler scheduler, SignedGrant grant) {
+    lastSlowWaitNanos = scheduler.getNanoTime() - SLOW_ROLE_INTERVAL_NANOS;
     this.run = run;
     this.scheduler = scheduler;
     this.grant = grant;
@@ -233,10 +240,29 @@ final class RoleCalls {
 
     /** A disconnected agent is awaited like a stalled one, since it may be changing its gateway. */
     private boolean isAwaited(int agent, long elapsedNanos, long silenceNanos) {
-      return detector.hasFailed(agent)
-          ? run.getGateway(agent) != Routes.NONE && elapsedNanos < detector.getWaitNanos(agent)
-          : wait.shouldContinue(
-              (double) missingByIndex.size() / results.size(), elapsedNanos, silenceNanos);
+      if (!detector.hasFailed(agent)) {
+        return wait.shouldContinue(
+            (double) missingByIndex.size() / results.size(), elapsedNanos, silenceNanos);
+      }
+      return run.getGateway(agent) != Routes.NONE
+          && elapsedNanos < detector.getWaitNanos(agent)
+          && claimSlowWait();
+    }
+
+    private boolean claimSlowWait() {
+      long slowCount =
+          missingByIndex.values().stream()
+              .filter(request -> detector.getWaitNanos(request.agent()) > 0)
+              .count();
+      // Negative if this iteration has waited already.
+      long pauseNanos = startNanos - wait.investedNanos() - lastSlowWaitNanos;
+      if (wait.canSkip((double) slowCount / results.size())
+          && pauseNanos > 0
+          && pauseNanos < SLOW_ROLE_INTERVAL_NANOS) {
+        return false;
+      }
+      lastSlowWaitNanos = scheduler.getNanoTime();
+      return true;
     }
 
     /** Releases the step's data, because its unanswered requests stay pending. */

@@ -22,6 +22,10 @@ final class ResumptionPolicy {
   /** After this many sums that could not be opened, a run no longer waits for their joins. */
   private static final int MAX_FAILED_ATTEMPTS = 5;
 
+  /** A restarted agent sends its join in answer to its second poll. */
+  private static final long FOLLOW_UP_DELAY_MILLIS =
+      2 * TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS);
+
   private static final long FIRST_BACKOFF_MILLIS = 250;
 
   private static final int MAX_REPETITIONS = 2;
@@ -81,7 +85,7 @@ final class ResumptionPolicy {
     if (wasOpened) {
       followUpMillis =
           wasDeferred || task.census().countPendingJoins() >= significantCount
-              ? task.millisUntilFinal() - TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS)
+              ? task.millisUntilFinal() - FOLLOW_UP_DELAY_MILLIS
               : Long.MIN_VALUE;
 
       repetitionCount = 0;

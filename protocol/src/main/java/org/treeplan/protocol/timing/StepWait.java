@@ -44,4 +44,10 @@ public record StepWait(Completeness completeness, long maxNanos, long investedNa
       case ALL -> mayBeStalled || elapsedNanos < maxNanos;
     };
   }
+
+  /** Returns whether the iteration is useful without the {@code missingShare} of the answers. */
+  public boolean canSkip(double missingShare) {
+    return missingShare <= MINOR_SHARE
+        && (completeness == Completeness.ANY || completeness == Completeness.MOST);
+  }
 }
