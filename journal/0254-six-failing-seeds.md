@@ -19,6 +19,7 @@ Later sweeps found:
 | --- | --- | --- |
 | 110268 | A slow collector missed the timeout of the lowest level in every sum of late joins | Such a sum awaits its roles while many are missing |
 | 15345 | A slow home's answer between two polls counted as new plans, so its rejected join was opened every 2 s, and admitted in the last second | The relay reports such answers apart from requests for a poll |
+| 94328 | A new leader used up its three attempts in 0.3 s, before any dead holder was replaced. Round 0 had 2 of 25 homes, and no later sum was opened | The attempts also last twice the time in which a holder is replaced |
 
 Considered for disputes:
 

@@ -12,6 +12,7 @@ import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.topology.ZoneCohorts;
 
 /**
@@ -34,6 +35,7 @@ final class JoinGate {
   private final Consumer<Boolean> changeHorizon;
   private boolean mayHaveBeenOpened;
   private int firstAttemptCount;
+  private long firstAttemptNanos;
   private int deferralCount;
   private boolean canRetry;
 
@@ -97,7 +99,7 @@ final class JoinGate {
     boolean isIncomplete =
         !poll.hasRounds()
             && batches.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
-            && ++firstAttemptCount < MAX_FIRST_ATTEMPTS;
+            && claimFirstRetry(context.startNanos());
     canRetry = false;
     if (isIncomplete || size.joinCount() == 0) {
       onRefused.run();
@@ -117,6 +119,15 @@ final class JoinGate {
       mayHaveBeenOpened = true;
       committer.recordJoinOpening(() -> onPermitted.accept(pools));
     }
+  }
+
+  /** Attempts can fail faster than dead holders are replaced, so they also go on for that long. */
+  private boolean claimFirstRetry(long attemptNanos) {
+    if (firstAttemptCount++ == 0) {
+      firstAttemptNanos = attemptNanos;
+    }
+    return firstAttemptCount < MAX_FIRST_ATTEMPTS
+        || attemptNanos - firstAttemptNanos < 2 * Timeouts.MAX_STALL_NANOS;
   }
 
   private List<List<Batch>> selectPools(

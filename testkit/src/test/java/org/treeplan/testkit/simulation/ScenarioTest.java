@@ -53,7 +53,7 @@ class ScenarioTest {
 
   /** Their causes are in journal/0254-six-failing-seeds.md. */
   @ParameterizedTest(name = "simulate --seed {0}")
-  @ValueSource(longs = {15345, 39944, 42446, 79804, 89034, 91261, 94593, 110268})
+  @ValueSource(longs = {15345, 39944, 42446, 79804, 89034, 91261, 94328, 94593, 110268})
   void invariantsHoldUnderRareFaults(long seed) {
     assertThat(executeRandomScenario(seed).getLatestRun().isFinal()).isTrue();
   }

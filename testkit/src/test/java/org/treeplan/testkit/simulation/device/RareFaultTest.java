@@ -159,6 +159,23 @@ class RareFaultTest {
     assertThat(getRounds().get(0).round().standardProfileCount()).isOne();
   }
 
+  /** The new leader knows no key of the dead holders, so its attempts fail without any wait. */
+  @Test
+  void roundZeroAfterALeaderChangeAwaitsTheReplacementOfDeadHolders() {
+    simulation
+        .getEvents()
+        .schedule(
+            START_NANOS - SECOND / 10,
+            () -> {
+              simulation.getLog().findLeader().orElseThrow().killFor(5 * SECOND);
+              simulation.getHosts().subList(0, 3).forEach(host -> host.killFor(10 * SECOND));
+            });
+
+    executeRun(createRequest(3));
+
+    assertThat(getRounds().get(0).round().standardProfileCount()).isEqualTo(3 * AGENT_COUNT / 8);
+  }
+
   /** Their roll calls have no fast answer to compare with. */
   @Test
   void slowHomesThatSubmitLastGetNoRole() {
