@@ -22,8 +22,9 @@ import org.treeplan.node.ledgerapi.RoundView;
 
 /** Checks the prices and limits of {@code run} against the committed round. */
 class CurveFilesIT {
+  // An amendment would inherit the prices and limits of the previous test.
   private static final String RUN =
-      "run --cutoff PT4M --finalize converged --max-iterations 1 --wait --date " + DATE;
+      "run --fresh --cutoff PT4M --finalize converged --max-iterations 1 --wait --date " + DATE;
   private static final ExitCleanup CLEANUP = new ExitCleanup();
 
   @TempDir private static Path directory;
