@@ -80,11 +80,6 @@ public record PlanDirectory(
     return files;
   }
 
-  /** Returns what the agent with the plans in {@code file} declares at enrollment. */
-  public static HostSpec.Agent describeAgent(String agentId, Path file, double wattsPerUnit) {
-    return summarizeFile(agentId, file, wattsPerUnit).agent();
-  }
-
   private static FileSummary summarizeFile(String agentId, Path file, double wattsPerUnit) {
     PlanSet plans = PlanFiles.readPlans(file, wattsPerUnit);
     int powerLimitWatts = AgentConfig.DEFAULT_POWER_LIMIT_WATTS;

@@ -40,11 +40,7 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
    * @param shortfallWatts for each of {@code slots}, the total minus the limit: positive above the
    *     import limit, negative beyond the export limit
    */
-  public record Violation(int nodeIndex, List<Integer> slots, List<Long> shortfallWatts) {
-    public long findMaxShortfallWatts() {
-      return shortfallWatts.stream().mapToLong(Math::abs).max().orElse(0);
-    }
-  }
+  public record Violation(int nodeIndex, List<Integer> slots, List<Long> shortfallWatts) {}
 
   public Grid {
     nodes = List.copyOf(nodes);
