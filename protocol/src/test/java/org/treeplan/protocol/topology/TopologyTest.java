@@ -30,10 +30,12 @@ class TopologyTest {
 
   @Property(seed = "1", tries = 100)
   void assignsEveryAgentToOneCohortOfItsZone(
-      @ForAll @IntRange(min = 2, max = 300) int agentsPerHost,
-      @ForAll @IntRange(min = 1, max = 3) int zoneCount,
+      @ForAll @IntRange(min = 1, max = 300) int agentsPerHost,
+      @ForAll @IntRange(min = 1, max = 3) int maxZoneCount,
       @ForAll @IntRange(min = 1, max = 600) int cohortSize,
       @ForAll long seed) {
+    // A zone requires at least 2 agents.
+    int zoneCount = Math.min(maxZoneCount, agentsPerHost);
     RosterIndex roster = createRoster(3, agentsPerHost, 0);
     Topology topology =
         new Topology(

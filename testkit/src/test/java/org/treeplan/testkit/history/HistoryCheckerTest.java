@@ -243,20 +243,26 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsAnAmendmentThatKeepsItsFrozenSlots() {
+    readAmendment(1, 1, A_MOVED);
+    assertThat(checkHistory(Set.of())).isEmpty();
+  }
+
+  @Test
   void detectsAnAmendmentThatChangesAFrozenSlot() {
-    readAmendment(1, 1);
+    readAmendment(1, 1, A_DEFAULT);
     assertViolation(Property.AMENDMENT);
   }
 
   @Test
   void detectsAnAmendmentThatChangesTooFewAgents() {
-    readAmendment(0, 2);
+    readAmendment(0, 2, A_DEFAULT);
     assertViolation(Property.AMENDMENT);
   }
 
   @Test
   void detectsAnAmendmentThatChangesAnOfflineAgent() {
-    readAmendment(0, 1);
+    readAmendment(0, 1, A_DEFAULT);
     assertThat(checkHistory(Set.of())).isEmpty();
     assertThat(
             checkHistory(new Exemptions(Set.of(), (run, host) -> 0, Map.of("second", Set.of("a")))))
@@ -353,15 +359,15 @@ class HistoryCheckerTest {
         new SelectionReducer(new PlanCatalog(directory, new Deployment("", "", List.of(host))));
   }
 
-  /** Ends the run, and adds an amendment in which agent a returns to its default plan. */
-  private void readAmendment(int frozenSlotCount, int minMovers) {
+  /** Ends the run, and adds an amendment in which agent a has {@code selection}. */
+  private void readAmendment(int frozenSlotCount, int minMovers, Entry selection) {
     readFinalSelections(RUN, A_MOVED);
     List<RunState> runs =
         List.of(
             createRun(RUN, 1, Instant.ofEpochSecond(nowSeconds), 0, 1),
             createRun("second", 1, null, frozenSlotCount, minMovers));
     addOperation(Kind.RUNS, null, 200, new Body(runs, List.of(), List.of()));
-    readFinalSelections("second", A_DEFAULT);
+    readFinalSelections("second", selection);
   }
 
   private void readFinalSelections(String run, Entry first) {

@@ -28,7 +28,7 @@ class SolveKillIT {
         "--plans=plans",
         "--unit=kW",
         "--hosts=3",
-        "--host-processes=2",
+        "--host-processes=3",
         "--replicas=1",
         "--output=output");
     Path logFile = directory.resolve("solve.log");

@@ -109,6 +109,25 @@ class AmendmentTest {
   }
 
   @Test
+  void countsARevisionExactlyExceptInTheFrozenSlots() {
+    RunTruth first = executeFirstRun(AGENT_COUNT);
+    int[][] revised = new int[2][];
+    for (int agent = 0; agent < 2; agent++) {
+      revised[agent] = first.getWatts(first.getLatestRound().number(), agent).clone();
+      revised[agent][FROZEN_SLOT_COUNT - agent] += 100;
+      simulation.submitPlans(
+          agent,
+          first.getRequest().date(),
+          new PlanSet(new int[][] {revised[agent]}, new long[1], 0));
+    }
+
+    RunTruth second = executeRun(createAmendment(PEAK));
+
+    assertThat(second.getWatts(second.getLatestRound().number(), 0)).isEqualTo(revised[0]);
+    assertThat(AmendmentChecker.streamChangedAgents(second)).doesNotContain(1);
+  }
+
+  @Test
   void joinsAndRevisionsChangeNoFrozenSlotOfTheTotalOrOfAnInstruction() {
     PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
     RunTruth first = executeFirstRun(AGENT_COUNT - 10);
