@@ -5,7 +5,7 @@
 `solve` of `mixed` at 40,000 agents should take 8 s and 110 s of CPU. **Both targets are missed.** Alternating runs on 32 shared
 cores, at a load average of 25-42:
 
-| | 0f4b466 | after 0240-0244 |
+| | dace404 | after 0240-0244 |
 | --- | --- | --- |
 | Wall time, s | 33.5, 35.1, 29.1 | 26.1, 23.0, 23.8 |
 | CPU of all processes, s | 351, 334, 329 | 170, 177, 178 |
