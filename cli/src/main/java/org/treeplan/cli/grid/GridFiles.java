@@ -48,7 +48,14 @@ public final class GridFiles {
         CsvTable.AGENT_ID,
         "the columns agent_id and node_id",
         files::addHomes);
-    return new GridBody(List.copyOf(files.nodes.values()));
+    return new GridBody(
+        files.nodes.values().stream().filter(node -> !files.isSumRow(node)).toList());
+  }
+
+  private boolean isSumRow(GridBody.Node node) {
+    return CsvRow.SUM_LABEL.matcher(node.nodeId()).matches()
+        && node.agentIds().isEmpty()
+        && nodes.values().stream().noneMatch(other -> node.nodeId().equals(other.parentId()));
   }
 
   private static void readTables(

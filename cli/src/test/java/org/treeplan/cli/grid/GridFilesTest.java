@@ -23,7 +23,7 @@ class GridFilesTest {
   @Test
   void readsASpreadsheetExport() throws IOException {
     writeFiles(
-        "\uFEFFNet 2027;;;\r\n\r\nParent ID;Node ID;Export limit (kW);Import limit (kW)\r\ns;f;0;1.250,5\r\n;s;2000;3000\r\n;;;\r\n",
+        "\uFEFFNet 2027;;;\r\n\r\nParent ID;Node ID;Export limit (kW);Import limit (kW)\r\ns;f;0;1.250,5\r\n;s;2000;3000\r\n;Totaal;2000;4250,5\r\n;;;\r\n",
         "node_id\tagent_id\tstreet\nf\t'007\tA\ns\t=\"871234567890123456\"\tB\n");
 
     assertThat(GridFiles.readGrid(directory, null).nodes())

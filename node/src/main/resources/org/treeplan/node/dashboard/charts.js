@@ -65,9 +65,9 @@ function destroyCharts() {
 
 /** Returns the series of a limit: a line across each slot that has one. */
 function createLimitSeries(label, watts) {
-  const paths = (plot) => {
+  const paths = (plot, seriesIndex) => {
     const stroke = new Path2D();
-    watts.forEach((limit, slot) => {
+    plot.data[seriesIndex].forEach((limit, slot) => {
       if (limit === null) return;
       const y = plot.valToPos(limit, "y", true);
       stroke.moveTo(plot.valToPos(slot, "x", true), y);

@@ -37,8 +37,8 @@ function createNodeRow(node, isSelected, display) {
 
 function drawNodeChart(run, node, display) {
   const createLimit = (label, watts) => createLimitSeries(label, node.after.map(() => watts));
-  // The export limit of a node that never exports would only flatten its curve.
-  const hasExport = Math.min(...node.before, ...node.after) < 0;
+  // An export limit far from the curves would only flatten them.
+  const hasExport = Math.min(...node.before, ...node.after) < -node.export_limit_watts / 2;
   drawSlotChart("node-chart", `${run.id} ${hasExport}`, node, display, [
     createLimit("Import limit", node.import_limit_watts),
     ...(hasExport ? [createLimit("Export limit", -node.export_limit_watts)] : []),

@@ -46,9 +46,10 @@ public final class LedgerFormat {
   static final byte VERSION = 4;
   static final byte POSITIONAL_VERSION = 3;
 
-  private static final Codec<Command> COMMAND = Codec.of(Command.class);
-  private static final Codec<Head> HEAD = Codec.of(Head.class);
-  private static final Codec<RunRecord.Snapshot> RUN = Codec.of(RunRecord.Snapshot.class);
+  // A replica that ignored a field of a newer release would diverge from the others.
+  private static final Codec<Command> COMMAND = Codec.createStrict(Command.class);
+  private static final Codec<Head> HEAD = Codec.createStrict(Head.class);
+  private static final Codec<RunRecord.Snapshot> RUN = Codec.createStrict(RunRecord.Snapshot.class);
 
   private LedgerFormat() {}
 

@@ -34,9 +34,9 @@ public final class Codec<T> {
   private final Class<T> type;
   private final MessageEncoding encoding;
 
-  private Codec(Class<T> type, Schema schema) {
+  private Codec(Class<T> type, SchemaBinder binder) {
     this.type = type;
-    this.encoding = new SchemaBinder(schema).bindRoot(type);
+    this.encoding = binder.bindRoot(type);
   }
 
   /**
@@ -48,7 +48,12 @@ public final class Codec<T> {
 
   /** Like {@link #of(Class)}, for a message of another {@code schema}. */
   public static <T> Codec<T> of(Class<T> type, Schema schema) {
-    return new Codec<>(type, schema);
+    return new Codec<>(type, new SchemaBinder(schema, /* isStrict= */ false));
+  }
+
+  /** Like {@link #of(Class)}, but refuses a field that is neither defined nor reserved. */
+  public static <T> Codec<T> createStrict(Class<T> type) {
+    return new Codec<>(type, new SchemaBinder(PROTOCOL_SCHEMA, /* isStrict= */ true));
   }
 
   /** Replaces the content of {@code output} by the encoding of {@code value}. */

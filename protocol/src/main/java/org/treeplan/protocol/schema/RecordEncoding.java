@@ -9,6 +9,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of a record as a message with one field per component. */
@@ -18,10 +19,14 @@ final class RecordEncoding extends MessageEncoding {
 
   private final Constructor<?> constructor;
 
+  /** Whether a field number without a component is ignored. */
+  private final IntPredicate isSkipped;
+
   /** In ascending order of field number. */
   private final Component[] components;
 
-  RecordEncoding(Constructor<?> constructor, List<Component> components) {
+  RecordEncoding(Constructor<?> constructor, List<Component> components, IntPredicate isSkipped) {
+    this.isSkipped = isSkipped;
     this.constructor = constructor;
     this.components = components.toArray(new Component[0]);
     Arrays.sort(this.components, Comparator.comparingInt(component -> component.encoding().number));
@@ -42,8 +47,17 @@ final class RecordEncoding extends MessageEncoding {
   Object readFields(CodedInputStream input) throws IOException {
     Object[] states = new Object[components.length];
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      Component component = findComponent(WireFormat.getTagFieldNumber(tag));
+      int number = WireFormat.getTagFieldNumber(tag);
+      Component component = findComponent(number);
       if (component == null) {
+        if (!isSkipped.test(number)) {
+          throw new MalformedDataException(
+              "unknown field "
+                  + number
+                  + " of "
+                  + constructor.getName()
+                  + "; a newer release may have written it");
+        }
         skipField(input, tag);
       } else {
         states[component.index()] =

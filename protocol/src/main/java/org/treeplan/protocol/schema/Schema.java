@@ -51,6 +51,11 @@ public final class Schema {
     return Objects.requireNonNull(messages.get(fullName), fullName);
   }
 
+  boolean isReserved(String fullName, int fieldNumber) {
+    return getMessage(fullName).getReservedRangeList().stream()
+        .anyMatch(range -> fieldNumber >= range.getStart() && fieldNumber < range.getEnd());
+  }
+
   EnumDescriptorProto getEnum(String fullName) {
     return Objects.requireNonNull(enums.get(fullName), fullName);
   }

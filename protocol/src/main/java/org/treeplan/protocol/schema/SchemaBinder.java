@@ -37,11 +37,13 @@ final class SchemaBinder {
           BytesEncoding.Kind.SINGLE_BYTE);
 
   private final Schema schema;
+  private final boolean isStrict;
 
   /** By class name and message name. Empty while the binding is in progress. */
   private final Map<String, Optional<MessageEncoding>> encodings = new HashMap<>();
 
-  SchemaBinder(Schema schema) {
+  SchemaBinder(Schema schema, boolean isStrict) {
+    this.isStrict = isStrict;
     this.schema = schema;
   }
 
@@ -133,7 +135,8 @@ final class SchemaBinder {
       }
       Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
       constructor.setAccessible(true);
-      return new RecordEncoding(constructor, components);
+      return new RecordEncoding(
+          constructor, components, number -> !isStrict || schema.isReserved(messageName, number));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type + " is inaccessible", e);
     }

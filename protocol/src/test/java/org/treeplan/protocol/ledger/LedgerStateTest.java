@@ -66,6 +66,14 @@ class LedgerStateTest {
   }
 
   @Test
+  void failsOnAnEntryWithAFieldOfANewerRelease() {
+    // Version 4, then a PutSetting whose field 9 is 1.
+    byte[] entry = {4, 0x1a, 2, 0x48, 1};
+    assertThatThrownBy(() -> state.apply(entry, nowMillis))
+        .hasMessageContainingAll("unknown field 9", "newer release");
+  }
+
+  @Test
   void countsRepeatedJoinsOnce() {
     assertThat(getLatestRound().total()).isEqualTo(createTotal(100, 20));
     assertThat(getLatestRound().standardProfileCount()).isEqualTo(50);

@@ -110,18 +110,18 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
     requireMetLimits();
   }
 
-  private interface Step {
+  interface Step {
     void execute() throws InterruptedException;
   }
 
-  private void restartProcesses(List<ProcessEntry> processes, Step whileDown)
+  void restartProcesses(List<ProcessEntry> processes, Step whileDown)
       throws IOException, InterruptedException {
     cluster.processes().killProcesses(processes);
     whileDown.execute();
     cluster.processes().recoverProcesses(processes);
   }
 
-  private DatedPlans submitPlans() {
+  DatedPlans submitPlans() {
     DatedPlans plans = new DatedPlans(cluster.local(), run.getDate());
     plans.submitPlans();
     return plans;
@@ -135,7 +135,7 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
     return faults;
   }
 
-  private StandardFaults openRunByCli(String... options) throws IOException, InterruptedException {
+  StandardFaults openRunByCli(String... options) throws IOException, InterruptedException {
     StandardFaults faults = startFaults();
     run.attachRun(
         executeCommand("run --cutoff PT3M --finalize converged", options),

@@ -39,10 +39,11 @@ enum Scenario {
   OVERLAPPING,
   AMENDMENT,
   LOOKAHEAD,
-  DAILY_INPUTS;
+  DAILY_INPUTS,
+  GRID;
 
   /** These share a cluster whose first date is today, in this order. */
-  static final List<Scenario> DATED = List.of(AMENDMENT, LOOKAHEAD, DAILY_INPUTS);
+  static final List<Scenario> DATED = List.of(AMENDMENT, LOOKAHEAD, DAILY_INPUTS, GRID);
 
   /** Opens {@code run}, injects the faults and ends them. */
   void injectFaults(FaultCluster cluster, FaultRun run, Random random)
@@ -83,6 +84,7 @@ enum Scenario {
       case AMENDMENT -> new DayScenarios(cluster, run, random).amendToday();
       case LOOKAHEAD -> new DayScenarios(cluster, run, random).restartWithLookahead();
       case DAILY_INPUTS -> new DayScenarios(cluster, run, random).setLateInputs();
+      case GRID -> new GridScenario(cluster, run, random).injectFaults();
       case OUTAGE -> agents.injectOutage();
       case OVERLAPPING -> new OverlappingFaults(cluster, run, random).injectFaults();
     }

@@ -14,7 +14,7 @@ import org.treeplan.testkit.history.Operation.RunState;
  * Recomputes the costs of one run. {@code prices} has a value per slot of the delivery day, or
  * none.
  */
-record CostModel(RunState run, List<Double> prices) {
+record CostModel(RunState run, List<Double> prices, boolean hasNodes) {
   private static final int PRICE_SCALE = 1_000_000;
 
   /**
@@ -23,6 +23,10 @@ record CostModel(RunState run, List<Double> prices) {
    */
   BigInteger[] computeCost(RoundTotal total) {
     List<BigInteger> terms = new ArrayList<>();
+    if (hasNodes) {
+      // NodeChecker recomputes this term.
+      terms.add(total.cost().get(0));
+    }
     List<Long> watts = total.totalWatts();
     if (!run.lowerLimitWatts().isEmpty() || !run.upperLimitWatts().isEmpty()) {
       terms.add(

@@ -47,7 +47,9 @@ public final class HistoryChecker {
               .toList();
       new OrderChecker(run, verdict).checkReads(reads, exemptions.lateRunIds().contains(run.id()));
       readsByRun.put(run.id(), reads);
-      CostModel costs = new CostModel(run, checkInputs(run, operations, verdict));
+      CostModel costs =
+          new CostModel(run, checkInputs(run, operations, verdict), NodeChecker.hasNodes(reads));
+      new NodeChecker(run.id(), run.frozenSlotCount(), history.hosts(), verdict).checkReads(reads);
       new RoundChecker(run, costs, history.hosts(), exemptions, verdict).checkReads(reads);
       // An amendment inherits its standard profiles.
       if (run.amends() == null) {

@@ -37,11 +37,16 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       List<RunState> runs,
       List<RoundTotal> rounds,
       List<HostAnswer> answers,
-      @Nullable Inputs inputs) {
+      @Nullable Inputs inputs,
+      @Nullable NodeSums nodes) {
     static final Body EMPTY = new Body(List.of(), List.of(), List.of());
 
     Body(List<RunState> runs, List<RoundTotal> rounds, List<HostAnswer> answers) {
-      this(runs, rounds, answers, null);
+      this(runs, rounds, answers, null, null);
+    }
+
+    Body withNodes(@Nullable NodeSums sums) {
+      return new Body(runs, rounds, answers, inputs, sums);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -21,6 +22,7 @@ final class PlanCatalog {
   record Plan(int[] watts, long localCost) {}
 
   private final Path directory;
+  private final Map<String, Optional<NodeReducer>> gridsByRun = new ConcurrentHashMap<>();
   private final Map<String, Deployment.Server> hostsByName;
   private final Map<String, List<Plan>> plansByAgent;
   private final Map<List<String>, List<List<Plan>>> versionsByDateAndAgent =
@@ -39,6 +41,10 @@ final class PlanCatalog {
             .collect(
                 Collectors.toMap(
                     id -> id, id -> readPlans(directory.resolve("agent_" + id + ".plans"))));
+  }
+
+  Optional<NodeReducer> findGrid(String runId) {
+    return gridsByRun.computeIfAbsent(runId, id -> NodeReducer.findGrid(directory, id));
   }
 
   Deployment.Server getHost(String name) {

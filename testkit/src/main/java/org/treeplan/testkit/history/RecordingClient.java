@@ -44,12 +44,14 @@ final class RecordingClient implements Closeable {
   private final long originNanos = System.nanoTime();
   private final String operatorToken;
   private final SelectionReducer reducer;
+  private final PlanCatalog plans;
   private final HttpClient http;
   private final HistoryFile history;
 
   RecordingClient(Deployment deployment, PlanCatalog plans, Path historyFile) throws IOException {
     operatorToken = deployment.operatorToken();
     reducer = new SelectionReducer(plans);
+    this.plans = plans;
     http =
         HttpClient.newBuilder()
             .sslContext(createTlsContext(Path.of(deployment.caCertificate())))
@@ -88,7 +90,7 @@ final class RecordingClient implements Closeable {
             readClock(),
             readClock(),
             200,
-            new Body(List.of(), List.of(), List.of(), inputs)));
+            new Body(List.of(), List.of(), List.of(), inputs, null)));
   }
 
   @Override
@@ -126,7 +128,9 @@ final class RecordingClient implements Closeable {
               invokedAt,
               readClock(),
               response.statusCode(),
-              response.statusCode() == 200 ? parseBody(call, response.body()) : Body.EMPTY);
+              response.statusCode() == 200
+                  ? parseBody(call, response.body()).withNodes(parseNodes(call, response.body()))
+                  : Body.EMPTY);
     } catch (ExecutionException | TimeoutException error) {
       operation = new Operation(call, invokedAt, readClock(), Operation.NO_RESPONSE, Body.EMPTY);
     } finally {
@@ -156,6 +160,21 @@ final class RecordingClient implements Closeable {
                       call.server(), json.readValue(body, SelectionReducer.Response.class))));
       case UNAUTHORIZED, INPUTS -> Body.EMPTY;
     };
+  }
+
+  boolean hasGrid(String run) {
+    return plans.findGrid(run).isPresent();
+  }
+
+  private @Nullable NodeSums parseNodes(Call call, byte[] body) throws IOException {
+    NodeReducer grid = plans.findGrid(call.run()).orElse(null);
+    if (grid != null && call.kind() == Kind.ROUND) {
+      return grid.reduceRound(
+          HistoryJson.MAPPER.treeToValue(parseRounds(body), NodeReducer.Round.class));
+    }
+    return grid != null && call.kind() == Kind.SELECTIONS
+        ? grid.reduceSelections(HistoryJson.MAPPER.readValue(body, SelectionReducer.Response.class))
+        : null;
   }
 
   /** Appends each round's lookahead to its total. */

@@ -46,15 +46,13 @@ final class Sweep {
     }
     List<Callable<Void>> tasks = new ArrayList<>();
     for (Server host : deployment.listHosts()) {
-      tasks.add(
-          () -> {
-            for (var run : latestRounds.entrySet()) {
-              for (int round : selectRounds(run.getValue(), roundCount)) {
-                fetchBody(host, Kind.SELECTIONS, run.getKey(), round);
-              }
-            }
-            return null;
-          });
+      tasks.add(createTask(host, Kind.SELECTIONS, latestRounds, roundCount));
+    }
+    // A list of rounds has no node totals.
+    Map<String, Integer> gridRounds = new LinkedHashMap<>(latestRounds);
+    gridRounds.keySet().removeIf(run -> !client.hasGrid(run));
+    for (Server replica : deployment.listReplicas()) {
+      tasks.add(createTask(replica, Kind.ROUND, gridRounds, roundCount));
     }
     ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {
@@ -64,6 +62,18 @@ final class Sweep {
     } finally {
       executor.shutdownNow();
     }
+  }
+
+  private Callable<Void> createTask(
+      Server server, Kind kind, Map<String, Integer> latestRounds, int roundCount) {
+    return () -> {
+      for (var run : latestRounds.entrySet()) {
+        for (int round : selectRounds(run.getValue(), roundCount)) {
+          fetchBody(server, kind, run.getKey(), round);
+        }
+      }
+      return null;
+    };
   }
 
   /** Returns up to {@code roundCount} evenly spaced rounds from {@code latestRound} down to 0. */

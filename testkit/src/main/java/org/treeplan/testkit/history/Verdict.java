@@ -36,6 +36,8 @@ public final class Verdict {
     /** The final round counts every agent that had plans and a connection at one of its plans. */
     PARTICIPATION,
     ACCESS_CONTROL,
+    /** Node totals and their differences cover at least 1,000 agents. */
+    GROUP_SIZE,
     /** An authorized query gets status 200, 404 or 503, or no response. */
     VALID_STATUS,
     /** The history has a run, and all selections of the latest round of each final run. */

@@ -13,7 +13,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.RunClient;
-import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.config.LedgerConfig;
@@ -69,25 +67,25 @@ class EnrollmentIT {
 
   @Test
   void dialOutHomeKeepsItsSelectionThroughRenewalAndReplacement() throws Exception {
-    joinHome(
+    deployment.joinHome(
         "old", deployment.runAsOperator("enroll invite home --daily-kwh 24"), " --min-movers 2");
     deployment.runCommand(0, "enroll renew --config ~/old/config");
     deployment.startProcess("host", "old");
     // Stand-ins hide no enrolled home, so it needs neighbors.
     for (String neighbor : List.of("home-a", "home-b", "home-c")) {
-      joinHome(
+      deployment.joinHome(
           neighbor,
           deployment.runAsOperator("enroll invite " + neighbor + " --daily-kwh 24"),
           " --min-movers 2");
       deployment.startProcess("host", neighbor);
     }
     for (String host : List.of("home-a", "home-b", "home-c", "host-0", "host-1", "host-2", "old")) {
-      submitPlans(host);
+      deployment.submitPlans(host, date, 0, 4000);
     }
     Files.write(
         root.resolve("fallback.csv"),
         IntStream.range(0, 24).mapToObj(hour -> "%02d:00,%d.5".formatted(hour, hour)).toList());
-    joinHome(
+    deployment.joinHome(
         "absent",
         deployment.runAsOperator("enroll invite absent --daily-kwh 24"),
         " --min-movers 2 --accept-exposure --fallback ~/fallback.csv");
@@ -119,7 +117,8 @@ class EnrollmentIT {
     String unknownRunPath = "/v1/runs/2020-01-01-1/selections";
     String oldToken = deployment.readHost("old").apiToken();
     assertThat(deployment.getStatus("old", oldToken, unknownRunPath)).isEqualTo(404);
-    joinHome("new", deployment.runAsOperator("enroll replace home"), " --restore ~/old/config");
+    deployment.joinHome(
+        "new", deployment.runAsOperator("enroll replace home"), " --restore ~/old/config");
     deployment.startProcess("host", "new");
     assertThat(deployment.getStatus("old", oldToken, unknownRunPath)).isEqualTo(503);
     deployment.killProcess("old");
@@ -155,7 +154,7 @@ class EnrollmentIT {
             deployment.runCommand(
                 2, "enroll join --config ~/first/config --token " + token.substring(0, 300)))
         .contains("truncated");
-    joinHome("first", token, "");
+    deployment.joinHome("first", token, "");
     assertThat(deployment.runCommand(1, "enroll join --config ~/second/config --token " + token))
         .contains("already used");
 
@@ -166,7 +165,7 @@ class EnrollmentIT {
         .contains(agentId + ",7.5,")
         .endsWith("true");
 
-    joinHome("second", deployment.runAsOperator("enroll replace " + agentId), "");
+    deployment.joinHome("second", deployment.runAsOperator("enroll replace " + agentId), "");
     assertThat(deployment.readHost("second").agents().get(0).number())
         .isGreaterThan(deployment.readHost("first").agents().get(0).number());
 
@@ -221,38 +220,6 @@ class EnrollmentIT {
 
     assertThat(Credentials.read(config).privateKey()).isNotEqualTo(previous.privateKey());
     deployment.waitUntil(() -> replica.getJson("/health").isObject());
-  }
-
-  private static void joinHome(String name, String token, String extraOptions) throws IOException {
-    deployment.runCommand(
-        0,
-        "enroll join --config ~/%s/config --token %s --api-address %s%s"
-            .formatted(name, token, deployment.allocateAddress(), extraOptions));
-  }
-
-  private void submitPlans(String host) throws Exception {
-    List<?> plans =
-        IntStream.range(0, 4)
-            .mapToObj(
-                plan ->
-                    Map.of(
-                        "start",
-                        date + "T00:00:00Z",
-                        "duration",
-                        "PT24H",
-                        "unit",
-                        "W",
-                        "default",
-                        plan == 0,
-                        "values",
-                        IntStream.range(0, 24).map(slot -> slot / 6 == plan ? 4000 : 0).toArray()))
-            .toList();
-    ApiClient client = deployment.createHostClient(host);
-    deployment.waitUntil(() -> client.getJson("/health").isObject());
-    for (AgentConfig agent : deployment.readHost(host).agents()) {
-      client.sendRequest(
-          "PUT", "/v1/agents/" + agent.id() + "/plans/" + date, Map.of("plans", plans));
-    }
   }
 
   private void completeRun() throws Exception {

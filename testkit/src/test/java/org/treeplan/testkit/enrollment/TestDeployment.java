@@ -13,11 +13,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.treeplan.cli.Main;
@@ -25,6 +27,7 @@ import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.JavaCommand;
 import org.treeplan.cli.local.PortBlock;
 import org.treeplan.cli.local.ProcessGroup;
+import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.tls.Certificates;
@@ -45,6 +48,7 @@ final class TestDeployment implements AutoCloseable {
   private final PortBlock ports = PortBlock.reserveAnyBlock();
   private final Map<String, ProcessGroup> processes = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> pids = new ConcurrentHashMap<>();
   private int heapMebibytes = 256;
 
   TestDeployment(Path root) throws IOException {
@@ -108,13 +112,63 @@ final class TestDeployment implements AutoCloseable {
     Collections.addAll(command, subcommand, "--config", root.resolve(name + "/config").toString());
     Collections.addAll(command, options);
     command.addAll(0, commandPrefix);
-    processes
-        .computeIfAbsent(name, key -> new ProcessGroup())
-        .startProcess(command, root.resolve(name + ".log"));
+    long pid =
+        processes
+            .computeIfAbsent(name, key -> new ProcessGroup())
+            .startProcess(command, root.resolve(name + ".log"));
+    pids.put(name, pid);
   }
 
   void killProcess(String name) {
     processes.remove(name).close();
+  }
+
+  void joinHome(String name, String token, String extraOptions) throws IOException {
+    runCommand(
+        0,
+        "enroll join --config ~/%s/config --token %s --api-address %s%s"
+            .formatted(name, token, allocateAddress(), extraOptions));
+  }
+
+  /** Gives each agent four plans, each with {@code flexibleWatts} in another quarter of the day. */
+  void submitPlans(String host, LocalDate date, int baseWatts, int flexibleWatts) throws Exception {
+    List<?> plans =
+        IntStream.range(0, 4)
+            .mapToObj(
+                plan ->
+                    Map.of(
+                        "start",
+                        date + "T00:00:00Z",
+                        "duration",
+                        "PT24H",
+                        "unit",
+                        "W",
+                        "default",
+                        plan == 0,
+                        "values",
+                        IntStream.range(0, 24)
+                            .map(slot -> baseWatts + (slot / 6 == plan ? flexibleWatts : 0))
+                            .toArray()))
+            .toList();
+    ApiClient client = createHostClient(host);
+    waitUntil(() -> client.getJson("/health").isObject());
+    for (AgentConfig agent : readHost(host).agents()) {
+      client.sendRequest(
+          "PUT", "/v1/agents/" + agent.id() + "/plans/" + date, Map.of("plans", plans));
+    }
+  }
+
+  /** Ends a process with SIGTERM, as a service manager does, and starts it again. */
+  void restartProcess(String subcommand, String name) throws IOException {
+    ProcessHandle process = ProcessHandle.of(pids.get(name)).orElseThrow();
+    process.destroy();
+    ProcessGroup.waitForExit(process);
+    killProcess(name);
+    startProcess(subcommand, name);
+  }
+
+  ApiClient createClient(Endpoint address, String token) throws IOException {
+    return new ApiClient(createTlsContext(), List.of(address), token);
   }
 
   HostConfig readHost(String name) throws IOException {
@@ -123,7 +177,7 @@ final class TestDeployment implements AutoCloseable {
 
   ApiClient createHostClient(String name) throws IOException {
     HostConfig host = readHost(name);
-    return new ApiClient(createTlsContext(), List.of(host.apiAddress()), host.apiToken());
+    return createClient(host.apiAddress(), host.apiToken());
   }
 
   /** Returns the HTTP status of one GET request to the host {@code name}, without retries. */

@@ -272,7 +272,8 @@ class HistoryCheckerTest {
   @Test
   void detectsARunThatIgnoresItsInputs() {
     var inputs = new Operation.Inputs("2030-01-01", List.of(1.0, 2.0), List.of());
-    addOperation("", Kind.INPUTS, null, 200, new Body(List.of(), List.of(), List.of(), inputs));
+    addOperation(
+        "", Kind.INPUTS, null, 200, new Body(List.of(), List.of(), List.of(), inputs, null));
     assertViolation(Property.DAILY_INPUTS);
   }
 
