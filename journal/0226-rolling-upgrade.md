@@ -14,5 +14,10 @@ Messages between hosts still skip unknown fields, because homes upgrade when the
 
 `RollingUpgradeIT` restarts with the same build: no second release with this wire version exists. A first design waited for a
 final round, which depends on a cutoff and so on the machine's speed. Instead every home submits lower plans after each stage,
-and a round must admit them. Scaling the plans down was not enough: one attempt failed when revisions were rolled back for
-their cost. They can be opened in parts with cover moves, and a search over four homes need not undo those. Now a single revision lowers the peak under any selection.
+and a round must admit them.
+
+**A stall that the test found.** The last revisions were never admitted. The first guess, a rollback for their cost, was wrong: the
+test failed again once every single revision lowered the peak. So was the second, stale keys after the restarts: the stall survived a
+restart of every process. While the search runs, a home answers a move poll with its join, and the relay holds that until the
+next sum of joins, where it counts as late. Late replies do not count as members, so if nearly all homes of a zone wait, no sum can be
+opened. Exempting joins would open the sum of a known group of slow homes. Instead, the next sum after such a refusal polls its members again.

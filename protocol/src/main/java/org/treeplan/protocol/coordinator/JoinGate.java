@@ -155,6 +155,12 @@ final class JoinGate {
 
   /** Adapts the cover of {@code zone}, and returns whether its joins may be opened. */
   private boolean recordJoins(Poll poll, int zone, SumSize size, int participantCount) {
+    // Joins that answered earlier polls are late, and late replies alone are never opened.
+    if (poll.hasRounds()
+        && size.memberCount() >= run.openingPolicy.minMovers()
+        && !run.openingPolicy.canOpenStatistics(size, participantCount)) {
+      run.replyValidity.requestFreshJoins();
+    }
     ZoneCover cover = poll.getCover(zone);
     boolean hidesLookahead =
         run.lookaheadGates.get(zone).recordJoins(run.spec.request(), poll, cover, size);

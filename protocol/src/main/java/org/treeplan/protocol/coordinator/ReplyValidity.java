@@ -13,9 +13,15 @@ final class ReplyValidity {
   private @Nullable Poll previous;
   private long firstValidIteration;
   private long releasedJoinIteration;
+  private boolean needsFreshJoins;
 
   void recordJoinRelease(long iteration) {
     releasedJoinIteration = iteration;
+  }
+
+  /** Makes the next sum of joins poll its members again, so that prompt ones are not late in it. */
+  void requestFreshJoins() {
+    needsFreshJoins = true;
   }
 
   /** Returns the rules of the next iteration. */
@@ -30,6 +36,10 @@ final class ReplyValidity {
         poll.kind() == IterationKind.JOIN
             && poll.hasRounds()
             && poll.covers().stream().anyMatch(cover -> cover.lookaheadFactor() == 0);
+    if (poll.kind() == IterationKind.JOIN) {
+      needsFreshReplies |= needsFreshJoins;
+      needsFreshJoins = false;
+    }
     if (previous == null || needsFreshReplies || !haveEquivalentReplies(previous, poll)) {
       firstValidIteration = poll.iteration();
     }

@@ -51,6 +51,18 @@ class RevisionTest {
   }
 
   @Test
+  void admitsTheRevisionsOfAllHomesDuringTheSearch() {
+    run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
+    for (int agent = 0; agent < TestRun.AGENT_COUNT; agent++) {
+      run.submitConstantPlan(agent, 1);
+    }
+
+    run.waitUntil(run.getTruth()::isFinal);
+
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
+  }
+
+  @Test
   void opensTheRevisionOfAHomeThatIsAlwaysSlow() {
     run.simulation.getAgentFaults().setPermanentDelay(AGENT, 5 * SECOND);
     run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
