@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
@@ -160,7 +161,10 @@ final class FaultRun {
   }
 
   /** Waits until some agents of each host are instructed to follow their final selections. */
-  void waitForInstructions() throws InterruptedException {
+  void waitForInstructions() throws IOException, InterruptedException {
+    RunView status = fetchStatus();
+    // An amendment counts a join at other values in the frozen slots.
+    int firstSlot = status.amends() == null ? 0 : status.frozenSlotCount();
     for (ProcessEntry host : cluster.listProcesses(Role.HOST)) {
       var client = cluster.local().getClient(host);
       List<String> agentIds = Objects.requireNonNull(host.agentIds());
@@ -171,14 +175,22 @@ final class FaultRun {
             () -> {
               JsonNode selection = client.getJson(path + "/selection/" + date);
               JsonNode instruction = client.getJson(path + "/instruction/" + date);
-              // An amendment counts a join at other values in the frozen slots.
               return selection.hasNonNull("plan_index")
-                  ? Stream.of("run", "round", "final", id.endsWith("-1") ? "values" : "plan_index")
-                      .allMatch(field -> selection.required(field).equals(instruction.get(field)))
+                  ? matchesSelection(instruction, selection, firstSlot)
                   : instruction.hasNonNull("plan_index");
             });
       }
     }
+  }
+
+  private static boolean matchesSelection(JsonNode instruction, JsonNode selection, int firstSlot) {
+    JsonNode expected = selection.required("values");
+    JsonNode actual = instruction.path("values");
+    return Stream.of("run", "round", "final", "plan_index")
+            .allMatch(field -> selection.required(field).equals(instruction.get(field)))
+        && actual.size() == expected.size()
+        && IntStream.range(firstSlot, expected.size())
+            .allMatch(slot -> expected.get(slot).equals(actual.get(slot)));
   }
 
   ProcessEntry findRootHost() throws IOException, InterruptedException {
