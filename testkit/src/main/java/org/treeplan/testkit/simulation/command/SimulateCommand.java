@@ -43,7 +43,10 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--seeds is " + seedCount + ", expected at least 1, and exactly 1 with --trace");
     }
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "off");
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
+    // Scenarios inject wrong secrets, so this logger's errors are expected.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol.host.SecretCheck", "off");
     long failureCount =
         LongStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
