@@ -23,8 +23,6 @@ record CycleGains(
   /** With fewer cohorts, the root has fewer proposals to choose from and takes smaller steps. */
   private static final double FULL_COHORT_COUNT = 78;
 
-  private static final double COMFORT_SHARE = 0.011;
-
   /**
    * Returns gains that grow as the total gets level.
    *
@@ -46,7 +44,7 @@ record CycleGains(
         /* amplitudeGain= */ 6.9 * pow(errorShare, -1.6) * pow(size, 0.63),
         /* approvalSmoothingShare= */ 0.019 * pow(size, -1.2),
         /* choiceNoise= */ 0.052 * size,
-        COMFORT_SHARE);
+        /* comfortShare= */ 0.011);
   }
 
   /** Returns the gains after {@code cycleShare}, from 0 to 1, of a cycle. */
@@ -65,8 +63,8 @@ record CycleGains(
             /* needsFullCovariance= */ true),
         /* damping= */ 0.089,
         /* amplitudeGain= */ ramp.interpolate(45, 3100000 * size),
-        /* approvalSmoothingShare= */ ramp.interpolate(1.7, 0.0037),
-        /* choiceNoise= */ ramp.interpolate(0.0097, 0.29 * pow(size, -0.74)),
-        ramp.interpolate(COMFORT_SHARE, 0.004));
+        /* approvalSmoothingShare= */ ramp.interpolate(1.7, 0.03 * size),
+        /* choiceNoise= */ ramp.interpolate(0.022 * pow(size, 0.4), 0.52 * pow(size, -0.45)),
+        /* comfortShare= */ ramp.interpolate(0.013, 0.0055));
   }
 }

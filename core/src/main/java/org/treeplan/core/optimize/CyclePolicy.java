@@ -27,6 +27,12 @@ final class CyclePolicy implements SignalPolicy {
 
   private static final double APPROVAL_SMOOTHING_PER_GAIN = 5;
 
+  /** In a cycle, the prices respond to the total plus this share of the rejected proposals. */
+  private static final double REJECTED_SHARE = 0.04;
+
+  /** Limits the response of the log prices to a residual of the size of one proposal. */
+  private static final double MAX_LOG_PRICE_CHANGE = 1.4;
+
   /** The damping falls at DAMPING_GAIN when the root approves more than this share of proposals. */
   private static final double APPROVAL_SHARE = 0.25;
 
@@ -148,7 +154,11 @@ final class CyclePolicy implements SignalPolicy {
     // Returning members find a level total, which would freeze their large loads before they move.
     double returnShare = schedule.hasJumped() ? regretShare : 0;
     errorShare = Math.min(1, MIN_ERROR_SHARE + 2 * residual.deviation() / spread + returnShare);
-    estimator.update(computeGains().prices(), residual, outcome);
+    if (schedule.isDescending()) {
+      estimator.update(computeGains().prices(), residual, outcome);
+    } else {
+      updateCyclePrices(sent, outcome);
+    }
     dampingFactor = schedule.isAtPhaseStart() ? 1 : computeDampingFactor(outcome);
     return isFinished;
   }
@@ -193,6 +203,22 @@ final class CyclePolicy implements SignalPolicy {
   public void resume() {
     schedule.resume();
     progress.restartKeepingBestCost();
+  }
+
+  /**
+   * Identical homes move together, so their proposals can exceed the residual, and the root rejects
+   * them. The residual then persists whatever the prices are. Feedback from the rejected proposals
+   * and a gain limit prevent integral windup (journal/0270-coarse-proposals.md).
+   */
+  private void updateCyclePrices(Signal sent, IterationOutcome outcome) {
+    double[] watts = Vectors.convertWatts(outcome.total());
+    Vectors.addScaled(watts, REJECTED_SHARE, outcome.sumRejectedWatts(sent.total()));
+    PriceEstimator.Residual residual = estimator.computeResidual(watts, outcome.proposals());
+    PriceGains gains = computeGains().prices();
+    double logPriceChange =
+        gains.forecastGain() * residual.proposalWatts() / estimator.getState().smoothing();
+    estimator.update(
+        gains.scaleStep(1 / (1 + logPriceChange / MAX_LOG_PRICE_CHANGE)), residual, outcome);
   }
 
   private CycleGains computeGains() {

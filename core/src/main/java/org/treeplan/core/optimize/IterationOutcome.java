@@ -33,6 +33,14 @@ public record IterationOutcome(
     return (approvedCount - targetShare * proposals.size()) / (proposals.size() + 1);
   }
 
+  /** Returns the sum of the rejected proposals, given the total before approval. */
+  double[] sumRejectedWatts(long[] previousTotal) {
+    double[] watts = Vectors.convertWatts(previousTotal);
+    proposals.forEach(proposal -> Vectors.addScaled(watts, 1, Vectors.convertWatts(proposal)));
+    Vectors.addScaled(watts, -1, Vectors.convertWatts(total()));
+    return watts;
+  }
+
   double computeAttendance() {
     return (double) replyCount / Math.max(activeAgentCount, 1);
   }

@@ -106,12 +106,11 @@ final class PriceEstimator {
 
   /** Returns the residual of the total after approval. */
   Residual computeResidual(IterationOutcome outcome) {
-    return computeResidual(
-        function,
-        Vectors.convertWatts(outcome.total()),
-        state.multiplier(),
-        state.smoothing(),
-        outcome.proposals());
+    return computeResidual(Vectors.convertWatts(outcome.total()), outcome.proposals());
+  }
+
+  Residual computeResidual(double[] totalWatts, List<long[]> proposals) {
+    return computeResidual(function, totalWatts, state.multiplier(), state.smoothing(), proposals);
   }
 
   /** Moves the multiplier along the residual, in proportion to the attendance. */

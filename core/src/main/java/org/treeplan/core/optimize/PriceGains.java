@@ -19,4 +19,16 @@ record PriceGains(
     double regularization,
     double noise,
     double violationStep,
-    boolean needsFullCovariance) {}
+    boolean needsFullCovariance) {
+  /** Multiplies both gains of the preconditioned residual by {@code factor}. */
+  PriceGains scaleStep(double factor) {
+    return new PriceGains(
+        residualRate,
+        factor * stepRate,
+        factor * forecastGain,
+        regularization,
+        noise,
+        violationStep,
+        needsFullCovariance);
+  }
+}

@@ -172,6 +172,19 @@ class SearchModelTest {
   }
 
   @Test
+  void approachesTheBoundWithFewDistinctPlanSets() {
+    int copyCount = 1000;
+    List<PlanSet> distinct = HOMES.subList(120, 160);
+    List<PlanSet> plans =
+        Collections.nCopies(copyCount, distinct).stream().flatMap(List::stream).toList();
+    SearchModel model =
+        new SearchModel(plans, plans.size(), PEAK, TreeSettings.create(12, 512, 32, 1));
+    model.setEffort(Effort.THOROUGH);
+    model.runUntilConverged();
+    assertThat(getPeak(model)).isLessThan(1.001 * copyCount * computeBound(distinct));
+  }
+
+  @Test
   void mergesProposalsWhenThereAreManyCohorts() {
     SearchModel model =
         new SearchModel(HOMES, HOMES.size(), PEAK, TreeSettings.create(12, 8, 1, 1));
