@@ -1,6 +1,5 @@
 package org.treeplan.protocol.coordinator;
 
-import java.util.stream.IntStream;
 import org.treeplan.core.optimize.PersistentCover;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
@@ -14,10 +13,9 @@ record LateJoiners(CoordinatedRun run, TokenTable tokens) {
       return PersistentCover.NONE;
     }
     return PersistentCover.create(
-        IntStream.range(0, tokens.getSize())
-            .filter(
-                agent ->
-                    run.zones.getZone(agent) == zone && !tokens.isJoined(agent) && isWaiting(agent))
+        run.zones
+            .streamAgents(zone)
+            .filter(agent -> !tokens.isJoined(agent) && isWaiting(agent))
             .map(agent -> run.environment.key().derivePseudonym(run.getAgentNumber(agent))),
         run.attendance.getCoverParticipants().get(zone).activeCount());
   }
