@@ -28,3 +28,8 @@ Considered for disputes:
 - Check the key at every agreement. It adds a third to a member's setup, and a key that is broken from the start is found anyway.
 
 Three faulty holders of one cohort can still convict a sound member, and two faulty accusers a sound role.
+
+## Late homes while all joined homes are offline
+
+A first test for this failed `LIVE` with and without a fix. Its late agents were on two hosts, and three holders need three. Spread over
+all hosts they are admitted, once the coordinator requests kept joins anew (journal 0226).

@@ -80,9 +80,8 @@ final class RunLogger {
   private void warnIfJoinsRejected(RunStatus run) {
     if (run.health().hasRejectedJoins() && runsWithRejectedJoins.add(run.id())) {
       LOG.warn(
-          "Run {} cannot admit {} late homes without a higher cost. To include them, repeat the day with {}",
+          "Run {} cannot admit some late plans: they raise the cost, or too few homes hide them. To include them, repeat the day with {}",
           run.id(),
-          run.waitingCount(),
           Warning.formatRepeatCommand(run.request().date()));
     }
   }

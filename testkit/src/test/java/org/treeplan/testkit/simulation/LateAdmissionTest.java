@@ -6,6 +6,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
@@ -76,6 +77,34 @@ class LateAdmissionTest {
     assertThat(getStatus().joinedCount()).isEqualTo(AGENT_COUNT - LATE_COUNT);
   }
 
+  @Test
+  void admitsLateAgentsWhileAllJoinedAgentsAreOffline() {
+    // Holders need three hosts, so the late agents are spread over all.
+    IntPredicate isLate = agent -> agent % 5 < 2;
+    PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
+    startRun(
+        isLate,
+        () ->
+            IntStream.range(0, AGENT_COUNT)
+                .filter(isLate)
+                .forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
+    simulation
+        .getEvents()
+        .runUntil(
+            () ->
+                cluster.getRounds().getRuns().stream().anyMatch(run -> !run.getRounds().isEmpty()),
+            30 * SECOND);
+    IntStream.range(0, AGENT_COUNT)
+        .filter(isLate.negate())
+        .forEach(
+            agent ->
+                simulation.getAgentFaults().crashAgent(agent, AgentFaultTable.PERMANENT_NANOS));
+
+    cluster.awaitFinalRuns();
+
+    assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
+  }
+
   /** Each opening exposes the joins once more. */
   @Test
   void lateAnswersDoNotReopenARejectedBatch() {
@@ -117,7 +146,11 @@ class LateAdmissionTest {
   }
 
   private void startRun(Runnable submitLatePlans) {
-    cluster.submitPlans(request, IntStream.range(LATE_COUNT, AGENT_COUNT), 0);
+    startRun(agent -> agent < LATE_COUNT, submitLatePlans);
+  }
+
+  private void startRun(IntPredicate isLate, Runnable submitLatePlans) {
+    cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT).filter(isLate.negate()), 0);
     simulation.getEvents().schedule(30 * SECOND, submitLatePlans);
     cluster.openRun(request, 0);
     simulation.startMachines();
