@@ -94,7 +94,10 @@ final class AdmissionService {
       return Admission.IF_COST_ALLOWS;
     }
     if (isCounted) {
-      return Admission.COUNTED;
+      // An uncommitted join from before a restart can have any of the stored plan sets.
+      return storedDigests.size() == 1 || run.filter(HostedRun::knowsAllOffers).isPresent()
+          ? Admission.COUNTED
+          : Admission.IF_COST_ALLOWS;
     }
     return join.hasStarted() || run.filter(HostedRun::hasStarted).isPresent()
         ? Admission.IF_COST_ALLOWS

@@ -56,6 +56,7 @@ final class HostedRun {
   private CancellableScheduler pollRequests;
   private boolean isRequestImminent;
   private boolean hasStarted;
+  private boolean wasPolledBeforeStart;
 
   HostedRun(
       RunContext run,
@@ -102,6 +103,11 @@ final class HostedRun {
     return hasStarted;
   }
 
+  /** Returns false if joins from before a restart may be missing in {@link #getOfferedDigests}. */
+  boolean knowsAllOffers() {
+    return wasPolledBeforeStart;
+  }
+
   Set<Long> getOfferedDigests(int agentNumber) {
     return offeredDigests.getOrDefault(
         run.rosterPolicy().roster().findIndex(agentNumber), Set.of());
@@ -122,6 +128,7 @@ final class HostedRun {
       return;
     }
     hasStarted |= poll.hasRounds() || poll.kind() == IterationKind.JOIN;
+    wasPolledBeforeStart |= !hasStarted;
     Consumer<Message.MemberAnswer> send = this::sendAnswer;
     for (CohortPoll cohort : message.cohorts()) {
       MemberPoll memberPoll = MemberPoll.create(run.spec().request(), poll, cohort);
@@ -162,7 +169,7 @@ final class HostedRun {
 
   private void sendAnswer(Message.MemberAnswer answer) {
     unpolledAgents.clear(answer.member().agent() - firstIndex);
-    if (answer.status() == MemberStatus.READY && hasStarted && answer.reply().isPresent()) {
+    if (answer.status() == MemberStatus.JOIN_SENT && answer.reply().isPresent()) {
       offeredDigests
           .computeIfAbsent(answer.member().agent(), unused -> new HashSet<>(2))
           .add(answer.reply().orElseThrow().token().digest());

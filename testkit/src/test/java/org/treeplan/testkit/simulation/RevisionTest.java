@@ -5,9 +5,12 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 
 class RevisionTest {
@@ -81,6 +84,46 @@ class RevisionTest {
     assertThat(revisePlans(1)).isEqualTo(Admission.NEXT_RUN);
     run.simulation.getReplicas().forEach(replica -> replica.crashFor(60 * SECOND));
     assertThat(revisePlans(2)).isEqualTo(Admission.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotConfirmPlansThatAnUncommittedRevisionReplaces(boolean restartsHost) {
+    revisePlans(1);
+    run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
+    // While plans keep arriving, the reserve defers the round that admits a revision.
+    for (int agent = 100; agent < 130; agent++) {
+      run.submitConstantPlan(agent, 1_000);
+      run.runForSeconds(1);
+    }
+    run.submitConstantPlan(130, 1_000);
+    AtomicBoolean hasSentRevision = new AtomicBoolean();
+    run.simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (from == AGENT
+                && message instanceof Message.MemberAnswer answer
+                && answer.status() == MemberStatus.JOIN_SENT) {
+              hasSentRevision.set(true);
+            }
+          }
+        });
+    revisePlans(2);
+    run.waitUntil(hasSentRevision::get);
+    run.runForSeconds(1);
+    if (restartsHost) {
+      run.getHost(AGENT).crashFor(SECOND / 2);
+      run.runForSeconds(1);
+    }
+
+    Admission admission = revisePlans(1);
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
+    run.getHost(AGENT).crashFor(120 * SECOND);
+    run.waitUntil(run.getTruth()::isFinal);
+
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(2);
+    assertThat(admission).isEqualTo(Admission.IF_COST_ALLOWS);
   }
 
   private Admission revisePlans(int watts) {
