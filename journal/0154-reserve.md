@@ -45,3 +45,17 @@ also keep a trickle going for 6 s. So the root compares the last 10 of 50 arriva
 - An iteration for the certificate can take 14 s during such an outage, and homes that return meanwhile wait for its end.
 - After a mass return, a slow home needs two round trips of up to 6 s to join, because a restarted agent answers its first poll
   without a reply.
+- Three real runs of 1,000 homes whose revisions went on until the cutoff ended without a bound. In two, 38 and 91 revisions of the last 11 and 28 s
+  stayed out. The cause is not established.
+
+## Result on untuned seeds
+
+| commit | within 1% | time to 1%: median; p95 | counted |
+| --- | --- | --- | --- |
+| 2c29031, simulated | 54 of 60 | 7.2 s; never | 99.82% |
+| 2c29031, real | 13 of 18, with 4 unscored | 17 s; never | 99.62% |
+| 6bba4c3, simulated | 60 of 60 | 10.2 s; 22 s | all |
+| 6bba4c3, real | 18 of 18 | 15 s; 26 s | all |
+| 2c68d50, simulated: the same seeds, after journal 0270 | 60 of 60 | 7.7 s; 25 s | 99.999% |
+
+Real seed 4014 was started twice: the first time, a gateway's port was in use, and no run opened.
