@@ -17,9 +17,6 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Keeps what each party has read in one run, and checks what it can compute from that. */
 final class Knowledge {
-  /** The specified cover of a late join, kept apart from the product's constant. */
-  private static final int JOIN_COVER_COUNT = 512;
-
   private final RunTruth run;
   private final Parties parties;
   private final List<ReplyTruth> replies;
@@ -92,17 +89,6 @@ final class Knowledge {
     requireInvariant(
         minMovers == 1 || punctualCount >= minMovers || summed.stream().noneMatch(this::isSecret),
         () -> "late replies are opened with " + punctualCount + " punctual ones");
-  }
-
-  void checkJoinCover(List<ReplyTruth> summed, int participantCount) {
-    List<ReplyTruth> movers = listMovers(summed.stream());
-    requireInvariant(
-        minMovers == 1
-            || movers.stream().noneMatch(ReplyTruth::isJoin)
-            || movers.size() > Math.min(JOIN_COVER_COUNT, participantCount / 3),
-        () ->
-            "a join among %d homes is covered by only %d changes"
-                .formatted(participantCount, movers.size() - 1));
   }
 
   /**

@@ -6,12 +6,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 
 /**
  * Estimates named homes' profiles from many days of sums with known members, by ridge regression.
- * Every day repeats the sums of one run, with the homes shuffled and the cover drawn again. It
+ * Every day repeats the sums of one run, with the homes shuffled and the noise drawn again. It
  * favors the estimator, which knows all means and variances and faces the same profiles on every
  * day.
  */
@@ -22,61 +21,46 @@ final class ProfileRegression {
    * One sum of each day.
    *
    * @param members indexes into the profiles
-   * @param coverCount the independent changes that cover them
-   * @param offsetCount how many of each member's persistent offsets the sum contains
+   * @param noiseCount the independent noise terms in it
    */
-  record DailySum(int[] members, int coverCount, int offsetCount) {}
+  record DailySum(int[] members, int noiseCount) {}
 
-  /** The profiles, and then each list of offsets. */
   private final double[][] unknowns;
-
-  private final int homeCount;
   private final List<int[]> rows = new ArrayList<>();
   private final List<double[]> noises = new ArrayList<>();
 
-  private ProfileRegression(List<long[]> profiles, List<List<long[]>> offsets) {
-    homeCount = profiles.size();
-    unknowns =
-        Stream.concat(Stream.of(profiles), offsets.stream())
-            .flatMap(vectors -> Arrays.stream(subtractMean(vectors)))
-            .toArray(double[][]::new);
+  private ProfileRegression(List<long[]> profiles) {
+    unknowns = subtractMean(profiles);
   }
 
   /**
-   * Returns the share of the variance between {@code profiles} that the estimates explain. Each
-   * list in {@code offsets} has one more unknown vector per home.
+   * Returns the share of the variance between {@code profiles} that the estimates explain. Noise is
+   * drawn from {@code noiseTerms}.
    */
   static double computeRSquared(
       List<long[]> profiles,
-      List<List<long[]>> offsets,
       List<DailySum> sums,
-      List<long[]> cover,
+      List<long[]> noiseTerms,
       int dayCount,
       Random random) {
-    ProfileRegression regression = new ProfileRegression(profiles, offsets);
-    double[][] changes = subtractMean(cover);
+    ProfileRegression regression = new ProfileRegression(profiles);
+    double[][] terms = subtractMean(noiseTerms);
     List<Integer> homes = new ArrayList<>(IntStream.range(0, profiles.size()).boxed().toList());
     int slotCount = profiles.get(0).length;
     for (int day = 0; day < dayCount; day++) {
       Collections.shuffle(homes, random);
       for (DailySum sum : sums) {
         double[] noise = new double[slotCount];
-        for (int remaining = sum.coverCount(); remaining > 0; remaining--) {
-          addMultiple(noise, 1, changes[random.nextInt(changes.length)]);
+        for (int remaining = sum.noiseCount(); remaining > 0; remaining--) {
+          addMultiple(noise, 1, terms[random.nextInt(terms.length)]);
         }
-        regression.rows.add(
-            Arrays.stream(sum.members())
-                .flatMap(
-                    member ->
-                        IntStream.rangeClosed(0, sum.offsetCount())
-                            .map(block -> block * homes.size() + homes.get(member)))
-                .toArray());
+        regression.rows.add(Arrays.stream(sum.members()).map(homes::get).toArray());
         regression.noises.add(noise);
       }
     }
     return 1
         - IntStream.range(0, slotCount).mapToDouble(regression::computeSquaredError).sum()
-            / Arrays.stream(regression.unknowns, 0, homes.size())
+            / Arrays.stream(regression.unknowns)
                 .mapToDouble(profile -> multiply(profile, profile))
                 .sum();
   }
@@ -84,30 +68,25 @@ final class ProfileRegression {
   private double computeSquaredError(int slot) {
     double[] truth = Arrays.stream(unknowns).mapToDouble(vector -> vector[slot]).toArray();
     double[] noise = noises.stream().mapToDouble(vector -> vector[slot]).toArray();
-    double[] deviations = new double[truth.length];
-    for (int start = 0; start < truth.length; start += homeCount) {
-      double[] block = Arrays.copyOfRange(truth, start, start + homeCount);
-      Arrays.fill(
-          deviations, start, start + homeCount, Math.sqrt(multiply(block, block) / homeCount));
+    double variance = multiply(truth, truth) / truth.length;
+    if (variance == 0) {
+      return 0;
     }
     double[] error =
         solveNormalEquations(
-            scale(projectSums(truth, noise), deviations),
-            deviations,
-            multiply(noise, noise) / noise.length);
+            projectSums(truth, noise), multiply(noise, noise) / noise.length / variance);
     addMultiple(error, -1, truth);
-    return Arrays.stream(error, 0, homeCount).map(watts -> watts * watts).sum();
+    return multiply(error, error);
   }
 
-  /** Uses conjugate gradients, on the unknowns divided by their standard {@code deviations}. */
-  private double[] solveNormalEquations(double[] residual, double[] deviations, double penalty) {
+  /** Uses conjugate gradients. */
+  private double[] solveNormalEquations(double[] residual, double penalty) {
     double[] estimate = new double[residual.length];
     double[] direction = residual.clone();
     double norm = multiply(residual, residual);
     double tolerance = 1e-10 * norm;
     for (int step = 0; step < SOLVER_ITERATION_COUNT && norm > tolerance; step++) {
-      double[] image =
-          scale(projectSums(scale(direction, deviations), new double[rows.size()]), deviations);
+      double[] image = projectSums(direction, new double[rows.size()]);
       addMultiple(image, penalty, direction);
       double length = norm / multiply(direction, image);
       addMultiple(estimate, length, direction);
@@ -116,13 +95,7 @@ final class ProfileRegression {
       Arrays.setAll(direction, home -> residual[home] + ratio * direction[home]);
       norm *= ratio;
     }
-    return scale(estimate, deviations);
-  }
-
-  private static double[] scale(double[] vector, double[] factors) {
-    return IntStream.range(0, vector.length)
-        .mapToDouble(index -> vector[index] * factors[index])
-        .toArray();
+    return estimate;
   }
 
   /**

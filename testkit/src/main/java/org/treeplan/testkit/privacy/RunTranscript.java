@@ -166,9 +166,6 @@ final class RunTranscript {
     if (masks.checksum() != 0) {
       knowledge.addMasks(recipient, summed, masks.terms());
     }
-    if (task.release() == RoleTask.Release.DELTA) {
-      knowledge.checkJoinCover(summed, task.participantCount());
-    }
   }
 
   private void recordPool(int party, long iteration, RoleTask.MaskedPool pool) {

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.cost.Objective;
@@ -48,44 +47,6 @@ class LookaheadPrivacyTest {
         .anyMatch(reply -> reply.agent() > 100);
   }
 
-  @Test
-  void aLateLongPlanIsCoveredByOtherLongPlans() {
-    RunRequest request = openRun(Objective.of("peak"), 0);
-    submitPlans(request, IntStream.range(1, AGENT_COUNT), 50);
-    scheduleExport(request, 0, 2 * DAY_SLOT_COUNT);
-
-    executeRuns();
-
-    assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
-  }
-
-  @Test
-  void aLateLongPlanWithoutCoverKeepsNoOtherHomeOut() {
-    RunRequest request = openRun(Objective.of("peak"), 0);
-    submitPlans(request, IntStream.range(50, AGENT_COUNT), 0);
-    PlanSet fixed = new PlanSet(new int[1][2 * DAY_SLOT_COUNT], new long[1], 0);
-    IntStream.range(2, 50)
-        .forEach(agent -> cluster.getSimulation().submitPlans(agent, request.date(), fixed));
-    scheduleExport(request, 0, 2 * DAY_SLOT_COUNT);
-    scheduleExport(request, 1, DAY_SLOT_COUNT);
-
-    assertThat(executeRuns().stream().flatMap(sum -> sum.movers().stream()).map(ReplyTruth::agent))
-        .contains(1)
-        .doesNotContain(0);
-  }
-
-  @Test
-  void aRepeatedFirstJoinHasCoverInTheLookahead() {
-    submitPlans(openRun(Objective.of("peak"), 0), IntStream.range(0, AGENT_COUNT), 80);
-    openRun(Objective.of("peak"), 5 * START_NANOS);
-
-    executeRuns();
-
-    short[] planIndexes = cluster.getLatestRun().getRounds().get(0).planIndexes();
-    assertThat(IntStream.range(0, 80).filter(agent -> planIndexes[agent] > 0).count())
-        .isGreaterThanOrEqualTo(AuditedCluster.MIN_MOVERS);
-  }
-
   private RunRequest openRun(Objective objective, long delayNanos) {
     RunRequest request =
         cluster
@@ -113,20 +74,6 @@ class LookaheadPrivacyTest {
               .getSimulation()
               .submitPlans(agent, request.date(), new PlanSet(watts, new long[8], 0));
         });
-  }
-
-  /** Submits one late plan, which lowers the cost. */
-  private void scheduleExport(RunRequest request, int agent, int slotCount) {
-    int[][] watts = {IntStream.range(0, slotCount).map(slot -> -90_000 - slot).toArray()};
-    cluster
-        .getSimulation()
-        .getEvents()
-        .schedule(
-            START_NANOS * 5 / 4,
-            () ->
-                cluster
-                    .getSimulation()
-                    .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0)));
   }
 
   private List<OpenedSum> executeRuns() {

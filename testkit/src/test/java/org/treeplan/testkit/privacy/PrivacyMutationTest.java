@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -23,7 +22,6 @@ import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
-import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.token.Token;
@@ -110,30 +108,6 @@ class PrivacyMutationTest {
     assertDetected(
         "the operator can open a sum of",
         addMoverFlags(agent -> agent < audited.simulation.getShape().getStandInCount()));
-  }
-
-  @Test
-  void detectsLateJoinWithoutCover() {
-    audited.scheduleSubmission(AuditedCluster.START_NANOS * 5 / 4, audited.lastAgent, 1);
-    assertDetected(
-        "is covered by only",
-        addMoverFlags(agent -> true)
-            .andThen(
-                rewritePolls(
-                    message -> {
-                      Poll poll = message.poll();
-                      return new Message.HostPoll(
-                          new Poll(
-                              poll.grant(),
-                              poll.iteration(),
-                              poll.kind(),
-                              poll.layout(),
-                              poll.hasRounds(),
-                              poll.signal(),
-                              0,
-                              List.of()),
-                          message.cohorts());
-                    })));
   }
 
   @Test

@@ -5,53 +5,31 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Random;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.testkit.privacy.ProfileRegression.DailySum;
 
-/** Compares the estimator with closed forms, for profiles and cover of equal variance. */
+/** Compares the estimator with closed forms, for profiles and noise of equal variance. */
 class ProfileRegressionTest {
   private final Random random = new Random(1);
 
   @Test
   void exactSumsExplainTheirShareOfTheUnknowns() {
-    List<DailySum> sums = List.of(new DailySum(IntStream.range(0, 20).toArray(), 0, 0));
+    List<DailySum> sums = List.of(new DailySum(IntStream.range(0, 20).toArray(), 0));
 
-    assertThat(
-            ProfileRegression.computeRSquared(
-                drawVectors(400), List.of(), sums, List.of(), 100, random))
+    assertThat(ProfileRegression.computeRSquared(drawVectors(400), sums, List.of(), 100, random))
         .isCloseTo(0.25, within(0.03));
   }
 
   @Test
-  void coverOfOneChangePerDayHidesHalfOfTheVariance() {
+  void noiseOfOneTermPerDayHidesHalfOfTheVariance() {
     List<DailySum> sums =
-        IntStream.range(0, 50).mapToObj(home -> new DailySum(new int[] {home}, 40, 0)).toList();
+        IntStream.range(0, 50).mapToObj(home -> new DailySum(new int[] {home}, 40)).toList();
 
     assertThat(
-            ProfileRegression.computeRSquared(
-                drawVectors(50), List.of(), sums, drawVectors(500), 40, random))
+            ProfileRegression.computeRSquared(drawVectors(50), sums, drawVectors(500), 40, random))
         .isCloseTo(0.5, within(0.06));
-  }
-
-  @Test
-  void persistentOffsetsHideOnlyWhileEverySumHasThem() {
-    assertThat(regressWithOffsets(home -> 3)).isCloseTo(0.25, within(0.06));
-    assertThat(regressWithOffsets(home -> home % 4)).isGreaterThan(0.95);
-  }
-
-  private double regressWithOffsets(IntUnaryOperator offsetCounts) {
-    return ProfileRegression.computeRSquared(
-        drawVectors(50),
-        Stream.generate(() -> drawVectors(50)).limit(3).toList(),
-        IntStream.range(0, 50)
-            .mapToObj(home -> new DailySum(new int[] {home}, 1, offsetCounts.applyAsInt(home)))
-            .toList(),
-        drawVectors(500),
-        365,
-        random);
   }
 
   private List<long[]> drawVectors(int count) {

@@ -11,17 +11,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.core.optimize.CoverChooser;
-import org.treeplan.core.optimize.PersistentCover;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.MemberStatus;
@@ -31,8 +26,6 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.testkit.privacy.AuditedCluster.RosterKind;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.ClusterShape;
-import org.treeplan.testkit.simulation.Population;
-import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Situations in which a sum, or the difference of two, would have only a few homes in it. */
 class SmallSumTest {
@@ -95,81 +88,6 @@ class SmallSumTest {
     assertThat(audited.countUnjoinedAgents()).isEqualTo(shape.enrolledCount());
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "STAND_INS, true",
-    "STAND_INS, false",
-    "ENROLLED, true",
-    "ENROLLED, false",
-    "MIXED, false",
-    "MOSTLY_STAND_INS, false"
-  })
-  void loneJoinerJoinsWithAllOthersOrWithCover(RosterKind kind, boolean beforeStart) {
-    AuditedCluster audited = new AuditedCluster(kind, 250);
-    audited.submitPlansExcept(1);
-    // The export outweighs the cover, so admission does not depend on the search.
-    scheduleConstantLoad(
-        audited, beforeStart ? START_NANOS / 3 : START_NANOS * 5 / 4, audited.lastAgent, -100_000);
-
-    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
-
-    int homeCount = countHidingHomes(audited);
-    assertThat(audited.countUnjoinedAgents()).isZero();
-    assertThat(joins).isNotEmpty().allMatch(sum -> sum.movers().size() > homeCount / 3);
-    if (beforeStart) {
-      // The root and the operator each read the one sum.
-      assertThat(joins)
-          .extracting(sum -> sum.movers().size())
-          .containsExactly(homeCount, homeCount);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"ENROLLED", "MIXED"})
-  void loneRevisionIsCovered(RosterKind kind) {
-    AuditedCluster audited = new AuditedCluster(kind, 250);
-    audited.submitPlansExcept(0);
-    audited.scheduleSubmission(START_NANOS * 5 / 4, audited.lastAgent, 1);
-
-    assertThat(audited.executeRuns())
-        .filteredOn(
-            sum ->
-                sum.movers().stream().anyMatch(mover -> mover.kind() == ReplyTruth.Kind.REVISION))
-        .isNotEmpty()
-        .allMatch(sum -> sum.movers().size() > countHidingHomes(audited) / 3);
-  }
-
-  @Test
-  void lateJoinerGetsCoverThatDependsOnlyOnLongTermSecrets() {
-    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, 250);
-    audited.submitPlansExcept(1);
-    scheduleConstantLoad(audited, START_NANOS * 5 / 4, audited.lastAgent, -100_000);
-
-    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
-
-    PersistentCover cover =
-        PersistentCover.create(
-            IntStream.of(audited.simulation.getCryptography().derivePseudonym(audited.lastAgent)),
-            249);
-    Population population = audited.simulation.getPopulation();
-    int coveringCount = 0;
-    for (ReplyTruth mover : joins.get(0).movers()) {
-      OptionalLong seed =
-          cover.findDirectionSeed(population.getIdentity(mover.agent()).getCoverKey());
-      if (seed.isPresent()) {
-        PlanSet plans =
-            population
-                .getSubmittedPlans()
-                .getVersions(mover.agent(), audited.request.date())
-                .get(0);
-        assertThat(mover.chosenWatts())
-            .isEqualTo(plans.getWatts(CoverChooser.chooseExtremePlan(plans, 0, seed.getAsLong())));
-        coveringCount++;
-      }
-    }
-    assertThat(coveringCount).isPositive();
-  }
-
   @Test
   void lateRepliesAreOpenedWithPunctualOnes() {
     AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, 250);
@@ -197,28 +115,6 @@ class SmallSumTest {
     assertThat(lateLists)
         .isNotEmpty()
         .allSatisfy(list -> assertThat(list.nonceAges()).contains(0L));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"STAND_INS, 64", "STAND_INS, 200", "STAND_INS, 800", "ENROLLED, 200", "MIXED, 200"})
-  void repeatRunDoesNotIsolateAnAddedHome(RosterKind kind, int agentCount) {
-    AuditedCluster audited = new AuditedCluster(kind, agentCount);
-    audited.submitPlansExcept(1);
-    audited.scheduleSubmission(3 * START_NANOS, audited.lastAgent, 0);
-    audited.openRun(3 * START_NANOS);
-
-    audited.executeRuns();
-
-    List<RunTruth> runs = audited.cluster.getRounds().getRuns();
-    assertThat(audited.countUnjoinedAgents()).isZero();
-    assertThat(
-            IntStream.range(agentCount - countHidingHomes(audited), agentCount)
-                .filter(
-                    agent ->
-                        !Arrays.equals(
-                            runs.get(0).getWatts(0, agent), runs.get(1).getWatts(0, agent))))
-        .contains(audited.lastAgent)
-        .hasSizeBetween(MIN_MOVERS, 200);
   }
 
   /** The first root opens the joins, its decision is lost, and one home then changes its plans. */
@@ -253,21 +149,6 @@ class SmallSumTest {
     assertDifferencesHaveMinMovers(audited, joins);
   }
 
-  /** Both loads raise the peak, so each is rejected and may be opened again. */
-  @ParameterizedTest
-  @ValueSource(ints = {64, 100, 250})
-  void rejectedJoinDoesNotIsolateTheNextJoiner(int agentCount) {
-    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, agentCount);
-    audited.submitPlansExcept(2);
-    scheduleConstantLoad(audited, START_NANOS * 5 / 4, audited.lastAgent, 100_000);
-    scheduleConstantLoad(audited, START_NANOS * 7 / 4, audited.lastAgent - 1, 100_000);
-
-    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent - 1);
-
-    assertThat(audited.countUnjoinedAgents()).isEqualTo(2);
-    assertDifferencesHaveMinMovers(audited, joins);
-  }
-
   @Test
   void agentSendsNoReplyInARunBelowItsFloor() {
     AuditedCluster audited = new AuditedCluster(RosterKind.STAND_INS, 100);
@@ -293,20 +174,6 @@ class SmallSumTest {
     }
   }
 
-  private static void scheduleConstantLoad(
-      AuditedCluster audited, long delayNanos, int agent, int watts) {
-    int[][] plans = new int[1][SLOT_COUNT];
-    Arrays.fill(plans[0], watts);
-    audited
-        .simulation
-        .getEvents()
-        .schedule(
-            delayNanos,
-            () ->
-                audited.simulation.submitPlans(
-                    agent, audited.request.date(), new PlanSet(plans, new long[1], 0)));
-  }
-
   private static BitSet observeReplies(AuditedCluster audited) {
     BitSet repliedAgents = new BitSet();
     audited.observeMessages(
@@ -325,11 +192,6 @@ class SmallSumTest {
                 sum.movers().stream()
                     .anyMatch(mover -> mover.isJoin() && mover.agent() >= firstAgent))
         .toList();
-  }
-
-  private static int countHidingHomes(AuditedCluster audited) {
-    ClusterShape shape = audited.simulation.getShape();
-    return shape.enrolledCount() > 0 ? shape.enrolledCount() : shape.agentCount();
   }
 
   private static void assertDifferencesHaveMinMovers(AuditedCluster audited, List<OpenedSum> sums) {
