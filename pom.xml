@@ -30,7 +30,11 @@
     <excludedGroups>slow</excludedGroups>
     <bouncycastle.version>1.87</bouncycastle.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <ratis.version>3.3.0</ratis.version>
+    <ratis.version>3.3.1</ratis.version>
+    <!-- The implementation of ratis-metrics-api; 3.3.1 of it could not be resolved. -->
+    <ratis.metrics.version>3.3.0</ratis.metrics.version>
+    <!-- Tests log to target/*-reports/*-output.txt. Set it to false to log to the console. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>
 
