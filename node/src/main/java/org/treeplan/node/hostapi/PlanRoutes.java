@@ -47,9 +47,6 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 final class PlanRoutes {
   static final int MAX_BODY_BYTES = Requests.MAX_BODY_BYTES;
 
-  /** Bounds the parse tree, which needs up to 200 bytes of heap per value or cell. */
-  static final int MAX_VALUE_COUNT = 80_000;
-
   /** An agent may send this many submissions at once, and one per second after that. */
   static final int SUBMISSION_BURST = 300;
 
@@ -57,7 +54,7 @@ final class PlanRoutes {
   private static final int MAX_OPT_OUT_DAYS_AHEAD = 60;
 
   /** Bounds the bodies whose parsed plans wait for the ledger or the disk. */
-  private static final int MAX_PENDING_BYTES = 4 * MAX_BODY_BYTES;
+  private static final int MAX_PENDING_BYTES = MAX_BODY_BYTES;
 
   /** A submission needs only the disk, so a busy ledger must not make its client time out. */
   private static final int LEDGER_TIMEOUT_SECONDS = 10;
@@ -302,25 +299,6 @@ final class PlanRoutes {
     }
   }
 
-  /** Counts JSON and CSV separators, to estimate the number of values without parsing. */
-  private static void checkValueCount(byte[] body) {
-    int valueCount = 0;
-    int previous = 0;
-    for (byte character : body) {
-      boolean isIndentation =
-          (previous == ',' || previous == '{' || previous == '[') && character <= ' ';
-      if (!isIndentation) {
-        valueCount += ",;|\t\r\n[{".indexOf(character) >= 0 ? 1 : 0;
-        previous = character;
-      }
-    }
-    if (valueCount > MAX_VALUE_COUNT) {
-      throw new HttpResponseException(
-          HttpStatus.CONTENT_TOO_LARGE.getCode(),
-          "the request body exceeds the limit of " + MAX_VALUE_COUNT + " values");
-    }
-  }
-
   static DeliveryDay parseDay(ClusterConfig cluster, String date) {
     try {
       return new DeliveryDay(
@@ -335,7 +313,7 @@ final class PlanRoutes {
   private synchronized Submission parseSubmission(
       Context context, byte[] body, FollowedPlan followed, int maxWatts) {
     Horizon horizon = host.getHorizon(followed.day());
-    checkValueCount(body);
+
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }

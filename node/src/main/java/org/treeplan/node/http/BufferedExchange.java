@@ -1,6 +1,6 @@
 package org.treeplan.node.http;
 
-import java.io.ByteArrayOutputStream;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ final class BufferedExchange extends Response.Wrapper {
   private final ConnectionBudget.Lease lease;
   private final long maxResponseChargeBytes;
   private final List<ByteBuffer> output = new ArrayList<>();
-  private ByteArrayOutputStream input = new ByteArrayOutputStream(0);
+  private ByteArrayBuilder input = new ByteArrayBuilder(0);
 
   /** {@code maxResponseChargeBytes} keeps a response larger than the budget deliverable. */
   BufferedExchange(
@@ -61,16 +61,15 @@ final class BufferedExchange extends Response.Wrapper {
         break;
       }
       boolean isLast = chunk.isLast();
-      input.writeBytes(BufferUtil.toArray(chunk.getByteBuffer()));
+      input.write(BufferUtil.toArray(chunk.getByteBuffer()));
       chunk.release();
-      // The stream's array grows by doubling.
-      lease.setBufferedBytes(2L * input.size());
+      lease.setBufferedBytes((long) input.size() + input.getCurrentSegment().length);
       if (isLast) {
         request.setAttribute(BODY_ATTRIBUTE, input.toByteArray());
         break;
       }
     }
-    input = new ByteArrayOutputStream(0);
+    input = new ByteArrayBuilder(0);
     runRoute();
   }
 

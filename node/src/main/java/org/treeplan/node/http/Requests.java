@@ -21,8 +21,8 @@ public final class Requests {
   /** The body limit of a route that states no other. */
   public static final int DEFAULT_MAX_BODY_BYTES = 1 << 20;
 
-  /** The upper bound of every route's body limit. */
-  public static final int MAX_BODY_BYTES = 2 << 20;
+  /** The upper bound of every route's body limit: half of the connection budget at a 64 MB heap. */
+  public static final int MAX_BODY_BYTES = 8 << 20;
 
   private static final String BEARER_PREFIX = "Bearer ";
 

@@ -21,6 +21,9 @@ import org.treeplan.protocol.run.RunPhase;
 record GridRoutes(Ledger ledger, InstantSource clock) {
   private static final String PATH = "/v1/grid";
 
+  /** Bounds the ledger entry. */
+  private static final int MAX_BODY_BYTES = 2 << 20;
+
   void registerRoutes(RoutesConfig routes) {
     LedgerAccess access = new LedgerAccess(ledger);
     routes.get(
@@ -41,7 +44,7 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
   }
 
   private CompletableFuture<GridView> setGrid(Context context) {
-    GridBody body = Json.parse(Requests.readBody(context, Requests.MAX_BODY_BYTES), GridBody.class);
+    GridBody body = Json.parse(Requests.readBody(context, MAX_BODY_BYTES), GridBody.class);
     return commitGrid(
         registry ->
             body.createDefinition(

@@ -54,6 +54,7 @@ public final class CsvPlans {
 
   /** Throws a {@link RefusedException} that names the plan, the slot or line, and the cause. */
   public Submission parseSubmission(byte[] body) {
+    ValueBudget.checkCsvSize(body);
     var notation =
         new Notation(
             options.timeZone().map(CsvPlans::parseTimeZone),

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
@@ -29,9 +30,16 @@ record EmhassPlan(
   /** Watts at the grid connection; positive is import. */
   static final String GRID_COLUMN = "P_grid";
 
-  /** Excludes "Optimal (Relaxed)", which is solved without the devices' on/off constraints. */
+  /**
+   * "Optimal (Incumbent)" meets every constraint, but the solver timed out. Excludes "Optimal
+   * (Relaxed)", which is solved without the devices' on/off constraints.
+   */
   private static final Pattern FEASIBLE_STATUS =
-      Pattern.compile("(?i)optimal([ _]\\(?inaccurate\\)?)?");
+      Pattern.compile("(?i)optimal([ _]\\(?(inaccurate|incumbent)\\)?)?");
+
+  /** The suffix is the index of a battery or an inverter; without it, the column is their sum. */
+  private static final Pattern SETPOINT_COLUMN =
+      Pattern.compile("(?i)P_deferrable\\d+|P_(batt|PV_curtailment)(_\\d+)?");
 
   EmhassPlan {
     for (int slot = 0; slot < rows.size(); slot++) {
@@ -52,9 +60,11 @@ record EmhassPlan(
     for (JsonNode row : response.path("plan")) {
       var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
       row.forEachEntry((name, cell) -> cells.put(name, cell.asText()));
+      Optional<String> start = Optional.ofNullable(cells.get("timestamp"));
       starts.add(
           InputErrors.parseAt(
-              "slot " + rows.size(), () -> Timestamp.parseInstant(getCell(cells, "timestamp"))));
+              "slot " + rows.size(),
+              () -> Timestamp.parseInstant(requireCell(start, "timestamp"))));
       rows.add(cells);
     }
     return new EmhassPlan(rows, Timeline.fromStarts(starts), InputText::parseNumber);
@@ -82,24 +92,28 @@ record EmhassPlan(
         rows, table.createTimeline(day), table.resolveDecimalSeparator(powerColumns)::parseNumber);
   }
 
+  /** The result retains only the cells of {@code column}. */
   PlanSeries readColumn(String column, FollowedPlan followed, long maxWatts) {
+    List<Optional<String>> cells =
+        rows.stream().map(row -> Optional.ofNullable(row.get(column))).toList();
+    ToDoubleFunction<String> parser = numberParser;
     return PlanSeries.create(
         followed,
         timeline,
-        slot -> PlanValues.hasDigit(rows.get(slot).getOrDefault(column, "")),
+        slot -> cells.get(slot).filter(PlanValues::hasDigit).isPresent(),
         (slot, stepSeconds) ->
             InputErrors.parseAt(
                 "slot " + slot,
                 () ->
                     PlanValues.checkWatts(
-                        numberParser.applyAsDouble(getCell(rows.get(slot), column)), maxWatts)));
+                        parser.applyAsDouble(requireCell(cells.get(slot), column)), maxWatts)));
   }
 
   /** Returns the device setpoints that realize this plan, as a JSON object of flat arrays. */
   String createPayload(FollowedPlan followed) {
     var setpoints = new TreeMap<String, int[]>();
     for (String column : rows.get(0).keySet()) {
-      if (column.matches("(?i)P_deferrable\\d+|P_batt|P_PV_curtailment")) {
+      if (SETPOINT_COLUMN.matcher(column).matches()) {
         setpoints.put(
             column,
             InputErrors.parseAt(
@@ -134,11 +148,7 @@ record EmhassPlan(
     }
   }
 
-  private static String getCell(Map<String, String> row, String column) {
-    String cell = row.get(column);
-    if (cell == null) {
-      throw InputErrors.createError(column + " is missing");
-    }
-    return cell;
+  private static String requireCell(Optional<String> cell, String column) {
+    return cell.orElseThrow(() -> InputErrors.createError(column + " is missing"));
   }
 }

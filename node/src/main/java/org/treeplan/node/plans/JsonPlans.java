@@ -1,11 +1,17 @@
 package org.treeplan.node.plans;
 
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
@@ -26,10 +33,21 @@ import org.treeplan.node.series.Timestamp;
 
 /** Parses a JSON submission, whose plans are FlexMeasures schedules or EMHASS responses. */
 public final class JsonPlans {
+  /** Bounds the parser's buffers, which need four times the length of a string. */
+  private static final int MAX_STRING_LENGTH = 100_000;
+
   /** Tolerates NaN so that its slot can be named, and keeps the digits of a payload's numbers. */
   private static final ObjectReader READER =
       Json.MAPPER
           .reader()
+          .with(
+              Json.MAPPER
+                  .getFactory()
+                  .rebuild()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(MAX_STRING_LENGTH).build())
+                  .build())
+          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
@@ -63,32 +81,9 @@ public final class JsonPlans {
 
   /** Throws a {@link RefusedException} that names the plan, the slot and the cause. */
   public Submission parseSubmission(byte[] body) {
-    JsonNode document = readDocument(body);
-    List<JsonNode> plans;
-    if (document.has("plan") || document.has("values")) {
-      plans = List.of(document);
-    } else if (document.path("plans").isArray()
-        && document.size() == (document.has("beta") ? 2 : 1)) {
-      plans = document.path("plans").valueStream().toList();
-    } else {
-      throw InputErrors.createError(
-          "expected a JSON object whose only field is the array \"plans\", besides an optional \"beta\"");
-    }
-    PlanValues.checkPlanCount(plans.size());
-    var candidates = new ArrayList<Candidate>();
-    for (JsonNode plan : plans) {
-      candidates.add(
-          InputErrors.parseAt(
-              Candidate.describePlan(candidates.size(), plan.path("id").asText("")),
-              () -> parsePlan(plan)));
-    }
-    return Candidate.createSubmission(
-        horizon, followed, candidates, findText(document, "beta").map(PlanValues::parseBeta));
-  }
-
-  private static JsonNode readDocument(byte[] body) {
-    try {
-      return READER.readTree(InputText.decodeText(body));
+    var budget = new ValueBudget();
+    try (JsonParser parser = budget.wrapParser(READER.createParser(body))) {
+      return parseDocument(parser, budget);
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
       throw InputErrors.createError(
@@ -97,12 +92,64 @@ public final class JsonPlans {
               + ": "
               + e.getOriginalMessage()
               + " (CSV requires Content-Type: text/csv)");
-    } catch (NumberFormatException e) {
-      throw InputErrors.createError("malformed JSON number: " + e.getMessage());
+    } catch (IOException | NumberFormatException e) {
+      throw InputErrors.createError("malformed JSON: " + e.getMessage());
     }
   }
 
-  private Candidate parsePlan(JsonNode plan) {
+  private Submission parseDocument(JsonParser parser, ValueBudget budget) throws IOException {
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    Optional<List<Candidate>> listed = Optional.empty();
+    if (parser.nextToken() == JsonToken.START_OBJECT) {
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("plans")) {
+          listed = Optional.of(parsePlanArray(parser, budget));
+        } else {
+          fields.set(name, READER.readTree(parser));
+        }
+      }
+    }
+    parser.skipChildren();
+    if (parser.nextToken() != null) {
+      throw new JsonParseException(parser, "found text after the end of the document");
+    }
+    boolean isValid =
+        listed.isPresent()
+            ? fields.size() == (fields.has("beta") ? 1 : 0)
+            : fields.has("plan") || fields.has("values");
+    if (!isValid) {
+      throw InputErrors.createError(
+          "expected a JSON object whose only field is the array \"plans\", besides an optional \"beta\"");
+    }
+    return Candidate.createSubmission(
+        horizon,
+        followed,
+        listed.orElseGet(() -> List.of(parsePlan(0, fields))),
+        findText(fields, "beta").map(PlanValues::parseBeta));
+  }
+
+  /** Holds the parse tree of one plan at a time. A candidate retains one value per step. */
+  private List<Candidate> parsePlanArray(JsonParser parser, ValueBudget budget) throws IOException {
+    var candidates = new ArrayList<Candidate>();
+    int planCount = 0;
+    for (; parser.nextToken() != JsonToken.END_ARRAY; planCount++) {
+      int retainedCount = budget.getValueCount();
+      JsonNode plan = READER.readTree(parser);
+      if (planCount < PlanSet.MAX_PLAN_COUNT) {
+        candidates.add(parsePlan(planCount, plan));
+      }
+      budget.releaseValues(retainedCount + plan.path("plan").size() + plan.path("values").size());
+    }
+    PlanValues.checkPlanCount(planCount);
+    return candidates;
+  }
+
+  private Candidate parsePlan(int index, JsonNode plan) {
+    return InputErrors.parseAt(
+        Candidate.describePlan(index, plan.path("id").asText("")), () -> convertPlan(plan));
+  }
+
+  private Candidate convertPlan(JsonNode plan) {
     if (!plan.isObject()) {
       throw InputErrors.createError("expected a JSON object with start, duration, unit and values");
     }
@@ -158,15 +205,17 @@ public final class JsonPlans {
     if (duration.equals(Duration.ofDays(1)) && day.hasTransition()) {
       throw timeline.createMismatchError("ignore the daylight saving time transition", day);
     }
+    // Text drops nested arrays and objects, for which the budget is not charged after this plan.
+    List<String> cells = values.valueStream().map(JsonNode::asText).toList();
     return PlanSeries.create(
         followed,
         timeline,
-        slot -> PlanValues.hasDigit(values.get(slot).asText()),
+        slot -> PlanValues.hasDigit(cells.get(slot)),
         (slot, stepSeconds) ->
             InputErrors.parseAt(
                 "slot " + slot,
                 () -> {
-                  double value = sign * InputText.parseNumber(values.get(slot).asText());
+                  double value = sign * InputText.parseNumber(cells.get(slot));
                   return PlanValues.checkWatts(unit.convertToWatts(value, stepSeconds), maxWatts);
                 }));
   }

@@ -43,6 +43,7 @@ import org.treeplan.node.http.Json;
 import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
+import org.treeplan.node.plans.ValueBudget;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.KnownRound;
@@ -534,10 +535,10 @@ class HostApiTest {
 
   @Test
   void refusesABodyWhoseParseTreeWouldExhaustASmallHeap() {
-    for (String value : List.of("1,", "1\n", "1\t", "[")) {
+    for (String value : List.of("1,", "[],", "{},")) {
+      String values = value.repeat(ValueBudget.MAX_VALUE_COUNT);
       TestServer.assertProblem(
-          server.sendRequest(
-              "PUT", PLANS_PATH, "a-token", value.repeat(PlanRoutes.MAX_VALUE_COUNT + 1)),
+          server.sendRequest("PUT", PLANS_PATH, "a-token", "{\"values\":[" + values + "1]}"),
           413,
           "80000 values");
     }

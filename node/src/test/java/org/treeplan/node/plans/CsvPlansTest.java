@@ -258,6 +258,15 @@ class CsvPlansTest {
     }
   }
 
+  @Test
+  void refusesASheetWhoseCellsWouldExhaustASmallHeap() {
+    for (String cell : List.of("1,", "1\n", "1\t")) {
+      assertThatThrownBy(
+              () -> parseSheet(WINTER, cell.repeat(ValueBudget.MAX_VALUE_COUNT + 1), NO_OPTIONS))
+          .hasMessageContaining("80000 values");
+    }
+  }
+
   private static Submission parseSheet(DeliveryDay day, String sheet, CsvPlans.Options options) {
     return new CsvPlans(Horizon.ofHours(day, 12), FollowedPlan.createEmpty(day), 100_000, options)
         .parseSubmission(sheet.getBytes(StandardCharsets.UTF_8));

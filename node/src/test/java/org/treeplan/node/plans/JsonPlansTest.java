@@ -7,10 +7,12 @@ import static org.treeplan.node.plans.TestDays.createDay;
 import static org.treeplan.node.plans.TestDays.createHourlyRamp;
 import static org.treeplan.node.plans.TestDays.joinItems;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.http.Json;
 import org.treeplan.protocol.runtime.RefusedException;
 
 class JsonPlansTest {
@@ -178,7 +181,7 @@ class JsonPlansTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Optimal", "Optimal_Inaccurate"})
+  @ValueSource(strings = {"Optimal", "Optimal_Inaccurate", "Optimal (Incumbent)"})
   void readsGridPowerAndSetpointsFromEmhass(String status) {
     Submission submission = parseDocument(WINTER, EMHASS_RESPONSE.replace("Optimal", status));
     assertThat(submission.plans().getWatts(0)).isEqualTo(createHourlyRamp(152, 10));
@@ -201,6 +204,36 @@ class JsonPlansTest {
             () -> parsePlans(EMHASS_RESPONSE, EMHASS_RESPONSE.replace(target, replacement)))
         .hasMessageStartingWith("plan 1: ")
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void keepsTheSetpointsOfEachBatteryAndInverter() throws IOException {
+    String response =
+        EMHASS_RESPONSE.replace(
+            "'P_Load'", "'P_batt_0':800,'P_batt_1':-850,'P_PV_curtailment_1':5,'P_Load'");
+    JsonNode payload =
+        Json.MAPPER.readTree(parsePlans(response).getAnnotation(0).payload().orElseThrow());
+    assertThat(
+            payload.propertyStream().map(field -> field.getKey() + "=" + field.getValue().get(72)))
+        .containsExactly("P_PV_curtailment_1=5", "P_batt=-50", "P_batt_0=800", "P_batt_1=-850");
+  }
+
+  @Test
+  void countsOnlyTheGridColumnOfEarlierEmhassResults() {
+    String otherColumns = joinItems(12, "", column -> "'P_other" + column + "':0.5123456789,");
+    String response =
+        "{'plan':["
+            + joinItems(
+                552,
+                ",",
+                row ->
+                    "{%s'timestamp':'%s','P_grid':412.25}"
+                        .formatted(otherColumns, WINTER.getStart().plusSeconds(300L * (row - 120))))
+            + "]}";
+    Submission submission = parsePlans(Collections.nCopies(16, response).toArray(String[]::new));
+    assertThat(submission.plans().getWatts(15)).hasSize(144).containsOnly(412);
+    assertThatThrownBy(() -> parsePlans(Collections.nCopies(140, response).toArray(String[]::new)))
+        .hasMessageContaining("80000 values");
   }
 
   @Test
