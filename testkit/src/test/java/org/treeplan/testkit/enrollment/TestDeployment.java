@@ -84,11 +84,6 @@ final class TestDeployment implements AutoCloseable {
   }
 
   /** Applies to processes that start later. */
-  void setEnvironmentVariable(String name, String value) {
-    Collections.addAll(commandPrefix, "env", name + "=" + value);
-  }
-
-  /** Applies to processes that start later. */
   void setWallClock(Instant now) throws IOException {
     commandPrefix.addAll(
         ClockOffset.createCommandPrefix(Duration.between(Instant.now(), now).toSeconds()));

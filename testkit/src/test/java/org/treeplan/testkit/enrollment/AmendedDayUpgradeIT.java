@@ -1,0 +1,121 @@
+package org.treeplan.testkit.enrollment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Starts the current code on enrolled homes of commit 0a661ae. Their amendment counts a revision
+ * (home-6), an opt-out (home-7) and a late home (home-9), and left a revision out (home-0).
+ */
+class AmendedDayUpgradeIT {
+  private static final int FROZEN_SLOT_COUNT = 13;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path root;
+
+  private StoredDeployment deployment;
+
+  @BeforeEach
+  void copyDeployment() throws IOException {
+    deployment = new StoredDeployment("commit-0a661ae/homes", root);
+  }
+
+  @AfterEach
+  void stopDeployment() throws IOException {
+    if (deployment != null) {
+      deployment.close();
+    }
+  }
+
+  @Test
+  void storedDataOpensAndOpenRunFinishesWithExactTotal() throws Exception {
+    deployment.startProcesses();
+
+    assertStoredDay(true);
+    deployment.advanceToCutoff();
+
+    Map<String, JsonNode> selections = deployment.assertExactFinalTotal(deployment.openDate, 1);
+    assertThat(selections).hasSize(11);
+    for (String home : selections.keySet()) {
+      assertInstructionIsACandidate(home, deployment.openDate);
+    }
+  }
+
+  @Test
+  void amendedDayIsAmendedAgain() throws Exception {
+    deployment.startProcesses();
+    String date = deployment.finalDate;
+
+    deployment.amendResult();
+
+    for (var selection : deployment.assertExactFinalTotal(date, 3).entrySet()) {
+      String home = selection.getKey();
+      assertFrozenSlots(home, "selection", selection.getValue());
+      assertFrozenSlots(home, "instruction", deployment.getFromHome(home, "instruction", date));
+    }
+  }
+
+  @Test
+  void selectionsAreReadFromTheLedgerAfterTheHomesLoseTheirData() throws Exception {
+    for (int number = 0; number <= 10; number++) {
+      deployment.removeData("home-" + number);
+    }
+    deployment.startProcesses();
+
+    deployment
+        .assertExactFinalTotal(deployment.finalDate, 2)
+        .forEach(
+            (home, selection) ->
+                assertThat(selection.get("values")).isEqualTo(readStoredValues(home, "selection")));
+  }
+
+  @Test
+  void backupArchiveRestores() throws Exception {
+    deployment.restoreBackupArchive();
+    deployment.startProcesses();
+
+    assertStoredDay(false);
+  }
+
+  private void assertStoredDay(boolean includesOpenRun) throws Exception {
+    String date = deployment.finalDate;
+    // The instruction of home-0 was a recommendation, which each release derives by its own rule.
+    deployment.assertResponses(
+        path ->
+            !path.contains("home-0/instruction")
+                && (includesOpenRun || !path.contains(deployment.openDate)));
+    assertFrozenSlots(
+        "home-0", "instruction", deployment.getFromHome("home-0", "instruction", date));
+    assertInstructionIsACandidate("home-0", date);
+    deployment.assertExactFinalTotal(date, 2);
+  }
+
+  private void assertInstructionIsACandidate(String home, String date) throws Exception {
+    assertThat(deployment.getFromHome(home, "plans", date).findValues("values"))
+        .contains(deployment.getFromHome(home, "instruction", date).get("values"));
+  }
+
+  private void assertFrozenSlots(String home, String route, JsonNode actual) {
+    JsonNode expected = readStoredValues(home, route);
+    for (int slot = 0; slot < FROZEN_SLOT_COUNT; slot++) {
+      assertThat(actual.get("values").get(slot))
+          .as("slot %s of the %s of %s", slot, route, home)
+          .isEqualTo(expected.get(slot));
+    }
+  }
+
+  private JsonNode readStoredValues(String home, String route) {
+    return deployment
+        .getExpectedBody("/v1/agents/%s/%s/%s".formatted(home, route, deployment.finalDate))
+        .get("values");
+  }
+}

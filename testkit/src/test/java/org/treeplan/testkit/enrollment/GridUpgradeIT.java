@@ -1,0 +1,74 @@
+package org.treeplan.testkit.enrollment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts the current code on 2,000 stand-ins of commit 0a661ae, in two enforced feeders. */
+class GridUpgradeIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path root;
+
+  private StoredDeployment deployment;
+
+  @BeforeEach
+  void copyDeployment() throws IOException {
+    deployment = new StoredDeployment("commit-0a661ae/grid", root);
+  }
+
+  @AfterEach
+  void stopDeployment() throws IOException {
+    if (deployment != null) {
+      deployment.close();
+    }
+  }
+
+  @Test
+  void storedResultIsAmendedAndOpenRunFinishesWithExactNodeTotals() throws Exception {
+    deployment.startProcesses();
+    deployment.assertResponses(path -> true);
+    assertExactNodeTotals(deployment.finalDate, 1);
+
+    deployment.amendResult();
+    assertExactNodeTotals(deployment.finalDate, 2);
+
+    deployment.processes.waitUntil(
+        () ->
+            deployment.getLatestRound(deployment.openDate + "-1").get("peak_watts").asLong()
+                < 1_300_000);
+    deployment.advanceToCutoff();
+    assertExactNodeTotals(deployment.openDate, 1);
+  }
+
+  /** Even agents are in the node north, and odd ones in south. */
+  private void assertExactNodeTotals(String date, int number) throws Exception {
+    Map<String, long[]> sums =
+        Map.of("town", new long[24], "north", new long[24], "south", new long[24]);
+    deployment
+        .assertExactFinalTotal(date, number)
+        .forEach(
+            (agent, selection) -> {
+              assertThat(selection.get("counted_as").asText()).isEqualTo("plan");
+              for (int slot = 0; slot < 24; slot++) {
+                long watts = selection.get("values").get(slot).asLong();
+                sums.get("town")[slot] += watts;
+                sums.get(Integer.parseInt(agent) % 2 == 0 ? "north" : "south")[slot] += watts;
+              }
+            });
+    assertThat(deployment.getLatestRound(date + "-" + number).get("nodes"))
+        .hasSize(3)
+        .allSatisfy(
+            node ->
+                assertThat(
+                        node.get("total_watts").valueStream().mapToLong(JsonNode::asLong).toArray())
+                    .isEqualTo(sums.get(node.get("node_id").asText())));
+  }
+}

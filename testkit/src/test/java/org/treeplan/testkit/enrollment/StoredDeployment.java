@@ -1,0 +1,224 @@
+package org.treeplan.testkit.enrollment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.node.config.AgentConfig;
+
+/** A copy of a deployment that an earlier release wrote, at the time at which it was stopped. */
+final class StoredDeployment implements AutoCloseable {
+  /** A removed setting, values that a restart renews, and text for the operator. */
+  private static final Set<String> IGNORED_FIELDS =
+      Set.of("relays", "tree", "confirmed_at", "warnings");
+
+  private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  final TestDeployment processes;
+  final ApiClient ledger;
+  final String finalDate;
+  final String openDate;
+  private final Path root;
+  private final Path fixture;
+  private final Instant startTime;
+  private final JsonNode expectedResponses;
+  private final List<String> replicas;
+  private final List<String> hosts;
+  private final Map<String, ApiClient> clients = new HashMap<>();
+
+  /** Extracts the fixture {@code name} into {@code root}. {@code removedHosts} are not started. */
+  StoredDeployment(String name, Path root, String... removedHosts) throws IOException {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":", -1))
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "faketime"))),
+        "faketime is not on the PATH");
+    this.root = root;
+    fixture = Path.of("src/test/fixtures", name);
+    expectedResponses = MAPPER.readTree(fixture.resolve("expected.json").toFile());
+    processes = new TestDeployment(root);
+    extractWithFreePorts();
+    replicas = listProcesses("ledger.json");
+    hosts = new ArrayList<>(listProcesses("host.json"));
+    hosts.removeAll(List.of(removedHosts));
+    JsonNode metadata = MAPPER.readTree(root.resolve("metadata.json").toFile());
+    startTime = Instant.parse(metadata.get("stopped_at").asText()).plusSeconds(60);
+    processes.setWallClock(startTime);
+    finalDate = metadata.get("final_date").asText();
+    openDate = metadata.get("open_date").asText();
+    ledger = ApiClient.createForLedger(root.resolve("operator"));
+    clients.put("operator", ledger);
+  }
+
+  void startProcesses() throws Exception {
+    for (String replica : replicas) {
+      processes.startProcess("ledger", replica);
+    }
+    for (String host : hosts) {
+      processes.startProcess("host", host);
+      clients.put(host, processes.createHostClient(host));
+    }
+    for (ApiClient client : clients.values()) {
+      processes.waitUntil(() -> client.getJson("/health").isObject());
+    }
+  }
+
+  /** Replaces each replica's data by the fixture's backup archive. */
+  void restoreBackupArchive() throws IOException {
+    for (String replica : replicas) {
+      removeData(replica);
+      processes.runCommand(0, "restore --input ~/backup.zip --config ~/" + replica + "/config");
+    }
+  }
+
+  void removeData(String process) throws IOException {
+    Files.move(root.resolve(process + "/data"), root.resolve(process + "/lost-data"));
+  }
+
+  /** Amends the result of {@link #finalDate} for the lowest variance, and waits for the end. */
+  void amendResult() {
+    processes.runAsOperator(
+        "run --cost variance --finalize converged --wait --date %s --cutoff %s"
+            .formatted(finalDate, startTime.plusSeconds(300)));
+  }
+
+  /** Waits until the open run iterates, and restarts the replicas 15 s before its cutoff. */
+  void advanceToCutoff() throws Exception {
+    String path = "/v1/runs/" + openDate + "-1";
+    processes.waitUntil(() -> ledger.getJson(path).path("tree").path("reply_count").asInt() > 0);
+    processes.setWallClock(
+        Instant.parse(ledger.getJson(path).get("cutoff").asText()).minusSeconds(15));
+    replicas.forEach(processes::killProcess);
+    for (String replica : replicas) {
+      processes.startProcess("ledger", replica);
+    }
+  }
+
+  JsonNode getLatestRound(String run) throws IOException, InterruptedException {
+    return ledger.getJson("/v1/runs/" + run + "/rounds/latest");
+  }
+
+  /** Returns the response of an enrolled home's {@code route}, such as {@code instruction}. */
+  JsonNode getFromHome(String home, String route, String date) throws Exception {
+    return clients.get(home).getJson("/v1/agents/" + home + "/" + route + "/" + date);
+  }
+
+  /**
+   * Waits until run {@code number} of {@code date} is final, requires that its total is the sum of
+   * all selections, and returns those by agent id.
+   */
+  Map<String, JsonNode> assertExactFinalTotal(String date, int number) throws Exception {
+    String run = date + "-" + number;
+    processes.waitUntil(() -> getLatestRound(run).get("final").asBoolean());
+    long[] total = MAPPER.treeToValue(getLatestRound(run).get("total_watts"), long[].class);
+    long[] selectionSum = new long[total.length];
+    Map<String, JsonNode> selections = new HashMap<>();
+    for (String host : hosts) {
+      for (AgentConfig agent : processes.readHost(host).agents()) {
+        JsonNode selection =
+            clients.get(host).getJson("/v1/agents/" + agent.id() + "/selection/" + date);
+        selections.put(agent.id(), selection);
+        for (int slot = 0; slot < total.length; slot++) {
+          selectionSum[slot] += selection.get("values").get(slot).asLong();
+        }
+      }
+    }
+    assertThat(total).hasSize(24).isEqualTo(selectionSum);
+    return selections;
+  }
+
+  /** Repeats each recorded request whose path {@code isIncluded}, and compares the response. */
+  void assertResponses(Predicate<String> isIncluded) throws Exception {
+    for (JsonNode expected : expectedResponses) {
+      String path = expected.get("path").asText();
+      if (isIncluded.test(path)) {
+        assertContains(
+            path, clients.get(expected.get("server").asText()).getJson(path), expected.get("body"));
+      }
+    }
+  }
+
+  /** Returns the body that the earlier release returned for {@code path}. */
+  JsonNode getExpectedBody(String path) {
+    for (JsonNode expected : expectedResponses) {
+      if (expected.get("path").asText().equals(path)) {
+        return expected.get("body");
+      }
+    }
+    throw new IllegalArgumentException("expected.json has no response for path " + path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.close();
+  }
+
+  private List<String> listProcesses(String configFile) throws IOException {
+    try (Stream<Path> directories = Files.list(root)) {
+      return directories
+          .filter(directory -> Files.exists(directory.resolve("config/" + configFile)))
+          .map(directory -> directory.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  private void extractWithFreePorts() throws IOException {
+    Map<String, String> addresses = new HashMap<>();
+    try (var archive = new ZipFile(fixture.resolve("deployment.zip").toFile())) {
+      for (ZipEntry entry : archive.stream().filter(each -> !each.isDirectory()).toList()) {
+        Path file = root.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(archive.getInputStream(entry), file);
+        if (entry.getName().endsWith(".json")) {
+          String text = Files.readString(file);
+          for (MatchResult match : ADDRESS.matcher(text).results().toList()) {
+            if (!addresses.containsKey(match.group())) {
+              addresses.put(match.group(), processes.allocateAddress());
+            }
+          }
+          Files.writeString(
+              file, ADDRESS.matcher(text).replaceAll(match -> addresses.get(match.group())));
+        }
+      }
+    }
+  }
+
+  /** Requires equal values, but allows fields that {@code expected} lacks. */
+  private static void assertContains(String path, JsonNode actual, JsonNode expected) {
+    if (expected.isObject()) {
+      for (var field : expected.properties()) {
+        if (!IGNORED_FIELDS.contains(field.getKey())) {
+          assertContains(
+              path + "." + field.getKey(), actual.path(field.getKey()), field.getValue());
+        }
+      }
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as(path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContains(path + "[" + index + "]", actual.path(index), expected.get(index));
+      }
+    } else if (expected.isNumber() && actual.isNumber()) {
+      assertThat(actual.decimalValue()).as(path).isEqualByComparingTo(expected.decimalValue());
+    } else {
+      assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+    }
+  }
+}
