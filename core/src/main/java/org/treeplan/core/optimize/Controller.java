@@ -45,6 +45,7 @@ public final class Controller {
 
   private final int maxIterations;
   private final Progress progress;
+  private final SearchStrategy strategy;
   private final SignalPolicy policy;
   private final GridPricer gridPricer;
   private @Nullable Sent sent;
@@ -67,9 +68,8 @@ public final class Controller {
             context,
             Aggregate.getSlotCount(zoneTotals.get(0)),
             checkpoint.map(Checkpoint::nodes).orElse(List.of()));
-    policy =
-        SearchStrategy.create(settings)
-            .createPolicy(context, progress, Aggregate.sum(zoneTotals), checkpoint);
+    strategy = SearchStrategy.create(settings);
+    policy = strategy.createPolicy(context, progress, Aggregate.sum(zoneTotals), checkpoint);
   }
 
   /**
@@ -91,7 +91,7 @@ public final class Controller {
             signal,
             gridPricer.computePrices(signal, policy.computeRigidity(), zoneTotals, repeats),
             repeats);
-    return signal;
+    return strategy.createPublicSignal(signal);
   }
 
   /** Returns what each zone adds to the latest signal. */
@@ -101,7 +101,7 @@ public final class Controller {
 
   /** Returns the penalty with which the answers to the latest signal are approved. */
   public GridPenalty getGridPenalty() {
-    return getSent().grid().penalty();
+    return getSent().grid().penalty().withRootSignal(getSent().signal());
   }
 
   private Sent getSent() {

@@ -1,6 +1,7 @@
 package org.treeplan.core.optimize;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What the grid's limits add to the cost by which the root approves one iteration's proposals. It
@@ -15,6 +16,7 @@ public final class GridPenalty {
   private final List<ZoneSignal> zoneSignals;
   private final List<NodePenalty> nodes;
   private final List<double[]> nodeWatts;
+  private Optional<Signal> rootSignal = Optional.empty();
 
   GridPenalty(
       List<int[]> paths,
@@ -25,6 +27,17 @@ public final class GridPenalty {
     this.zoneSignals = zoneSignals;
     this.nodes = nodes;
     this.nodeWatts = nodeWatts;
+  }
+
+  /** Returns a copy with which the root approves by {@code signal}, which has the working total. */
+  GridPenalty withRootSignal(Signal signal) {
+    GridPenalty copy = new GridPenalty(paths, zoneSignals, nodes, nodeWatts);
+    copy.rootSignal = Optional.of(signal);
+    return copy;
+  }
+
+  Optional<Signal> getRootSignal() {
+    return rootSignal;
   }
 
   NodePenalty getNode(int node) {

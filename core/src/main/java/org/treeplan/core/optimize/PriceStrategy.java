@@ -27,9 +27,11 @@ final class PriceStrategy implements SearchStrategy {
   private static final int MAX_FORECAST_COUNT = 128;
 
   private final ApproximateCost cost;
+  private final boolean isSeparable;
 
   PriceStrategy(Objective objective) {
     cost = ApproximateCost.of(objective);
+    isSeparable = objective.isSeparable();
   }
 
   static int computeCohortsPerForecast(int cohortCount) {
@@ -60,18 +62,21 @@ final class PriceStrategy implements SearchStrategy {
 
   @Override
   public Signal createPublicSignal(Signal signal) {
-    long[] total = signal.total();
+    int slotCount = signal.forecast().length;
+    long[] total = new long[signal.total().length];
+    if (cost.weights().alpha() > 0) {
+      System.arraycopy(signal.total(), slotCount, total, slotCount, total.length - slotCount);
+    }
     return new Signal(
-        // An aggregate of 0 slots: members need only the sums of the local costs.
-        Arrays.copyOfRange(total, Aggregate.getSlotCount(total), total.length),
-        new float[0],
+        total,
+        new float[slotCount],
         0,
-        signal.forecast(),
-        signal.forecastNoise(),
+        isSeparable ? new float[slotCount] : signal.forecast(),
+        isSeparable ? 0 : signal.forecastNoise(),
         signal.cohortsPerForecast(),
-        signal.smoothing(),
+        isSeparable ? 1 : signal.smoothing(),
         signal.damping(),
-        signal.amplitudeGain(),
+        isSeparable ? 0 : signal.amplitudeGain(),
         signal.localCostPrice(),
         signal.boundWeights(),
         signal.limitPenalty(),
@@ -119,7 +124,9 @@ final class PriceStrategy implements SearchStrategy {
   public List<int[]> approve(
       Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare) {
     if (rosterShare >= 1) {
-      return new SubsetSearch(getSurrogate(signal), cost.weights(), signal, penalty, deltas, zones)
+      Signal rootSignal = penalty.getRootSignal().orElseThrow();
+      return new SubsetSearch(
+              getSurrogate(signal), cost.weights(), rootSignal, penalty, deltas, zones)
           .findSubset().stream().mapToObj(index -> new int[] {index}).toList();
     }
     int maxGroupCount =

@@ -15,9 +15,9 @@ class ApproverTest {
   private static final SearchSettings SETTINGS = SearchSettings.create(Objective.of("peak"));
   private static final long[] TOTAL = {1000, 0, 0, 0, 0};
   private final Approver approver = new Approver(SETTINGS);
-  private final Signal signal =
-      new Controller(SETTINGS, Grid.NONE, Effort.QUICK, 2, 1, List.of(TOTAL), Optional.empty())
-          .createSignal(List.of(TOTAL), List.of(TOTAL));
+  private final Controller controller =
+      new Controller(SETTINGS, Grid.NONE, Effort.QUICK, 2, 1, List.of(TOTAL), Optional.empty());
+  private final Signal signal = controller.createSignal(List.of(TOTAL), List.of(TOTAL));
 
   @Test
   void rootApprovesOnlyAsManyDeltasAsLevelTheTotal() {
@@ -62,6 +62,7 @@ class ApproverTest {
   }
 
   private List<int[]> approveDeltas(List<long[]> deltas, double rosterShare) {
-    return approver.approve(signal, GridPenalty.NONE, deltas, new int[deltas.size()], rosterShare);
+    return approver.approve(
+        signal, controller.getGridPenalty(), deltas, new int[deltas.size()], rosterShare);
   }
 }
