@@ -27,33 +27,33 @@ groups:
         annotations:
           summary: The scheduled run was refused. `treeplan status` names the cause.
       - alert: TreeplanDayMissed
-        expr: time() - max(treeplan_run_cutoff_timestamp_seconds) > 25 * 3600
+        expr: time() - max(treeplan_day_ahead_cutoff_timestamp_seconds) > 25 * 3600
         labels: {severity: critical}
         annotations:
           summary: A daily cutoff passed without a run. Open one with `treeplan run`.
       - alert: TreeplanCutoffMissed
         expr: >-
-          max(treeplan_run_final and treeplan:current_replica) == 0
-          and max(treeplan_run_cutoff_timestamp_seconds and treeplan:current_replica) < time()
+          max by (run) (treeplan_current_run_final and on (instance) treeplan:current_replica) == 0
+          and max by (run) (treeplan_current_run_cutoff_timestamp_seconds and on (instance) treeplan:current_replica) < time()
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The run is not final after its cutoff. Restore the ledger's quorum.
+          summary: Run {{ $labels.run }} is not final after its cutoff. Restore the ledger's quorum.
       - alert: TreeplanFewHomesJoined
         expr: >-
-          max(treeplan_run_joined_agents / treeplan_run_agents and treeplan:current_replica) < 0.9
-          and max(treeplan_run_round and treeplan:current_replica) >= 0
-          and max(treeplan_run_final and treeplan:current_replica) == 0
+          max by (run) (treeplan_current_run_joined_agents / treeplan_current_run_agents and on (instance) treeplan:current_replica) < 0.9
+          and max by (run) (treeplan_current_run_round and on (instance) treeplan:current_replica) >= 0
+          and max by (run) (treeplan_current_run_final and on (instance) treeplan:current_replica) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Over 10% of the homes count at their standard profile. Check their hosts and plans.
+          summary: Run {{ $labels.run }} counts over 10% of the homes at their standard profile. Check their hosts and plans.
       - alert: TreeplanNotConverging
         expr: >-
-          (max(treeplan_run_round and treeplan:current_replica) == 0
-          or max(treeplan_run_certified_gap_ratio and treeplan:current_replica) > 0.01)
-          and max(treeplan_run_final and treeplan:current_replica) == 0
+          (max by (run) (treeplan_current_run_round and on (instance) treeplan:current_replica) == 0
+          or max by (run) (treeplan_current_run_certified_gap_ratio and on (instance) treeplan:current_replica) > 0.01)
+          and max by (run) (treeplan_current_run_final and on (instance) treeplan:current_replica) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The run is not within 1% of optimal. Look for failed cohorts in `treeplan status`.
+          summary: Run {{ $labels.run }} is not within 1% of optimal. Look for failed cohorts in `treeplan status`.

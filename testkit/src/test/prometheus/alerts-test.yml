@@ -4,16 +4,18 @@ tests:
     interval: 1m
     input_series:
       - {series: 'treeplan_ledger_leader{instance="stale"}', values: 0x30}
-      - {series: 'treeplan_run_final{instance="stale"}', values: 1x30}
-      - {series: 'treeplan_run_round{instance="stale"}', values: 40x30}
+      - {series: 'treeplan_current_run_final{instance="stale",run="2027-01-12-1"}', values: 1x30}
+      - {series: 'treeplan_current_run_round{instance="stale",run="2027-01-12-1"}', values: 40x30}
       - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="stale"}', values: -86340x30}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="stale",run="2027-01-12-1"}', values: -86340x30}
       - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="empty"}', values: NaN+0x30}
       - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10 0x19}
-      - {series: 'treeplan_run_final{instance="current"}', values: 0x20 1x9}
-      - {series: 'treeplan_run_round{instance="current"}', values: 0x30}
+      - {series: 'treeplan_current_run_final{instance="current",run="2027-01-12-1"}', values: 0x20 1x9}
+      - {series: 'treeplan_current_run_round{instance="current",run="2027-01-12-1"}', values: 0x30}
       - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="current"}', values: 60x30}
-      - {series: 'treeplan_run_agents{instance="current"}', values: 100x30}
-      - {series: 'treeplan_run_joined_agents{instance="current"}', values: 50x30}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-12-1"}', values: 60x30}
+      - {series: 'treeplan_current_run_agents{instance="current",run="2027-01-12-1"}', values: 100x30}
+      - {series: 'treeplan_current_run_joined_agents{instance="current",run="2027-01-12-1"}', values: 50x30}
     promql_expr_test:
       - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
@@ -32,12 +34,14 @@ tests:
   - name: A disconnected replica has missed the final round
     interval: 1m
     input_series:
-      - {series: 'treeplan_run_final{instance="stale"}', values: 0x10}
-      - {series: 'treeplan_run_round{instance="stale"}', values: 0x10}
+      - {series: 'treeplan_current_run_final{instance="stale",run="2027-01-12-1"}', values: 0x10}
+      - {series: 'treeplan_current_run_round{instance="stale",run="2027-01-12-1"}', values: 0x10}
       - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="stale"}', values: 60x10}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="stale",run="2027-01-12-1"}', values: 60x10}
       - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10}
-      - {series: 'treeplan_run_final{instance="current"}', values: 1x10}
+      - {series: 'treeplan_current_run_final{instance="current",run="2027-01-12-1"}', values: 1x10}
       - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="current"}', values: 60x10}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-12-1"}', values: 60x10}
     promql_expr_test:
       - {expr: *firing, eval_time: 8m, exp_samples: []}
   - name: The scheduled run does not open, and a replica is down
@@ -46,7 +50,7 @@ tests:
       - {series: 'up{job="treeplan-ledger",instance="down"}', values: 0x10}
       - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10}
       - {series: 'treeplan_schedule_overdue{instance="current"}', values: 1x10}
-      - {series: 'treeplan_run_cutoff_timestamp_seconds{instance="current"}', values: -90000x10}
+      - {series: 'treeplan_day_ahead_cutoff_timestamp_seconds{instance="current"}', values: -90000x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 8m
@@ -54,3 +58,13 @@ tests:
           - {labels: '{alertname="TreeplanReplicaDown"}', value: 1}
           - {labels: '{alertname="TreeplanScheduledRunNotOpen"}', value: 1}
           - {labels: '{alertname="TreeplanDayMissed"}', value: 1}
+  - name: A final amendment is the newest run, and the next day's run is overdue
+    interval: 1m
+    input_series:
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x10}
+      - {series: 'treeplan_current_run_final{instance="current",run="2027-01-12-2"}', values: 1x10}
+      - {series: 'treeplan_current_run_final{instance="current",run="2027-01-13-1"}', values: 0x10}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-12-2"}', values: 30x10}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-13-1"}', values: 60x10}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8m, exp_samples: [*cutoff]}

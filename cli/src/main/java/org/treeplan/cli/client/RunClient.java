@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import org.treeplan.node.ledgerapi.BaselineView;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
@@ -33,6 +35,10 @@ public final class RunClient {
     return api.sendJson("GET", "/v1/runs?date=" + date, null, RunView.Listing.class).runs();
   }
 
+  public List<RunView> listCurrentRuns() throws IOException, InterruptedException {
+    return api.sendJson("GET", "/v1/current-runs", null, RunView.Listing.class).runs();
+  }
+
   public Optional<RunView> findNewestRun() throws IOException, InterruptedException {
     return api.sendJson("GET", "/v1/runs?limit=1", null, RunView.Listing.class).runs().stream()
         .findFirst();
@@ -51,16 +57,20 @@ public final class RunClient {
     return api.sendJson("GET", getRunPath(id) + "/rounds/" + number, null, RoundView.class);
   }
 
-  /** Returns the homes with one of the comma-separated {@code statuses}, or with any if null. */
-  public String getAgentCsv(String id, @Nullable String statuses, int minMissedDays)
+  /** Returns the homes that match the query {@code parameters} of the route. */
+  public String getAgentCsv(String id, Map<String, String> parameters)
       throws IOException, InterruptedException {
     String query =
-        "?missed_days="
-            + minMissedDays
-            + (statuses == null ? "" : "&status=" + ApiClient.encodeSegment(statuses));
+        parameters.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + ApiClient.encodeSegment(entry.getValue()))
+            .collect(Collectors.joining("&", "?", ""));
     return new String(
         api.sendRequest("GET", getRunPath(id) + "/agents.csv" + query, null),
         StandardCharsets.UTF_8);
+  }
+
+  public BaselineView getBaseline(String id) throws IOException, InterruptedException {
+    return api.sendJson("GET", getRunPath(id) + "/baseline", null, BaselineView.class);
   }
 
   public SavingsView getSavings(LocalDate from, LocalDate to)

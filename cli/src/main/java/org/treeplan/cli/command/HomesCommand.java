@@ -2,6 +2,8 @@ package org.treeplan.cli.command;
 
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,18 @@ public final class HomesCommand implements Callable<Integer> {
       description = "Only homes that got no plan on at least the last N delivery days.")
   private int missedDays;
 
+  @Option(
+      names = "--search",
+      paramLabel = "TEXT",
+      description = "Only homes whose id contains TEXT, or whose software version is TEXT.")
+  private String search = "";
+
+  @Option(
+      names = "--sort",
+      paramLabel = "ORDER",
+      description = "roster (default), or missed_days for the most missed days first.")
+  private String sort = "roster";
+
   @Mixin private OutputOption output = new OutputOption();
   @Mixin private ClientOptions client = new ClientOptions();
 
@@ -47,7 +61,13 @@ public final class HomesCommand implements Callable<Integer> {
     }
     output.validate();
     RunClient runs = new RunClient(client.createClient());
-    output.writeText(runs.getAgentCsv(runId == null ? findRunId(runs) : runId, status, missedDays));
+    Map<String, String> parameters =
+        new HashMap<>(
+            Map.of("missed_days", Integer.toString(missedDays), "search", search, "sort", sort));
+    if (status != null) {
+      parameters.put("status", status);
+    }
+    output.writeText(runs.getAgentCsv(runId == null ? findRunId(runs) : runId, parameters));
     return ExitCode.OK;
   }
 

@@ -103,9 +103,7 @@ public final class RunCommand implements Callable<Integer> {
         Thread.sleep(POLL_MILLIS);
         run = runs.getRun(id);
       }
-      StatusPrinter printer = new StatusPrinter(spec.commandLine().getOut());
-      printer.printRun(run);
-      new HealthPrinter(printer).printRunWarnings(run);
+      new RunPrinter(new StatusPrinter(spec.commandLine().getOut())).printRun(run);
     }
     return ExitCode.OK;
   }

@@ -1,7 +1,7 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
@@ -17,11 +17,11 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "status", description = "Show the replicas, the schedule and the newest run.")
+@Command(name = "status", description = "Show the replicas, the schedule and the current runs.")
 public final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec = CommandSpec.create();
 
-  @Option(names = "--run", paramLabel = "ID", description = "Show this run instead of the newest.")
+  @Option(names = "--run", paramLabel = "ID", description = "Show only this run.")
   private @Nullable String runId;
 
   @Mixin private ClientOptions client = new ClientOptions();
@@ -40,10 +40,14 @@ public final class StatusCommand implements Callable<Integer> {
         api.sendJson("GET", "/v1/versions", null, VersionView.Listing.class).versions());
     printer.printSchedule(ScheduleCommand.sendRequest(api, "GET", null));
     RunClient runs = new RunClient(api);
-    Optional<RunView> run = runId == null ? runs.findNewestRun() : Optional.of(runs.getRun(runId));
-    run.ifPresentOrElse(
-        printer::printRun, () -> printer.printRow("Run", "none; open one with 'treeplan run'"));
-    run.ifPresent(health::printRunWarnings);
+    List<RunView> shown = runId == null ? runs.listCurrentRuns() : List.of(runs.getRun(runId));
+    if (shown.isEmpty()) {
+      printer.printRow("Run", "none; open one with 'treeplan run'");
+    }
+    for (RunView run : shown) {
+      spec.commandLine().getOut().println();
+      new RunPrinter(printer).printRun(run);
+    }
     return ExitCode.OK;
   }
 }

@@ -4,10 +4,6 @@ import java.io.PrintWriter;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
-import org.treeplan.cli.grid.GridText;
-import org.treeplan.cli.solve.ResultSummary;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.DailySchedule;
 import org.treeplan.node.ledgerapi.ReplicaView;
@@ -69,74 +65,6 @@ final class StatusPrinter {
     }
   }
 
-  void printRun(RunView run) {
-    RunView.Tree tree = run.tree();
-    printRow("Run", run.id() + "  " + run.state());
-    if (run.isAbandoned()) {
-      printRow("", describeAbandonedRun(run));
-      return;
-    }
-    printRow(
-        run.startedAt() == null ? "Starts by" : "Started",
-        formatTime(Objects.requireNonNullElse(run.startedAt(), run.startAt())));
-    printRow("Cutoff", formatTime(run.cutoff()));
-    printRow(
-        "Homes",
-        "%s of %s joined (%s offline since), %s waiting"
-            .formatted(
-                run.joinedCount(), run.agentCount(), tree.offlineCount(), run.waitingCount()));
-    if (run.amends() != null) {
-      printRow("Amends", run.amends());
-    }
-    if (run.burdenWeight() > 0) {
-      printRow("Burden weight", String.valueOf(run.burdenWeight()));
-    }
-    if (run.frozenSlotCount() > 0) {
-      printRow(
-          "Frozen until",
-          run.dayStart()
-              .plusSeconds((long) run.frozenSlotCount() * run.slotSeconds())
-              .atZoneSameInstant(run.timeZone())
-              .toLocalTime()
-              .toString());
-    }
-    if (tree.rootAgentId() != null) {
-      printRow(
-          "Tree",
-          "%s cohorts, %s failed; root agent %s, epoch %s"
-              .formatted(
-                  tree.cohortCount(), tree.failedCohortCount(), tree.rootAgentId(), tree.epoch()));
-    }
-    if (!tree.faultyAgentIds().isEmpty()) {
-      printRow("Faulty devices", String.join(", ", tree.faultyAgentIds()));
-    }
-    if (run.latestRound() != null) {
-      printRow("Round", run.latestRound() + (tree.converged() ? ", converged" : ""));
-      printRow(
-          "Peak",
-          String.format(
-              Locale.ROOT, "%,d W (%,d W in round 0)", run.peakWatts(), run.baselinePeakWatts()));
-    }
-    if (run.lookaheadPeakWatts() != null) {
-      printRow("Lookahead peak", String.format(Locale.ROOT, "%,d W", run.lookaheadPeakWatts()));
-    }
-    if (!run.limitViolations().isEmpty()) {
-      printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
-    }
-    if (!run.nodes().isEmpty() && run.latestRound() != null) {
-      printRow("Node limits", GridText.summarizeLimits(run.nodes()));
-    }
-    if (run.certifiedGap() != null) {
-      printRow(
-          "Certified gap",
-          String.format(
-              Locale.ROOT,
-              "%.2f%% (lower bound %,d W)",
-              100 * run.certifiedGap(),
-              run.lowerBoundWatts()));
-    }
-  }
-
   static String describeAbandonedRun(RunView run) {
     return "run %s was unfinished in the restored backup; repeat it with %s"
         .formatted(run.id(), Warning.formatRepeatCommand(run.date().toString()));
@@ -146,7 +74,7 @@ final class StatusPrinter {
     output.printf("%-15s%s%n", label, value);
   }
 
-  private static String formatTime(OffsetDateTime time) {
+  static String formatTime(OffsetDateTime time) {
     return time.truncatedTo(ChronoUnit.SECONDS).toString();
   }
 }

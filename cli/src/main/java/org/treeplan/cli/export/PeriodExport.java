@@ -12,17 +12,18 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.RunClient;
+import org.treeplan.node.ledgerapi.BaselineView;
 import org.treeplan.node.ledgerapi.SavingsView;
 
 /**
- * The final totals of several days beside their round 0. Also the JSON export.
+ * The final totals of several days beside their baselines. Also the JSON export.
  *
  * @param nodeId null for the total of all homes, which alone has {@code savings}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record PeriodExport(
     @Nullable String nodeId, @Nullable SavingsView savings, List<Slot> slots) {
-  /** The mean power in one slot, in round 0 and in the final round. */
+  /** The mean power in one slot, without optimization and in the final round. */
   public record Slot(
       LocalDate date,
       String run,
@@ -42,9 +43,7 @@ public record PeriodExport(
     }
     List<Slot> slots = new ArrayList<>();
     for (SavingsView.Day day : savings.days()) {
-      TotalExport before =
-          TotalExport.create(
-              runs.getRun(day.baselineRun()), runs.getRound(day.baselineRun(), 0), nodeId);
+      long[] beforeWatts = getWatts(runs.getBaseline(day.run()), nodeId);
       for (TotalExport.Slot after :
           TotalExport.create(runs.getRun(day.run()), runs.getLatestRound(day.run()), nodeId)
               .slots()) {
@@ -55,11 +54,24 @@ public record PeriodExport(
                 after.slot(),
                 after.start(),
                 after.end(),
-                before.slots().get(after.slot()).watts(),
+                beforeWatts[after.slot()],
                 after.watts()));
       }
     }
     return new PeriodExport(nodeId, nodeId == null ? savings : null, slots);
+  }
+
+  private static long[] getWatts(BaselineView baseline, @Nullable String nodeId) {
+    return nodeId == null
+        ? baseline.totalWatts()
+        : baseline.nodes().stream()
+            .filter(node -> node.nodeId().equals(nodeId))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "run %s has no total for node '%s'".formatted(baseline.run(), nodeId)))
+            .totalWatts();
   }
 
   /** Returns CSV. No field is free text, so none needs quoting. */

@@ -22,4 +22,7 @@ public interface HttpApi {
 
   /** Adds gauges and function counters. Called once, at the first scrape of {@code /metrics}. */
   void registerMetrics(MeterRegistry registry);
+
+  /** Updates the gauges whose labels change. Called before each scrape, by one thread at a time. */
+  default void refreshMetrics() {}
 }

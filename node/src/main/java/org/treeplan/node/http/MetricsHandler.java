@@ -22,10 +22,16 @@ final class MetricsHandler implements Handler {
 
   @Override
   public void handle(Context context) {
-    context.contentType("text/plain; version=0.0.4; charset=utf-8").result(getRegistry().scrape());
+    context.contentType("text/plain; version=0.0.4; charset=utf-8").result(scrapeMetrics());
   }
 
-  private synchronized PrometheusMeterRegistry getRegistry() {
+  private synchronized String scrapeMetrics() {
+    PrometheusMeterRegistry meters = getRegistry();
+    api.refreshMetrics();
+    return meters.scrape();
+  }
+
+  private PrometheusMeterRegistry getRegistry() {
     if (registry == null) {
       registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       new JvmMemoryMetrics().bindTo(registry);

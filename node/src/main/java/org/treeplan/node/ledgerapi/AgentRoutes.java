@@ -9,8 +9,8 @@ import java.time.InstantSource;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -18,21 +18,39 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.node.http.CsvText;
 import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.registry.AgentRecord;
 import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.SoftwareReport;
 
 /** Lists the homes of a run, as JSON or CSV. */
 record AgentRoutes(Ledger ledger, InstantSource clock) {
   /** The query parameters. {@code search} is in lower case. */
   private record AgentQuery(
-      Set<AgentStatus> statuses, String search, int minMissedDays, int limit) {}
+      Set<AgentStatus> statuses,
+      String search,
+      int minMissedDays,
+      boolean sortsByMissedDays,
+      int limit) {
+    boolean matchesRow(Row row) {
+      return row.missedDays() >= minMissedDays
+          && (row.agentId().toLowerCase(Locale.ROOT).contains(search)
+              || row.version().equalsIgnoreCase(search));
+    }
+  }
+
+  /** The fields that a query filters and sorts by. {@code agent} is the roster index. */
+  private record Row(int agent, String agentId, String version, int missedDays) {}
 
   void registerRoutes(RoutesConfig routes) {
     routes.get(
@@ -40,7 +58,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
         context ->
             serveAgents(
                 context,
-                () -> parseDetails(context),
+                () -> Boolean.parseBoolean(parseOption(context, "details", "false", "true")),
                 agents -> context.json(new AgentView.Listing(agents))));
     routes.get(
         "/v1/runs/{id}/agents.csv",
@@ -77,30 +95,46 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     ZoneId zone = ZoneId.of(state.getRun(runId).request().timeZone());
     RunAttendance run = history.get(0);
     long nowMillis = clock.millis();
-    List<AgentView> agents = new ArrayList<>();
-    for (int agent = 0; agent < run.getSize() && agents.size() < query.limit(); agent++) {
-      int number = run.getAgentNumber(agent);
-      int missedDays = RunAttendance.countMissedRuns(history, number);
-      if (!query.statuses().contains(run.getStatus(agent)) || missedDays < query.minMissedDays()) {
-        continue;
-      }
-      String agentId = state.readRegistry(registry -> registry.getAgent(number).id());
-      if (agentId.toLowerCase(Locale.ROOT).contains(query.search())
-          || run.getVersion(agent).equalsIgnoreCase(query.search())) {
-        long lastSeenSeconds = run.getLastSeenSeconds(agent, nowMillis);
-        agents.add(
-            new AgentView(
-                agentId,
-                run.getStatus(agent).getName(),
-                lastSeenSeconds == 0
-                    ? null
-                    : OffsetDateTime.ofInstant(Instant.ofEpochSecond(lastSeenSeconds), zone),
-                run.getVersion(agent).isEmpty() ? null : run.getVersion(agent),
-                hasDetails ? missedDays : null,
-                hasDetails ? describeReason(run.getCondition(agent), run.isJoined(agent)) : null));
-      }
-    }
-    return agents;
+    List<SoftwareReport.HostGroup> hostGroups = ledger.getSoftware().listHostGroups(nowMillis);
+    Stream<Row> rows =
+        IntStream.range(0, run.getSize())
+            .filter(agent -> query.statuses().contains(run.getStatus(agent)))
+            .mapToObj(
+                agent -> {
+                  int number = run.getAgentNumber(agent);
+                  AgentRecord record = state.readRegistry(registry -> registry.getAgent(number));
+                  return new Row(
+                      agent,
+                      record.id(),
+                      SoftwareInventory.findGroup(hostGroups, record.host())
+                          .map(SoftwareReport.HostGroup::version)
+                          .orElse(run.getVersion(agent)),
+                      RunAttendance.countMissedRuns(history, number));
+                })
+            .filter(query::matchesRow);
+    return (query.sortsByMissedDays()
+            ? rows.sorted(Comparator.comparingInt(Row::missedDays).reversed())
+            : rows)
+        .limit(query.limit())
+        .map(
+            row ->
+                createView(
+                    row, run, run.getLastSeenSeconds(row.agent(), nowMillis), zone, hasDetails))
+        .toList();
+  }
+
+  private static AgentView createView(
+      Row row, RunAttendance run, long lastSeenSeconds, ZoneId zone, boolean hasDetails) {
+    int agent = row.agent();
+    return new AgentView(
+        row.agentId(),
+        run.getStatus(agent).getName(),
+        lastSeenSeconds == 0
+            ? null
+            : OffsetDateTime.ofInstant(Instant.ofEpochSecond(lastSeenSeconds), zone),
+        row.version().isEmpty() ? null : row.version(),
+        hasDetails ? row.missedDays() : null,
+        hasDetails ? describeReason(run.getCondition(agent), run.isJoined(agent)) : null);
   }
 
   private static String describeReason(AgentCondition condition, boolean isJoined) {
@@ -154,6 +188,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
             .strip()
             .toLowerCase(Locale.ROOT),
         Requests.parseQueryInt(context, "missed_days", 0),
+        parseOption(context, "sort", "roster", "missed_days").equals("missed_days"),
         Requests.parseQueryInt(context, "limit", Integer.MAX_VALUE));
   }
 
@@ -163,10 +198,11 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
     return AgentStatus.valueOf(name.toUpperCase(Locale.ROOT));
   }
 
-  private static boolean parseDetails(Context context) {
-    String value = Objects.requireNonNullElse(context.queryParam("details"), "false");
-    requireOneOf("details", value, List.of("true", "false"));
-    return Boolean.parseBoolean(value);
+  /** Returns the query parameter {@code name}, which defaults to the first of {@code values}. */
+  private static String parseOption(Context context, String name, String... values) {
+    String value = Objects.requireNonNullElse(context.queryParam(name), values[0]);
+    requireOneOf(name, value, List.of(values));
+    return value;
   }
 
   private static void requireOneOf(String name, String value, List<String> expected) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A home's part in a run, as JSON. It holds no plan data.
  *
  * @param lastSeen the last contact in this run or an earlier one
- * @param version of the host's software at that time
+ * @param version of the host's software: the current one while it is connected, otherwise that at
+ *     {@code lastSeen}
  * @param missedDays consecutive delivery days without a plan, up to this run; only on request
  * @param reason explains {@code status}; only on request
  */
@@ -20,6 +21,6 @@ public record AgentView(
     @Nullable String version,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer missedDays,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reason) {
-  /** The response of {@code GET /v1/runs/{id}/agents}, in roster order. */
+  /** The response of {@code GET /v1/runs/{id}/agents}. */
   public record Listing(List<AgentView> agents) {}
 }

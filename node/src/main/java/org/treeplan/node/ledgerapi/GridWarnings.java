@@ -1,8 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.treeplan.node.series.InputErrors;
@@ -29,7 +26,7 @@ final class GridWarnings {
           "Tell the grid operator, or get more flexible plans or a higher limit and amend the day with %s."
               .formatted(Warning.formatRepeatCommand(request.date()));
       for (NodeView node : violated) {
-        node.describeViolations((start, end) -> describePeriod(request, start, end))
+        node.describeViolations((start, end) -> SlotRanges.describePeriod(request, start, end))
             .forEach(message -> warnings.add(new Warning(NOT_MET, message, nextStep, null)));
       }
     }
@@ -47,15 +44,5 @@ final class GridWarnings {
               null));
     }
     return warnings;
-  }
-
-  private static String describePeriod(RunRequest request, int startSlot, int endSlot) {
-    ZonedDateTime dayStart =
-        Instant.ofEpochMilli(request.dayStartMillis()).atZone(ZoneId.of(request.timeZone()));
-    return " (%s-%s%s)"
-        .formatted(
-            dayStart.plusSeconds((long) startSlot * request.slotSeconds()).toLocalTime(),
-            dayStart.plusSeconds((long) endSlot * request.slotSeconds()).toLocalTime(),
-            startSlot < request.getDaySlotCount() ? "" : " on the next day");
   }
 }

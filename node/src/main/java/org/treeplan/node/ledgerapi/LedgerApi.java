@@ -37,6 +37,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final EnrollmentRoutes enrollmentRoutes;
   private final RunScheduler scheduler;
   private final RunLogger runLogger;
+  private final LedgerMetrics metrics;
   private final Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas;
   private final InstantSource clock;
   private final ScheduledExecutorService timer =
@@ -59,6 +60,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     this.enrollmentRoutes = new EnrollmentRoutes(ledger, cluster, authority, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
     this.runLogger = new RunLogger(clock.instant());
+    this.metrics = new LedgerMetrics(ledger, scheduler, clock);
     this.pollReplicas = pollReplicas;
     this.clock = clock;
   }
@@ -107,7 +109,12 @@ public final class LedgerApi implements HttpApi, Closeable {
 
   @Override
   public void registerMetrics(MeterRegistry registry) {
-    new LedgerMetrics(registry, ledger, scheduler).registerGauges();
+    metrics.registerGauges(registry);
+  }
+
+  @Override
+  public void refreshMetrics() {
+    metrics.refreshGauges();
   }
 
   void runPeriodicTasks() {

@@ -2,55 +2,125 @@ package org.treeplan.node.ledgerapi;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.RunStatus;
 
 /**
- * Gauges over this replica's local state. A gauge of the newest run is NaN until it has a value.
+ * Gauges over this replica's local state. Each gauge of a run exists for the newest run, and with
+ * labels for each of the {@link CurrentRuns}. It is NaN until it has a value.
  */
-record LedgerMetrics(MeterRegistry registry, Ledger ledger, RunScheduler scheduler) {
-  void registerGauges() {
+final class LedgerMetrics {
+  private record RunGauge(
+      String name, String description, Function<RunView, @Nullable Number> getValue) {
+    Number readValue(RunView run) {
+      return Objects.requireNonNullElse(getValue.apply(run), Double.NaN);
+    }
+  }
+
+  private static final List<RunGauge> RUN_GAUGES =
+      List.of(
+          new RunGauge("final", "1 if it is final", run -> run.isFinal() ? 1 : 0),
+          new RunGauge("cutoff.timestamp.seconds", "cutoff", run -> run.cutoff().toEpochSecond()),
+          new RunGauge("round", "latest committed round", RunView::latestRound),
+          new RunGauge("certified.gap.ratio", "certified gap", RunView::certifiedGap),
+          new RunGauge("agents", "agents in the roster", RunView::agentCount),
+          new RunGauge("joined.agents", "agents that joined", RunView::joinedCount),
+          new RunGauge("waiting.agents", "joiners that are not yet counted", RunView::waitingCount),
+          new RunGauge(
+              "offline.agents",
+              "joined agents that do not reply",
+              run -> run.tree().offlineCount()),
+          new RunGauge(
+              "failed.cohorts", "cohorts that do not reply", run -> run.tree().failedCohortCount()),
+          new RunGauge("epoch", "number of roots so far", run -> run.tree().epoch()));
+
+  private final Ledger ledger;
+  private final RunScheduler scheduler;
+  private final InstantSource clock;
+  private final Map<RunGauge, MultiGauge> currentRunGauges = new HashMap<>();
+  private volatile Optional<RunView> newestRun = Optional.empty();
+
+  LedgerMetrics(Ledger ledger, RunScheduler scheduler, InstantSource clock) {
+    this.ledger = ledger;
+    this.scheduler = scheduler;
+    this.clock = clock;
+  }
+
+  void registerGauges(MeterRegistry registry) {
     LedgerState state = ledger.getLocalState();
-    addGauge("ledger.leader", "1 if this replica leads", () -> ledger.isLeader() ? 1 : 0);
+    addGauge(registry, "ledger.leader", "1 if this replica leads", () -> ledger.isLeader() ? 1 : 0);
     addGauge(
-        "enrolled.agents", "Enrolled agents", () -> state.readRegistry(Registry::getAgentCount));
+        registry,
+        "enrolled.agents",
+        "Enrolled agents",
+        () -> state.readRegistry(Registry::getAgentCount));
     addGauge(
+        registry,
         "schedule.overdue",
         "1 if the scheduled run should be open but is not",
         () -> scheduler.isOverdue(state) ? 1 : 0);
-    addRunGauge("final", "1 if it is final", run -> run.isFinal() ? 1 : 0);
-    addRunGauge("cutoff.timestamp.seconds", "cutoff", run -> run.cutoff().toEpochSecond());
-    addRunGauge("round", "latest committed round", RunView::latestRound);
-    addRunGauge("certified.gap.ratio", "certified gap", RunView::certifiedGap);
-    addRunGauge("agents", "agents in the roster", RunView::agentCount);
-    addRunGauge("joined.agents", "agents that joined", RunView::joinedCount);
-    addRunGauge("waiting.agents", "joiners that are not yet counted", RunView::waitingCount);
-    addRunGauge(
-        "offline.agents", "joined agents that do not reply", run -> run.tree().offlineCount());
-    addRunGauge(
-        "failed.cohorts", "cohorts that do not reply", run -> run.tree().failedCohortCount());
-    addRunGauge("epoch", "number of roots so far", run -> run.tree().epoch());
-  }
-
-  private void addRunGauge(
-      String name, String description, Function<RunView, @Nullable Number> getValue) {
-    LedgerState state = ledger.getLocalState();
     addGauge(
-        "run." + name,
-        "Newest run: " + description,
+        registry,
+        "day.ahead.cutoff.timestamp.seconds",
+        "The latest cutoff of any run that is no amendment",
         () ->
             state.listRuns().stream()
-                .reduce((older, newer) -> newer)
-                .map(run -> RunViews.createRunView(run, state))
-                .map(getValue)
+                .map(RunStatus::request)
+                .filter(request -> request.findBase().isEmpty())
+                .mapToDouble(request -> request.cutoffMillis() / 1000.0)
+                .max()
                 .orElse(Double.NaN));
+    for (RunGauge gauge : RUN_GAUGES) {
+      addGauge(
+          registry,
+          "run." + gauge.name(),
+          "Newest run: " + gauge.description(),
+          () -> newestRun.map(gauge::readValue).orElse(Double.NaN));
+      currentRunGauges.put(
+          gauge,
+          MultiGauge.builder("treeplan.current.run." + gauge.name())
+              .description("Each current run: " + gauge.description())
+              .register(registry));
+    }
   }
 
-  private void addGauge(String name, String description, Supplier<Number> value) {
+  void refreshGauges() {
+    LedgerState state = ledger.getLocalState();
+    newestRun =
+        state.listRuns().stream()
+            .max(Comparator.comparingInt(RunStatus::number))
+            .map(run -> RunViews.createRunView(run, state));
+    List<RunView> runs = CurrentRuns.listRuns(state, clock.instant());
+    currentRunGauges.forEach(
+        (gauge, series) ->
+            series.register(
+                runs.stream()
+                    .<MultiGauge.Row<?>>map(
+                        run -> MultiGauge.Row.of(createTags(run), gauge.readValue(run)))
+                    .toList(),
+                true));
+  }
+
+  private static Tags createTags(RunView run) {
+    return Tags.of("run", run.id(), "date", run.date().toString());
+  }
+
+  private static void addGauge(
+      MeterRegistry registry, String name, String description, Supplier<Number> value) {
     Gauge.builder("treeplan." + name, value).description(description).register(registry);
   }
 }

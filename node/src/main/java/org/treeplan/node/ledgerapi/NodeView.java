@@ -85,22 +85,10 @@ public record NodeView(
                 isImport ? "import" : "export",
                 isImport ? importLimitWatts : exportLimitWatts,
                 maxWatts,
-                describeSlots(slots, describePeriod)));
+                SlotRanges.describeSlots(slots, describePeriod)));
       }
     }
     return sentences;
-  }
-
-  private static String describeSlots(
-      BitSet slots, BiFunction<Integer, Integer, String> describePeriod) {
-    List<String> ranges = new ArrayList<>();
-    for (int start = slots.nextSetBit(0); start >= 0; ) {
-      int end = slots.nextClearBit(start);
-      ranges.add(
-          start + (end - start > 1 ? "-" + (end - 1) : "") + describePeriod.apply(start, end));
-      start = slots.nextSetBit(end);
-    }
-    return (slots.cardinality() == 1 ? "slot " : "slots ") + String.join(", ", ranges);
   }
 
   private static List<Violation> convertViolation(Grid.Violation violation) {

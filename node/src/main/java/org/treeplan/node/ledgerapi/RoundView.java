@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
+import org.treeplan.protocol.run.RunRequest;
 
 /**
  * A committed round, as JSON.
@@ -40,7 +42,15 @@ public record RoundView(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<NodeTotal> nodes) {
   /** The exact total of the homes that one node supplies. */
-  public record NodeTotal(String nodeId, long[] totalWatts, long[] lookaheadWatts) {}
+  public record NodeTotal(String nodeId, long[] totalWatts, long[] lookaheadWatts) {
+    /** Splits {@code watts} into the delivery day and the lookahead of {@code request}. */
+    static NodeTotal create(String nodeId, long[] watts, RunRequest request) {
+      return new NodeTotal(
+          nodeId,
+          Arrays.copyOf(watts, request.getDaySlotCount()),
+          Arrays.copyOfRange(watts, request.getDaySlotCount(), request.getSlotCount()));
+    }
+  }
 
   /** The response of {@code GET /v1/runs/{id}/rounds}, oldest first. */
   public record Listing(List<RoundView> rounds) {}

@@ -18,10 +18,12 @@ import org.treeplan.protocol.run.TreeSettings;
  *
  * @param state {@code joining}, {@code optimizing}, {@code final} or {@code abandoned}
  * @param amends the id of the run whose result this one starts from
+ * @param amendedLoad the latest round against the result of {@code amends}, over the whole horizon
  * @param frozenSlotCount the first slots, which the run does not change and leaves out of its cost,
  *     bound and gap
  * @param waitingCount late joiners that are recorded but not yet counted at their own plans
  * @param baselinePeakWatts the peak of round 0
+ * @param peakBeforeWatts the peak of the date without optimization; see {@link BaselineView}
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
  *     the whole horizon. Null for an amendment, whose round 0 is already optimized
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
@@ -39,6 +41,7 @@ public record RunView(
     int slotCount,
     int frozenSlotCount,
     @Nullable String amends,
+    @Nullable LoadChange amendedLoad,
     OffsetDateTime startAt,
     OffsetDateTime cutoff,
     @JsonProperty("finalize") OpenRunBody.Finalization finalization,
@@ -51,6 +54,7 @@ public record RunView(
     int waitingCount,
     @Nullable Integer latestRound,
     @Nullable Long baselinePeakWatts,
+    @Nullable Long peakBeforeWatts,
     @Nullable Long peakWatts,
     @Nullable Long lookaheadPeakWatts,
     @Nullable Long lowerBoundWatts,
@@ -65,7 +69,7 @@ public record RunView(
     List<Warning> warnings,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeView> nodes,
     List<String> omittedNodeIds) {
-  /** The response of {@code GET /v1/runs}, newest first. */
+  /** The response of {@code GET /v1/runs} and {@code GET /v1/current-runs}. */
   public record Listing(List<RunView> runs) {}
 
   /**

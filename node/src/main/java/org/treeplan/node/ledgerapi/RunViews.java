@@ -43,10 +43,8 @@ final class RunViews {
         IntStream.range(0, totals.size())
             .mapToObj(
                 node ->
-                    new RoundView.NodeTotal(
-                        grid.nodes().get(node).id(),
-                        Arrays.copyOf(totals.get(node), run.request().getDaySlotCount()),
-                        getLookaheadWatts(run.request(), totals.get(node))))
+                    RoundView.NodeTotal.create(
+                        grid.nodes().get(node).id(), totals.get(node), run.request()))
             .toList());
   }
 
@@ -99,6 +97,8 @@ final class RunViews {
     RunAttendance attendance = state.getAttendance(run.id());
     Optional<String> replacement = state.findReplacement(run.id());
     List<NodeView> nodes = NodeView.listNodes(run);
+    Optional<RunStatus> amended =
+        request.findBase().map(base -> state.getRun(state.getRunId(base.run())));
     return new RunView(
         run.id(),
         run.phase().name().toLowerCase(Locale.ROOT),
@@ -108,7 +108,8 @@ final class RunViews {
         request.slotSeconds(),
         request.getDaySlotCount(),
         request.search().objective().frozenSlotCount(),
-        request.findBase().map(base -> state.getRunId(base.run())).orElse(null),
+        amended.map(RunStatus::id).orElse(null),
+        amended.flatMap(base -> latest.map(round -> computeChange(base, round))).orElse(null),
         toDateTime(request.startAtMillis(), zone),
         toDateTime(request.cutoffMillis(), zone),
         request.finalizeWhenConverged()
@@ -123,6 +124,7 @@ final class RunViews {
         run.waitingCount(),
         latest.map(Round::number).orElse(null),
         baselinePeak,
+        latest.map(round -> new Baselines(state).createBaseline(run).peakWatts()).orElse(null),
         peak,
         latest
             .flatMap(
@@ -145,6 +147,14 @@ final class RunViews {
         RunWarnings.listWarnings(run, attendance, replacement, violations, nodes),
         nodes,
         run.runGrid().omittedNodeIds());
+  }
+
+  private static LoadChange computeChange(RunStatus base, Round round) {
+    return LoadChange.compute(
+        base.latestRound().orElseThrow().total(),
+        round.total(),
+        base.request().getSlotCount(),
+        base.request().slotSeconds());
   }
 
   private static List<@Nullable Long> listLimits(long[] limitWatts) {

@@ -1,6 +1,10 @@
 package org.treeplan.node.ledgerapi;
 
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -14,6 +18,8 @@ import org.treeplan.protocol.run.RunStatus;
 /** Finds what is wrong with a run, and the operator's next step. The most severe comes first. */
 final class RunWarnings {
   static final String WAIT_STEP = "Wait: the search is still running.";
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("HH:mm 'on' yyyy-MM-dd", Locale.ROOT);
 
   private final List<Warning> warnings = new ArrayList<>();
   private final RunStatus run;
@@ -78,14 +84,23 @@ final class RunWarnings {
     }
     long distanceWatts =
         violations.stream().mapToLong(Limits.Violation::computeDistanceWatts).max().orElseThrow();
+    BitSet slots = new BitSet();
+    violations.forEach(violation -> slots.set(violation.slot()));
+    int frozenCount = slots.get(0, run.request().getFrozenSlotCount()).cardinality();
     warnings.add(
         new Warning(
             "limits_not_met",
             String.format(
                 Locale.ROOT,
-                "The limits are not met in %s, by up to %,d W.",
+                "The limits are not met in %s, by up to %,d W: %s.%s",
                 formatCount(violations.size(), "slot"),
-                distanceWatts),
+                distanceWatts,
+                SlotRanges.describeSlots(
+                    slots, (start, end) -> SlotRanges.describePeriod(run.request(), start, end)),
+                frozenCount == 0
+                    ? ""
+                    : " The run could not change the first %s, which were frozen."
+                        .formatted(frozenCount)),
             isSearching(run)
                 ? WAIT_STEP
                 : "Tell the grid operator, or get more flexible plans or wider limits and "
@@ -148,7 +163,7 @@ final class RunWarnings {
           "waiting",
           AgentStatus.WAITING,
           waitingCount,
-          "waiting with late or revised plans that the total does not count, so the real peak can differ",
+          "waiting with late or revised plans that the total does not count",
           run.phase().isActive()
               ? "They are admitted if privacy and cost allow. If they still wait at the cutoff, "
                   + repeatStep
@@ -156,16 +171,26 @@ final class RunWarnings {
     }
   }
 
+  /** A final run's statuses are no longer updated, so its warnings name their time. */
   private void addHomes(
       String code, AgentStatus status, int count, String description, String nextStep) {
     if (count > 0) {
+      String homes = formatCount(count, "home") + " " + description;
       warnings.add(
           new Warning(
               code,
-              formatCount(count, "home") + " " + description + ".",
+              run.phase() == RunPhase.FINAL
+                  ? "When the run ended at %s, it had %s.".formatted(formatFinalizedAt(), homes)
+                  : homes + ".",
               nextStep,
               status.getName()));
     }
+  }
+
+  private String formatFinalizedAt() {
+    return Instant.ofEpochMilli(run.finalizedAtMillis())
+        .atZone(ZoneId.of(run.request().timeZone()))
+        .format(TIME_FORMAT);
   }
 
   private static String formatCount(int count, String noun) {

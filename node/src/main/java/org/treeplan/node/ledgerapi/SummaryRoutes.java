@@ -10,10 +10,21 @@ import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.runtime.RefusedException;
 
-/** The routes that summarize more than one run: savings and software versions. */
+/** The routes that summarize more than one run: current runs, savings and software versions. */
 record SummaryRoutes(Ledger ledger, InstantSource clock) {
   void registerRoutes(RoutesConfig routes) {
+    routes.get(
+        "/v1/current-runs",
+        context ->
+            serveQuery(
+                context,
+                state -> new RunView.Listing(CurrentRuns.listRuns(state, clock.instant()))));
+    routes.get(
+        "/v1/runs/{id}/baseline",
+        context -> serveQuery(context, state -> createBaseline(state, context.pathParam("id"))));
     routes.get(
         "/v1/savings",
         context ->
@@ -32,6 +43,15 @@ record SummaryRoutes(Ledger ledger, InstantSource clock) {
   private void serveQuery(Context context, Function<LedgerState, Object> query) {
     Requests.sendJson(
         context, new LedgerAccess(ledger).readState(context, ApiCredential.Role.READ_ONLY, query));
+  }
+
+  private static BaselineView createBaseline(LedgerState state, String runId) {
+    RunStatus run = state.getRun(runId);
+    if (run.latestRound().isEmpty()) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_FOUND, "round 0 of run " + runId + " is not committed");
+    }
+    return new Baselines(state).createBaseline(run);
   }
 
   private static LocalDate parseDate(Context context, String name) {

@@ -1,8 +1,9 @@
 // The load and convergence charts, drawn with uPlot.
 
 const CHART_HEIGHT = 300;
-const COLORS =
-  { before: "#c2703d", after: "#0f766e", bound: "#64748b", limit: "#86198f", grid: "#eef1f5" };
+const COLORS = {
+  before: "#c2703d", after: "#0f766e", amended: "#1d48b0", bound: "#64748b", limit: "#86198f", grid: "#eef1f5",
+};
 const AXIS = {
   stroke: "#5b6779",
   font: `12px ${getComputedStyle(document.body).fontFamily}`,
@@ -23,7 +24,7 @@ function computeAxisWidth(_plot, labels) {
 }
 
 /** Updates the chart in place while `key` stays the same, which keeps its hidden series. */
-function drawChart(id, key, { x, series, formatValue }) {
+function drawChart(id, key, { x, series, formatValue, hooks = {} }) {
   const data = [x.values, ...series.map((line) => line.points)];
   const existing = charts.get(id);
   if (existing && existing.key === key) {
@@ -33,6 +34,7 @@ function drawChart(id, key, { x, series, formatValue }) {
   existing?.plot.destroy();
   const options = {
     ...getChartSize(id),
+    hooks,
     cursor: {
       y: false,
       drag: { x: false },
@@ -93,6 +95,18 @@ function createSlotAxis(slotCount, { slotLabel, formatSlot }) {
   };
 }
 
+/** Shades and labels the first `slotCount` slots of `plot`. */
+function drawFrozenSlots(plot, slotCount) {
+  const { ctx: context, bbox: { left, top, height } } = plot;
+  const width = plot.valToPos(slotCount, "x", true) - left;
+  context.save();
+  context.fillStyle = `${COLORS.bound}22`;
+  context.fillRect(left, top, width, height);
+  Object.assign(context, { fillStyle: AXIS.stroke, font: plot.axes[0].font[0], textAlign: "left", textBaseline: "top" });
+  context.fillText(" Frozen", left, top + 4, width);
+  context.restore();
+}
+
 /** Draws two curves with one value per slot, and `otherSeries`. */
 function drawSlotChart(id, key, curves, display, otherSeries) {
   const after = extendToDayEnd(curves.after);
@@ -105,14 +119,24 @@ function drawSlotChart(id, key, curves, display, otherSeries) {
       ...otherSeries,
     ],
     formatValue: display.formatPower,
+    hooks: curves.frozenSlotCount > 0 ? { drawAxes: [(plot) => drawFrozenSlots(plot, curves.frozenSlotCount)] } : {},
   });
 }
 
-function drawLoadChart(run, first, latest, display) {
-  const curves = { before: first.total_watts, after: latest.total_watts };
-  const points = Array(curves.after.length + 1).fill(latest.lower_bound_watts);
+function drawLoadChart(run, latest, display) {
+  const frozenSlotCount = run.frozen_slot_count;
+  const curves = { before: display.baseline.total_watts, after: latest.total_watts, frozenSlotCount };
+  const points = Array(curves.after.length + 1).fill(latest.lower_bound_watts).fill(null, 0, frozenSlotCount);
+  const createAmendedSeries = (round) => ({
+    label: `Run ${round.run}`,
+    points: extendToDayEnd(round.total_watts),
+    stroke: COLORS.amended,
+    width: 1,
+    paths: uPlot.paths.stepped({ align: 1 }),
+  });
   const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];
   drawSlotChart("load-chart", run.id, curves, display, [
+    ...(display.amendedRound ? [createAmendedSeries(display.amendedRound)] : []),
     ...(run.cost === "peak" ? [{ ...BOUND_STYLE, points }] : []),
     ...limits.filter(([, watts]) => watts.length > 0).map((limit) => createLimitSeries(...limit)),
   ]);

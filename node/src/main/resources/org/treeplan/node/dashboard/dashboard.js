@@ -27,22 +27,32 @@ async function fetchRounds(run) {
   const path = `${getRunPath(run.id)}/rounds?from=${from}`;
   const added = from > run.latest_round ? [] : (await fetchJson(path)).rounds;
   const rounds = [...known, ...added].filter((round) => round.round <= run.latest_round);
-  // A listing has no node totals, and only those of the first and the last round are drawn.
-  const needsNodes = (round) =>
-    run.nodes.length > 0 && !round.nodes && [0, run.latest_round].includes(round.round);
+  // A listing has no node totals, and only those of the last round are drawn.
+  const needsNodes = (round) => run.nodes.length > 0 && !round.nodes && round.round === run.latest_round;
   return Promise.all(rounds.map((round) =>
     (needsNodes(round) ? fetchJson(`${getRunPath(run.id)}/rounds/${round.round}`) : round)));
 }
 
-async function fetchOverview() {
-  const [{ runs }, schedule, { versions }] =
-    await Promise.all([`runs?limit=${session.runLimit}`, "schedule", "versions"].map(fetchJson));
-  const selectedId = location.hash.slice(1);
-  const run = selectedId ? await fetchJson(getRunPath(selectedId)) : runs[0];
-  return { runs, schedule, versions, run, rounds: await fetchRounds(run) };
+/** Fetches the totals that `run` is compared with. */
+async function fetchReferences(run) {
+  if (!run || run.latest_round === null) return {};
+  const [baseline, amendedRound] = await Promise.all([
+    fetchJson(`${getRunPath(run.id)}/baseline`),
+    run.amends && fetchJson(`${getRunPath(run.amends)}/rounds/latest`),
+  ]);
+  return { baseline, amendedRound };
 }
 
-function renderOverview({ runs, schedule, versions, run, rounds }) {
+async function fetchOverview() {
+  const [{ runs }, { runs: currentRuns }, schedule, { versions }] = await Promise.all(
+    [`runs?limit=${session.runLimit}`, "current-runs", "schedule", "versions"].map(fetchJson));
+  const selectedId = location.hash.slice(1);
+  const run = selectedId ? await fetchJson(getRunPath(selectedId)) : runs[0];
+  const [rounds, references] = await Promise.all([fetchRounds(run), fetchReferences(run)]);
+  return { runs, currentRuns, schedule, versions, run, rounds, references };
+}
+
+function renderOverview({ runs, currentRuns, schedule, versions, run, rounds, references }) {
   getElement("content").hidden = false;
   getElement("no-runs").hidden = Boolean(run);
   ["run", "home-list", "savings"].forEach((id) => { getElement(id).hidden = !run; });
@@ -50,7 +60,8 @@ function renderOverview({ runs, schedule, versions, run, rounds }) {
   renderVersions(versions);
   renderWarnings(session);
   if (run) {
-    renderRun(run, rounds, createLiveDisplay(run));
+    renderCurrentRuns(currentRuns, run);
+    renderRun(run, rounds, createLiveDisplay(run, references));
     renderHealth(run);
     renderHistory(runs, run, session.runLimit);
     refreshHomes();
@@ -60,14 +71,23 @@ function renderOverview({ runs, schedule, versions, run, rounds }) {
   session.hasNavigated = false;
 }
 
-function createLiveDisplay(run) {
+function createLiveDisplay(run, references) {
+  const formatSlot = (slot) =>
+    formatClockTime(Date.parse(run.day_start) + slot * run.slot_seconds * 1000, run.time_zone);
+  const subtitle = [
+    `Run ${run.id}`,
+    run.amends && `amendment of ${run.amends}`,
+    run.frozen_slot_count > 0 && `frozen until ${formatSlot(run.frozen_slot_count)}`,
+    `minimizes ${run.cost}`,
+    run.time_zone,
+  ];
   return {
+    ...references,
     title: formatTime(run.day_start, run.time_zone, { dateStyle: "full" }),
-    subtitle: `Run ${run.id} · minimizes ${run.cost} · ${run.time_zone}`,
+    subtitle: subtitle.filter(Boolean).join(" · "),
     gap: { label: "Certified gap", text: formatPercent(run.certified_gap, 2) },
     slotLabel: "Time",
-    formatSlot: (slot) =>
-      formatClockTime(Date.parse(run.day_start) + slot * run.slot_seconds * 1000, run.time_zone),
+    formatSlot,
     formatPower,
     nowMillis: Date.now() + clockOffsetMillis,
   };
@@ -123,8 +143,8 @@ async function refreshReplicas() {
 }
 
 function updateCountdown() {
-  const { run, rounds } = session.overview ?? {};
-  if (run) renderTiles(run, rounds, createLiveDisplay(run));
+  const { run, rounds, references } = session.overview ?? {};
+  if (run) renderTiles(run, rounds, createLiveDisplay(run, references));
 }
 
 function signOut(message) {

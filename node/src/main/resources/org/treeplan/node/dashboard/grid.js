@@ -7,17 +7,21 @@ function computeLoading(node, watts) {
     divide(-Math.min(...watts), node.export_limit_watts));
 }
 
+/** Returns no values if `totals` are from a run that lacked the node. */
+function getNodeWatts(totals, node) {
+  const total = totals.nodes.find((other) => other.node_id === node.node_id);
+  return total ? [...total.total_watts, ...total.lookahead_watts] : [];
+}
+
 /** Returns the nodes in depth-first order, with their totals before and after. */
-function listNodeRows(run, first, latest, parentId = null, depth = 0) {
-  const getWatts = (round, index) =>
-    [...round.nodes[index].total_watts, ...round.nodes[index].lookahead_watts];
-  return run.nodes.flatMap((node, index) => {
+function listNodeRows(run, baseline, latest, parentId = null, depth = 0) {
+  return run.nodes.flatMap((node) => {
     if (node.parent_id !== parentId) return [];
-    const after = getWatts(latest, index);
+    const after = getNodeWatts(latest, node);
     const loading = computeLoading(node, after.slice(run.frozen_slot_count));
     return [
-      { ...node, depth, before: getWatts(first, index), after, loading },
-      ...listNodeRows(run, first, latest, node.node_id, depth + 1),
+      { ...node, depth, before: getNodeWatts(baseline, node), after, loading },
+      ...listNodeRows(run, baseline, latest, node.node_id, depth + 1),
     ];
   });
 }
@@ -39,18 +43,19 @@ function drawNodeChart(run, node, display) {
   const createLimit = (label, watts) => createLimitSeries(label, node.after.map(() => watts));
   // An export limit far from the curves would only flatten them.
   const hasExport = Math.min(...node.before, ...node.after) < -node.export_limit_watts / 2;
-  drawSlotChart("node-chart", `${run.id} ${hasExport}`, node, display, [
+  const curves = { ...node, frozenSlotCount: run.frozen_slot_count };
+  drawSlotChart("node-chart", `${run.id} ${hasExport}`, curves, display, [
     createLimit("Import limit", node.import_limit_watts),
     ...(hasExport ? [createLimit("Export limit", -node.export_limit_watts)] : []),
   ]);
 }
 
 /** Selects the node with the highest loading until the user selects another. */
-function renderGrid(run, first, latest, display) {
+function renderGrid(run, latest, display) {
   const section = getElement("grid");
   section.hidden = !latest?.nodes;
   if (section.hidden) return;
-  const nodes = listNodeRows(run, first, latest);
+  const nodes = listNodeRows(run, display.baseline, latest);
   const selected = nodes.find((node) => node.node_id === section.dataset.nodeId)
     ?? nodes.reduce((highest, node) => (node.loading > highest.loading ? node : highest));
   updateChildren("nodes", nodes.map((node) => createNodeRow(node, node === selected, display)));
@@ -59,7 +64,7 @@ function renderGrid(run, first, latest, display) {
   getElement("nodes").onclick = ({ target }) => {
     if (!target.matches("button")) return;
     section.dataset.nodeId = target.value;
-    renderGrid(run, first, latest, display);
+    renderGrid(run, latest, display);
     section.querySelector("[aria-pressed=true]").focus();
   };
 }

@@ -7,6 +7,9 @@ const MAX_HOME_ROWS = 640;
 function createHomeQuery() {
   const query = new URLSearchParams(getElement("home-filter").value);
   query.set("search", getElement("home-search").value);
+  query.set("sort", getElement("home-sort").value);
+  const missedDays = Math.ceil(getElement("home-missed-days").valueAsNumber);
+  if (missedDays > Number(query.get("missed_days"))) query.set("missed_days", missedDays);
   return query;
 }
 
@@ -51,7 +54,7 @@ function filterHomes() {
 
 function showHomes(status) {
   getElement("home-filter").value = `status=${status}`;
-  getElement("home-search").value = "";
+  ["home-search", "home-missed-days"].forEach((id) => { getElement(id).value = ""; });
   filterHomes();
   focusElement("home-list");
 }

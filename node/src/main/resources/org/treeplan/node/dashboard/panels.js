@@ -13,6 +13,9 @@ function renderRows(id, rows) {
 
 function renderHealth(run) {
   const tree = run.tree;
+  const endedAt = run.finalized_at && formatTime(run.finalized_at, run.time_zone);
+  updateChildren("homes-title", [endedAt ? `Homes on ${endedAt}` : "Homes"]);
+  updateChildren("home-list-title", [`Homes in this run${endedAt ? `, as it ended on ${endedAt}` : ""}`]);
   renderRows("homes", [
     ["Joined", formatNumber(run.joined_count)],
     ["Joined, but offline", formatNumber(tree.offline_count)],
@@ -38,14 +41,25 @@ function renderSchedule({ schedule, next_run: next, time_zone: timeZone, problem
   ] : [["Not set", createElement("code", {}, "treeplan schedule set")]]);
 }
 
+function createRunLink(run, selected) {
+  return createElement("a", { href: `#${run.id}`, ariaCurrent: run.id === selected.id }, run.id);
+}
+
+/** Links the other current runs, so that an amendment does not hide the next day's run. */
+function renderCurrentRuns(runs, selected) {
+  getElement("current-runs").hidden = runs.every((run) => run.id === selected.id);
+  updateChildren("current-runs", ["Current runs", ...runs.map((run) =>
+    createElement("span", {}, createRunLink(run, selected), " ", ...createRunBadges(run)))]);
+}
+
 function renderHistory(runs, selected, runLimit) {
   renderRows("runs", runs.map((run) => [
-    createElement("a", { href: `#${run.id}`, ariaCurrent: run.id === selected.id }, run.id),
+    createRunLink(run, selected),
     createElement("span", {}, ...createRunBadges(run)),
     `${formatNumber(run.joined_count)} of ${formatNumber(run.agent_count)}`,
-    formatPower(run.baseline_peak_watts),
+    formatPower(run.peak_before_watts),
     formatPower(run.peak_watts),
-    formatSavedShare(run),
+    formatSavedShare(run.peak_before_watts, run.peak_watts),
     formatPercent(run.certified_gap, 2),
   ]));
   getElement("more-runs").hidden = runs.length < runLimit;
@@ -84,4 +98,5 @@ function renderWarnings({ overview, replicaWarnings }) {
   const clusterWarnings = [...replicaWarnings, ...(problem ? [scheduleWarning] : [])];
   updateChildren("cluster-warnings", clusterWarnings.map(createWarning));
   updateChildren("run-warnings", overview?.run?.warnings.map(createWarning) ?? []);
+  getElement("run-warnings").classList.toggle("ended", overview?.run?.state === "final");
 }

@@ -3,9 +3,9 @@
 const { run, rounds, options } = JSON.parse(getElement("data").textContent);
 const scale = options.unitless_scale;
 // Round 0 of a classic run is not the default plans.
-run.baseline_peak_watts = Math.max(...options.baseline.total_watts);
+run.peak_before_watts = Math.max(...options.baseline.total_watts);
 renderRun(run, rounds, {
-  baseline: options.baseline,
+  baseline: { ...options.baseline, nodes: rounds[0].nodes },
   title: `Result for ${formatCount(run.agent_count, "agent")}`,
   subtitle: `${formatCount(run.slot_count, "slot")} · minimizes ${run.cost}`,
   gap: { label: "Proven within", text: options.proven_excess },

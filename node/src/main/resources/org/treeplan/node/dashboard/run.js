@@ -2,12 +2,12 @@
 
 const PENDING = "available from round 0";
 
-function computeSavedWatts(run) {
-  return run.baseline_peak_watts === null ? null : run.baseline_peak_watts - run.peak_watts;
+function computeSavedWatts(beforeWatts, afterWatts) {
+  return beforeWatts === null ? null : beforeWatts - afterWatts;
 }
 
-function formatSavedShare(run) {
-  return formatPercent(computeSavedWatts(run) / Math.abs(run.baseline_peak_watts));
+function formatSavedShare(beforeWatts, afterWatts) {
+  return formatPercent(computeSavedWatts(beforeWatts, afterWatts) / Math.abs(beforeWatts));
 }
 
 function describeTiming(run, latest, nowMillis) {
@@ -21,10 +21,27 @@ function describeTiming(run, latest, nowMillis) {
   return ["Time to cutoff", remaining, formatTime(run.cutoff, run.time_zone)];
 }
 
-function describeViolations(violations, display) {
-  const distances = violations.map((slot) => Math.abs(slot.total_watts - slot.limit_watts));
-  const detail = `by up to ${display.formatPower(Math.max(...distances))}`;
-  return ["Limits not met", formatCount(violations.length, "slot"), detail, "problem"];
+/** Returns no tile for a run without limits. */
+function describeLimits(run, display) {
+  const violations = run.limit_violations;
+  if (violations.length > 0) {
+    const distances = violations.map((slot) => Math.abs(slot.total_watts - slot.limit_watts));
+    const detail = `by up to ${display.formatPower(Math.max(...distances))}`;
+    return [["Limits not met", formatCount(violations.length, "slot"), detail, "problem"]];
+  }
+  const limitedSlots = new Set([run.lower_limit_watts, run.upper_limit_watts]
+    .flatMap((limits) => limits.flatMap((watts, slot) => (watts === null ? [] : [slot]))));
+  return limitedSlots.size === 0
+    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), "all that have a limit"]];
+}
+
+/** The ledger cannot count the homes that changed, because every polled home's token changes. */
+function describeAmendedLoad({ amended_load: change, amends }, display) {
+  const [reduced, added] = [change.reduced_watt_hours, change.added_watt_hours]
+    .map((wattHours) => `${display.formatPower(wattHours)}h`);
+  return change.reduced_watt_hours + change.added_watt_hours === 0
+    ? ["Amendment", "No change", `against run ${amends}`]
+    : ["Amendment", `${reduced} moved`, `against run ${amends}${reduced === added ? "" : `; ${added} added`}`];
 }
 
 function describeNodes(nodes) {
@@ -35,30 +52,36 @@ function describeNodes(nodes) {
     : ["Within limits", formatNumber(nodes.length), detail];
 }
 
-function describeQuality(run, rounds, { gap, baseline = rounds[0] }) {
+function describeQuality(run, rounds, display) {
   const latest = rounds.at(-1);
   if (run.cost !== "peak") {
-    const detail = latest ? `${formatQuantity(baseline.global_cost)} before` : PENDING;
-    return [`Cost (${run.cost})`, formatQuantity(latest?.global_cost), detail];
+    // An amendment leaves its frozen slots out of the cost, so only its own round 0 is comparable.
+    const before = formatQuantity(display.baseline?.global_cost ?? rounds[0]?.global_cost);
+    const detail = `${before} ${run.amends ? "at the amendment's start" : "before"}`;
+    return [`Cost (${run.cost})`, formatQuantity(latest?.global_cost), latest ? detail : PENDING];
   }
+  const [label, value] = run.amends
+    ? ["Lower bound", display.formatPower(run.lower_bound_watts)] : [display.gap.label, display.gap.text];
   return run.lower_bound_watts === null
-    ? [gap.label, MISSING, "no lower bound"]
-    : [gap.label, gap.text, `bound covers ${formatCount(latest.lower_bound_agent_count, "home")}`];
+    ? [label, MISSING, "no lower bound"]
+    : [label, value, `bound covers ${formatCount(latest.lower_bound_agent_count, "home")}`];
 }
 
 function listTiles(run, rounds, display) {
   const latest = rounds.at(-1);
-  const moved = latest ? ` · ${formatNumber(latest.moved_count)} moved` : "";
+  const peaks = [run.peak_before_watts, run.peak_watts];
+  const moved = latest ? ` · ${formatNumber(latest.moved_count)} off their default plan` : "";
   return [
     ["Peak", display.formatPower(run.peak_watts),
-      latest ? `${display.formatPower(run.baseline_peak_watts)} before` : PENDING],
-    ["Peak saved", display.formatPower(computeSavedWatts(run)),
-      latest ? `${formatSavedShare(run)} of the peak before` : PENDING],
+      latest ? `${display.formatPower(run.peak_before_watts)} before optimization` : PENDING],
+    ["Peak saved", display.formatPower(computeSavedWatts(...peaks)),
+      latest ? `${formatSavedShare(...peaks)} of the peak before optimization` : PENDING],
     describeQuality(run, rounds, display),
     ["Homes joined", formatNumber(run.joined_count), `of ${formatNumber(run.agent_count)}${moved}`,
       latest && run.joined_count === 0 ? "problem" : ""],
     describeTiming(run, latest, display.nowMillis),
-    ...(run.limit_violations.length > 0 ? [describeViolations(run.limit_violations, display)] : []),
+    ...(run.amended_load ? [describeAmendedLoad(run, display)] : []),
+    ...(latest ? describeLimits(run, display) : []),
     ...(run.nodes.length > 0 && latest ? [describeNodes(run.nodes)] : []),
   ];
 }
@@ -70,11 +93,12 @@ function createTile([label, value, detail, className = ""]) {
     createElement("p", {}, detail));
 }
 
-function createRunBadges({ state, replaced_by: replacement, warnings = [] }) {
-  if (replacement) return [createBadge("replaced")];
+function createRunBadges({ state, amends, replaced_by: replacement, warnings = [] }) {
+  const kind = amends ? [createBadge("amendment"), " "] : [];
+  if (replacement) return [...kind, createBadge("replaced")];
   const text = formatCount(warnings.length, "warning");
   const warningBadge = createElement("span", { className: "badge warning" }, text);
-  return [createBadge(state), " ", warnings.length > 0 ? warningBadge : ""];
+  return [...kind, createBadge(state), " ", warnings.length > 0 ? warningBadge : ""];
 }
 
 function renderTiles(run, rounds, display) {
@@ -83,7 +107,8 @@ function renderTiles(run, rounds, display) {
 
 /**
  * Renders `run` with its committed `rounds`, oldest first, which end at `run.latest_round`.
- * `display` has the labels and units, in which the dashboard and the report differ.
+ * `display` has the labels and units, in which the dashboard and the report differ. It also has
+ * the totals to compare with: `baseline` before optimization, and any `amendedRound`.
  */
 function renderRun(run, rounds, display) {
   const latest = rounds.at(-1);
@@ -94,8 +119,8 @@ function renderRun(run, rounds, display) {
   renderTiles(run, rounds, display);
   getElement("charts").hidden = !latest;
   if (latest) {
-    drawLoadChart(run, display.baseline ?? rounds[0], latest, display);
+    drawLoadChart(run, latest, display);
     drawConvergenceChart(run, rounds, display);
   }
-  renderGrid(run, rounds[0], latest, display);
+  renderGrid(run, latest, display);
 }

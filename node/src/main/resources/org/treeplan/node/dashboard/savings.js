@@ -10,13 +10,14 @@ function getSavingsPeriod() {
 
 function listSavingsTiles(savings) {
   const repeatedCount = savings.days.filter((day) => day.baseline_run !== day.run).length;
+  const peaks = [savings.baseline_peak_watts, savings.peak_watts];
   return [
-    ["Monthly peak saved", formatPower(computeSavedWatts(savings)),
-      `${formatSavedShare(savings)} of ${formatPower(savings.baseline_peak_watts)}`],
+    ["Monthly peak saved", formatPower(computeSavedWatts(...peaks)),
+      `${formatSavedShare(...peaks)} of ${formatPower(savings.baseline_peak_watts)} before optimization`],
     ["Daily peak saved", formatPower(savings.mean_peak_saved_watts), "mean"],
     ["Energy shifted", `${formatPower(savings.shifted_watt_hours)}h`, "to other times of day"],
     ["Days with a result", formatNumber(savings.days.length),
-      repeatedCount > 0 ? `${repeatedCount} repeated` : ""],
+      repeatedCount > 0 ? `${repeatedCount} amended or repeated` : ""],
   ];
 }
 

@@ -44,6 +44,19 @@ paths:
                 type: object
                 properties: {runs: {type: array, items: {$ref: "#/components/schemas/Run"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/current-runs:
+    get:
+      operationId: listCurrentRuns
+      summary: List the unfinished runs, the result of each day that has not ended, and the newest run
+      responses:
+        "200":
+          description: The runs by date, then in the order of opening.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {runs: {type: array, items: {$ref: "#/components/schemas/Run"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/runs/{id}:
     get:
       operationId: getRun
@@ -88,21 +101,32 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Round"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/runs/{id}/baseline:
+    get:
+      operationId: getBaseline
+      summary: Get the load of the run's date without optimization (404 while the run is joining)
+      parameters: [{$ref: "#/components/parameters/RunId"}]
+      responses:
+        "200":
+          description: The baseline of all savings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Baseline"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/runs/{id}/agents:
     get:
       operationId: listRunAgents
       summary: List the homes of a run with their status (operator only)
-      description: The list of a final run never changes. It is retained as long as the selections.
+      description: The statuses of a final run never change. They are retained as long as the selections.
       parameters:
         - $ref: "#/components/parameters/RunId"
         - $ref: "#/components/parameters/AgentStatuses"
         - $ref: "#/components/parameters/AgentSearch"
         - $ref: "#/components/parameters/MissedDays"
+        - $ref: "#/components/parameters/AgentSort"
         - $ref: "#/components/parameters/AgentLimit"
         - {name: details, in: query, description: Adds `missed_days` and `reason`., schema: {type: boolean}}
       responses:
         "200":
-          description: The homes in roster order.
+          description: The homes.
           content:
             application/json:
               schema:
@@ -118,6 +142,7 @@ paths:
         - $ref: "#/components/parameters/AgentStatuses"
         - $ref: "#/components/parameters/AgentSearch"
         - $ref: "#/components/parameters/MissedDays"
+        - $ref: "#/components/parameters/AgentSort"
         - $ref: "#/components/parameters/AgentLimit"
       responses:
         "200": {description: A header and one row per home., content: {text/csv: {}}}
@@ -125,7 +150,7 @@ paths:
   /v1/savings:
     get:
       operationId: getSavings
-      summary: Compare the final results of 1 to 366 delivery days with their round 0
+      summary: Compare the final results of 1 to 366 delivery days with their baselines
       parameters:
         - {name: from, in: query, required: true, schema: {type: string, format: date}}
         - {name: to, in: query, required: true, description: Inclusive., schema: {type: string, format: date}}
@@ -527,6 +552,7 @@ components:
     AgentStatuses: {name: status, in: query, description: Comma-separated statuses., schema: {type: string}}
     AgentSearch: {name: search, in: query, description: "Part of an id, or a whole version.", schema: {type: string}}
     MissedDays: {name: missed_days, in: query, description: The lowest `missed_days`., schema: {type: integer, minimum: 0}}
+    AgentSort: {name: sort, in: query, description: "`missed_days` puts the most first.", schema: {enum: [roster, missed_days], default: roster}}
     AgentLimit: {name: limit, in: query, schema: {type: integer, minimum: 0}}
     ValidDays:
       name: valid_days
@@ -741,6 +767,12 @@ components:
         slot_count: {type: integer}
         frozen_slot_count: {type: integer, description: "The first slots, which are unchanged and left out of the cost, bound and gap."}
         amends: {type: [string, "null"], description: The id of the run whose result this one starts from.}
+        amended_load:
+          type: [object, "null"]
+          description: The latest round against the result of `amends`, over the day and its lookahead.
+          properties:
+            reduced_watt_hours: {type: integer, format: int64, description: Summed over the slots whose total fell.}
+            added_watt_hours: {type: integer, format: int64, description: Summed over the slots whose total rose.}
         start_at: {type: string, format: date-time}
         cutoff: {type: string, format: date-time}
         finalize: {enum: [cutoff, converged]}
@@ -752,6 +784,7 @@ components:
         waiting_count: {type: integer, description: Joiners still at their standard profile.}
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
+        peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
         peak_watts: {type: [integer, "null"], format: int64}
         lookahead_peak_watts: {type: [integer, "null"], format: int64}
         lower_bound_watts: {type: [integer, "null"], format: int64}
@@ -789,6 +822,14 @@ components:
           additionalProperties: {type: integer}
           description: The number of homes with each status. Empty past retention.
         warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}}
+    Baseline:
+      type: object
+      properties:
+        run: {type: string, description: "The run whose round 0 holds the default plans: the first final run of the date that homes joined."}
+        previous_run: {type: [string, "null"], description: "The previous day's result. The load that it moved past midnight is subtracted."}
+        total_watts: {$ref: "#/components/schemas/Watts"}
+        peak_watts: {type: integer, format: int64}
+        nodes: {$ref: "#/components/schemas/Round/properties/nodes"}
     RunAgent:
       type: object
       properties:
@@ -798,8 +839,8 @@ components:
           type: [string, "null"]
           format: date-time
           description: The last contact in this run or an earlier one.
-        version: {type: [string, "null"], description: Of the host's software at that time.}
-        missed_days: {type: integer, description: "Consecutive delivery days without a plan, up to this run."}
+        version: {type: [string, "null"], description: "Of the host's software: the current one while it is connected, otherwise the last known."}
+        missed_days: {type: integer, description: "Consecutive delivery days without a plan, up to this run. An unfinished run counts only if the home has reported no plans."}
         reason: {type: string}
     Node:
       type: object
@@ -829,7 +870,7 @@ components:
       properties:
         from: {type: string, format: date}
         to: {type: string, format: date}
-        baseline_peak_watts: {type: [integer, "null"], format: int64, description: The highest of any round 0.}
+        baseline_peak_watts: {type: [integer, "null"], format: int64, description: The highest of any baseline.}
         peak_watts: {type: [integer, "null"], format: int64, description: The highest of any final round.}
         mean_peak_saved_watts: {type: [integer, "null"], format: int64}
         shifted_watt_hours: {type: integer, format: int64, description: Summed over the slots whose total fell.}

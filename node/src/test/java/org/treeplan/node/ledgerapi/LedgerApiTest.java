@@ -181,27 +181,18 @@ class LedgerApiTest {
   @Test
   void documentsEveryRouteAndField() {
     var schemas = replica.server.verifyOpenApi().getComponents().getSchemas();
-    Map.of(
-            "Run",
-            RunView.class,
-            "Tree",
-            RunView.Tree.class,
-            "Round",
-            RoundView.class,
-            "RunOptions",
-            RunOptions.class,
-            "Schedule",
-            DailySchedule.class,
-            "RunAgent",
-            AgentView.class,
-            "Warning",
-            Warning.class,
-            "Version",
-            VersionView.class,
-            "Savings",
-            SavingsView.class,
-            "Replica",
-            ReplicaView.class)
+    Map.ofEntries(
+            Map.entry("Run", RunView.class),
+            Map.entry("Tree", RunView.Tree.class),
+            Map.entry("Round", RoundView.class),
+            Map.entry("RunOptions", RunOptions.class),
+            Map.entry("Schedule", DailySchedule.class),
+            Map.entry("RunAgent", AgentView.class),
+            Map.entry("Baseline", BaselineView.class),
+            Map.entry("Warning", Warning.class),
+            Map.entry("Version", VersionView.class),
+            Map.entry("Savings", SavingsView.class),
+            Map.entry("Replica", ReplicaView.class))
         .forEach(
             (name, type) -> {
               Schema<?> schema = schemas.get(name);
@@ -229,7 +220,7 @@ class LedgerApiTest {
                 .matcher(alerts)
                 .results()
                 .map(MatchResult::group)
-                .map(name -> name + " ")
+                .map(name -> "# TYPE " + name + " ")
                 .toList());
   }
 

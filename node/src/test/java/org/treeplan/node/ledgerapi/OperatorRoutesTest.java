@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.raft.ReplicaHealth;
@@ -85,6 +87,92 @@ class OperatorRoutesTest {
   }
 
   @Test
+  void countsNoMissedDayWhileAnUnfinishedRunHasTheHomesPlans() {
+    openRun(12);
+    finalizeRun(12);
+    openRun(13);
+    replica.recordAttendance(
+        createChange(AgentCondition.HAS_PLANS, "1.0", IntStream.range(1, 200).toArray()),
+        createChange(AgentCondition.NO_PLANS, "1.0", 0));
+
+    JsonNode agents = listAgents("/v1/runs/2027-01-13-1", "missed_days=1&details=true");
+
+    assertThat(agents.findValuesAsText("agent_id")).containsExactly("host-0-0");
+    assertThat(agents.findValuesAsText("missed_days")).containsExactly("2");
+  }
+
+  @Test
+  void sortsByMissedDaysBeforeItAppliesTheLimit() {
+    openRun(12);
+    finalizeRun(12);
+    openRun(13);
+    replica.recordAttendance(
+        createChange(AgentCondition.HAS_PLANS, "1.0", IntStream.range(0, 199).toArray()));
+
+    assertThat(
+            listAgents("/v1/runs/2027-01-13-1", "sort=missed_days&limit=2")
+                .findValuesAsText("agent_id"))
+        .containsExactly("host-3-49", "host-0-0");
+  }
+
+  @Test
+  void findsTheHomesOfAHostThatWasUpgradedAfterTheRun() {
+    openRun(12);
+    replica.recordAttendance(createChange(AgentCondition.HAS_PLANS, "1.0", 0, 50));
+    finalizeRun(12);
+
+    replica.reportHostVersion(1, "1.1");
+
+    assertThat(listAgents(RUN, "search=1.1").findValuesAsText("version"))
+        .hasSize(TestReplica.AGENTS_PER_HOST)
+        .containsOnly("1.1");
+    assertThat(listAgents(RUN, "search=1.0").findValuesAsText("agent_id"))
+        .containsExactly("host-0-0");
+  }
+
+  @Test
+  void namesTheTimeInTheWarningsOfAFinalRun() {
+    openRun(12);
+    replica.recordAttendance(createChange(AgentCondition.NO_PLANS, "1.0", 0));
+    assertThat(replica.getJson(RUN).findValuesAsText("message")).contains("199 homes offline.");
+
+    finalizeRun(12);
+
+    assertThat(replica.getJson(RUN).findValuesAsText("message"))
+        .contains("When the run ended at 15:00 on 2027-01-11, it had 199 homes offline.");
+  }
+
+  @Test
+  void monitorsTheNextDaysRunBesideAnAmendment() {
+    openRun(12);
+    finalizeRun(12);
+    openRun(13);
+    replica.advanceClock("2027-01-12T13:00:00+01:00");
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '2027-01-12T13:05:00+01:00'}"));
+    assertCurrentRuns("2027-01-12-1", "2027-01-12-2", "2027-01-13-1");
+
+    finalizeRun(13);
+    assertCurrentRuns("2027-01-12-2", "2027-01-13-1");
+
+    openRun(14);
+    replica.advanceClock("2027-01-13T00:00:00+01:00");
+    assertCurrentRuns("2027-01-13-1", "2027-01-14-1");
+  }
+
+  private void assertCurrentRuns(String... expectedIds) {
+    assertThat(
+            Pattern.compile("treeplan_current_run_agents\\{.*run=\"(.*)\"} 200")
+                .matcher(replica.sendRequest("GET", "/metrics", "").body())
+                .results()
+                .map(match -> match.group(1)))
+        .containsExactlyInAnyOrder(expectedIds);
+    assertThat(replica.getJson("/v1/current-runs").findValuesAsText("id"))
+        .containsExactly(expectedIds);
+  }
+
+  @Test
   void refusesReadOnlyTokensAndBadParameters() {
     openRun(12);
     for (String path : List.of("/agents", "/agents.csv")) {
@@ -99,6 +187,8 @@ class OperatorRoutesTest {
             "status is 'gone', expected one of [selected,",
             RUN + "/agents?missed_days=-1",
             "missed_days is '-1'",
+            RUN + "/agents?sort=id",
+            "sort is 'id'",
             RUN + "/agents?details=yes",
             "details is 'yes'",
             "/v1/savings?from=2027-01-01",

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.runtime.SoftwareReport;
 
 /**
  * The real {@link LedgerApi} and ledger state on an in-memory log, with a manual clock and offline
@@ -136,6 +138,15 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
             new Command.RecordAttendance(
                 run, new AttendanceUpdate(revision, List.of(changes), TreeHealth.UNKNOWN)))
         .join();
+  }
+
+  /** Delivers a gateway's report that {@code host} is connected with {@code version}. */
+  void reportHostVersion(int host, String version) {
+    BitSet hosts = new BitSet();
+    hosts.set(host);
+    var report =
+        new SoftwareReport(version, List.of(new SoftwareReport.HostGroup(version, true, hosts)));
+    ledger.getSoftware().recordReport(-1, report, now.toEpochMilli());
   }
 
   private LedgerNode createNode() {

@@ -90,17 +90,24 @@ public final class RunAttendance {
     return count;
   }
 
-  /** Counts the leading runs of {@code newestFirst} that have the agent but not its plans. */
+  /**
+   * Counts the leading runs of {@code newestFirst} that have the agent but not its plans. An
+   * unfinished run can still count the plans that an agent has reported.
+   */
   public static int countMissedRuns(List<RunAttendance> newestFirst, int agentNumber) {
     int count = 0;
     for (RunAttendance run : newestFirst) {
       int agent = run.findIndex(agentNumber);
-      if (agent < 0 || run.isJoined(agent)) {
+      if (agent < 0 || run.isJoined(agent) || run.hasPendingPlans(agent)) {
         break;
       }
       count++;
     }
     return count;
+  }
+
+  private boolean hasPendingPlans(int agent) {
+    return finalizedAtMillis == 0 && getCondition(agent) == AgentCondition.HAS_PLANS;
   }
 
   int findIndex(int agentNumber) {

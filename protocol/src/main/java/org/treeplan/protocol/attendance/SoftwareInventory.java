@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.treeplan.protocol.runtime.SoftwareReport;
 
@@ -46,5 +47,11 @@ public final class SoftwareInventory {
       disjoint.add(new SoftwareReport.HostGroup(group.version(), group.isCompatible(), hosts));
     }
     return disjoint;
+  }
+
+  /** Returns the group of {@code host} in a result of {@link #listHostGroups}. */
+  public static Optional<SoftwareReport.HostGroup> findGroup(
+      List<SoftwareReport.HostGroup> groups, int host) {
+    return groups.stream().filter(group -> group.hosts().get(host)).findAny();
   }
 }

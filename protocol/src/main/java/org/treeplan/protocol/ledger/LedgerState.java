@@ -126,8 +126,18 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the newest run of each id, oldest first. */
   public synchronized List<RunStatus> listRuns() {
+    return listStatuses(runs.getAll().stream());
+  }
+
+  /** Like {@link #listRuns()}, for one ISO {@code date}. */
+  public synchronized List<RunStatus> listRuns(String date) {
+    return listStatuses(
+        runs.getAll().stream().filter(run -> run.getSpec().request().date().equals(date)));
+  }
+
+  private List<RunStatus> listStatuses(Stream<RunRecord> records) {
     Map<String, RunRecord> runsById = new HashMap<>();
-    runs.getAll().forEach(run -> runsById.put(run.getSpec().id(), run));
+    records.forEach(run -> runsById.put(run.getSpec().id(), run));
     return runsById.values().stream()
         .map(this::getStatus)
         .sorted(Comparator.comparingInt(RunStatus::number))

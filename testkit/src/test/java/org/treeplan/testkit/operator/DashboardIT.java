@@ -90,7 +90,7 @@ class DashboardIT {
     browser.saveScreenshot("optimizing");
 
     browser.page.click("#runs a[href='#" + FIRST_RUN + "']");
-    browser.assertText("#subtitle", FIRST_RUN);
+    browser.assertText("#subtitle", "Run " + FIRST_RUN);
     assertChartsShow(browser, round);
     cluster.readOutput("schedule set");
     browser.assertText("#schedule", "15:00");

@@ -36,7 +36,18 @@ final class OperatorCluster {
 
   OperatorCluster(Path directory, int agentCount, int replicaCount, ExitCleanup cleanup)
       throws Exception {
-    var day = new DeliveryDay(LocalDate.parse(DATE), ZoneId.of("Europe/Amsterdam"), 900);
+    this(
+        directory,
+        agentCount,
+        replicaCount,
+        new DeliveryDay(LocalDate.parse(DATE), ZoneId.of("Europe/Amsterdam"), 900),
+        cleanup);
+  }
+
+  /** The homes have plans for {@code day}. */
+  OperatorCluster(
+      Path directory, int agentCount, int replicaCount, DeliveryDay day, ExitCleanup cleanup)
+      throws Exception {
     var spec =
         new ClusterSpec(
             TestClusters.writeHomes(directory, agentCount),

@@ -1,0 +1,119 @@
+package org.treeplan.cli.command;
+
+import java.time.OffsetDateTime;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.cli.grid.GridText;
+import org.treeplan.cli.solve.ResultSummary;
+import org.treeplan.node.ledgerapi.LoadChange;
+import org.treeplan.node.ledgerapi.RunView;
+
+/** Prints one run and its warnings, for {@code status} and {@code run --wait}. */
+record RunPrinter(StatusPrinter printer) {
+  void printRun(RunView run) {
+    printer.printRow("Run", run.id() + "  " + run.state());
+    if (run.isAbandoned()) {
+      printer.printRow("", StatusPrinter.describeAbandonedRun(run));
+    } else {
+      printSettings(run);
+      printParticipation(run);
+      if (run.latestRound() != null) {
+        printResult(run);
+        printLimits(run);
+      }
+    }
+    new HealthPrinter(printer).printRunWarnings(run);
+  }
+
+  private void printSettings(RunView run) {
+    if (run.amends() != null) {
+      printer.printRow("Amends", run.amends());
+    }
+    printTime(
+        run.startedAt() == null ? "Starts by" : "Started",
+        Objects.requireNonNullElse(run.startedAt(), run.startAt()));
+    printTime("Cutoff", run.cutoff());
+    if (run.finalizedAt() != null) {
+      printTime("Ended", run.finalizedAt());
+    }
+    if (run.burdenWeight() > 0) {
+      printer.printRow("Burden weight", String.valueOf(run.burdenWeight()));
+    }
+    if (run.frozenSlotCount() > 0) {
+      printer.printRow(
+          "Frozen until",
+          run.dayStart()
+              .plusSeconds((long) run.frozenSlotCount() * run.slotSeconds())
+              .atZoneSameInstant(run.timeZone())
+              .toLocalTime()
+              .toString());
+    }
+  }
+
+  private void printParticipation(RunView run) {
+    RunView.Tree tree = run.tree();
+    printFormatted(
+        "Homes",
+        "%s of %s joined (%s offline %s), %s waiting",
+        run.joinedCount(),
+        run.agentCount(),
+        tree.offlineCount(),
+        run.isFinal() ? "at the end" : "now",
+        run.waitingCount());
+    if (tree.rootAgentId() != null) {
+      printFormatted(
+          "Tree",
+          "%s cohorts, %s failed; root agent %s, epoch %s",
+          tree.cohortCount(),
+          tree.failedCohortCount(),
+          tree.rootAgentId(),
+          tree.epoch());
+    }
+    if (!tree.faultyAgentIds().isEmpty()) {
+      printer.printRow("Faulty devices", String.join(", ", tree.faultyAgentIds()));
+    }
+  }
+
+  private void printResult(RunView run) {
+    printer.printRow("Round", run.latestRound() + (run.tree().converged() ? ", converged" : ""));
+    printFormatted(
+        "Peak", "%,d W (%,d W before optimization)", run.peakWatts(), run.peakBeforeWatts());
+    if (run.lookaheadPeakWatts() != null) {
+      printFormatted("Lookahead peak", "%,d W", run.lookaheadPeakWatts());
+    }
+    LoadChange change = run.amendedLoad();
+    if (change != null) {
+      printFormatted(
+          "Amended load",
+          "%,d Wh less and %,d Wh more than in %s",
+          change.reducedWattHours(),
+          change.addedWattHours(),
+          run.amends());
+    }
+    if (run.certifiedGap() != null) {
+      printFormatted(
+          "Certified gap",
+          "%.2f%% (lower bound %,d W)",
+          100 * run.certifiedGap(),
+          run.lowerBoundWatts());
+    }
+  }
+
+  private void printLimits(RunView run) {
+    if (!run.lowerLimitWatts().isEmpty() || !run.upperLimitWatts().isEmpty()) {
+      printer.printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
+    }
+    if (!run.nodes().isEmpty()) {
+      printer.printRow("Node limits", GridText.summarizeLimits(run.nodes()));
+    }
+  }
+
+  private void printTime(String label, OffsetDateTime time) {
+    printer.printRow(label, StatusPrinter.formatTime(time));
+  }
+
+  private void printFormatted(String label, String format, @Nullable Object... arguments) {
+    printer.printRow(label, String.format(Locale.ROOT, format, arguments));
+  }
+}

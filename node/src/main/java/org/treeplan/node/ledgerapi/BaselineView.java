@@ -1,0 +1,19 @@
+package org.treeplan.node.ledgerapi;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load of a run's date without any optimization, as JSON. Every saving is measured against it.
+ *
+ * @param run the run whose round 0 holds the date's default plans
+ * @param previousRun the previous day's result, whose moved load is taken out; null if there is
+ *     none with a lookahead
+ * @param nodes the nodes that {@code run} enforces
+ */
+public record BaselineView(
+    String run,
+    @Nullable String previousRun,
+    long[] totalWatts,
+    long peakWatts,
+    List<RoundView.NodeTotal> nodes) {}

@@ -1,0 +1,35 @@
+package org.treeplan.node.ledgerapi;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Finds the load that a day's result has moved past midnight, from the published totals. */
+final class CarriedLoad {
+  private CarriedLoad() {}
+
+  /**
+   * Returns the moved watts in each slot of the lookahead.
+   *
+   * <p>A plan that ends at midnight may be extended with its own morning, so the lookahead repeats
+   * that plan's shift although no load moves there. The totals do not separate the two kinds of
+   * plan. A shift conserves energy, so the energy that the horizon has gained determines the
+   * repeated share of the morning's shift.
+   *
+   * @param shiftWatts the result minus the default plans, over the day and its lookahead
+   * @param daySlots for each slot of {@code shiftWatts}, the day's slot at the same local time
+   * @param repeatsMorning whether short plans are extended with their own morning
+   */
+  static long[] computeWatts(
+      long[] shiftWatts, int[] daySlots, int daySlotCount, boolean repeatsMorning) {
+    long morningWatts =
+        Arrays.stream(daySlots).skip(daySlotCount).mapToLong(slot -> shiftWatts[slot]).sum();
+    double repeatedShare =
+        repeatsMorning && morningWatts != 0
+            ? Math.max(0, Math.min(1, (double) Arrays.stream(shiftWatts).sum() / morningWatts))
+            : 0;
+    return IntStream.range(daySlotCount, shiftWatts.length)
+        .mapToLong(
+            slot -> shiftWatts[slot] - Math.round(repeatedShare * shiftWatts[daySlots[slot]]))
+        .toArray();
+  }
+}

@@ -1,0 +1,133 @@
+package org.treeplan.testkit.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.client.RunClient;
+import org.treeplan.cli.local.ClusterManifest;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.ledgerapi.RoundView;
+
+/** What the operator sees after a midday amendment, while the next day's run is open. */
+@Timeout(600)
+class AmendmentFiguresIT {
+  private static final int AGENT_COUNT = Integer.getInteger("dashboard.agents", 600);
+  private static final int CAPPED_HOUR = 23;
+
+  /** A time zone in which it is past noon, whenever the test runs. */
+  private final ZoneId zone =
+      ZoneId.of("Etc/GMT%+d".formatted(LocalTime.now(ZoneOffset.UTC).getHour() - 12));
+
+  private final LocalDate today = LocalDate.now(zone);
+  private final String firstRun = today + "-1";
+  private final String amendment = today + "-2";
+  private final String nextRun = today.plusDays(1) + "-1";
+
+  @AutoClose private final TestBrowser browser = new TestBrowser();
+  @TempDir Path directory;
+
+  @Test
+  void measuresAnAmendmentAgainstTheDayAndAgainstItsBase() throws Exception {
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      var cluster =
+          new OperatorCluster(
+              directory, AGENT_COUNT, 1, new DeliveryDay(today, zone, 900), cleanup);
+      RunClient runs = new RunClient(cluster.ledger);
+      cluster.readOutput("run --fresh --cutoff PT4M --finalize converged --wait --date " + today);
+      cluster.readOutput("run --cutoff PT2H --date " + today.plusDays(1));
+      RoundView base = runs.getLatestRound(firstRun);
+      cluster.readOutput(
+          "run --cutoff PT4M --finalize converged --wait --date %s --upper-limit %s"
+              .formatted(today, writeCap(base)));
+      RoundView before = runs.getRound(firstRun, 0);
+      RoundView after = runs.getLatestRound(amendment);
+      long reducedWattHours =
+          Math.round(
+              IntStream.range(0, 96)
+                      .mapToLong(
+                          slot -> Math.max(0, base.totalWatts()[slot] - after.totalWatts()[slot]))
+                      .sum()
+                  / 4.0);
+
+      assertThat(cluster.readOutput("status"))
+          .contains(
+              amendment + "  final",
+              nextRun + "  joining",
+              String.format(Locale.ROOT, "(%,d W before optimization)", before.peakWatts()),
+              String.format(Locale.ROOT, "%,d Wh less", reducedWattHours),
+              "met in every slot")
+          .doesNotContain(firstRun + "  final");
+
+      browser.page.navigate(
+          cluster.manifest.listProcesses(ClusterManifest.Role.LEDGER).get(0).url());
+      browser.signIn(cluster.manifest.operatorToken());
+      verifyDashboard(before, base, after);
+      browser.page.click("#current-runs a[href='#" + nextRun + "']");
+      browser.assertText("#state", "joining");
+      verifyMissedDaysFilter();
+      assertThat(browser.scriptErrors).isEmpty();
+    }
+  }
+
+  private void verifyDashboard(RoundView before, RoundView base, RoundView after) {
+    browser.assertText("#state", "amendment final");
+    browser.assertText("#subtitle", "amendment of " + firstRun + " · frozen until 1");
+    String savedShare =
+        String.format(Locale.ROOT, "%.1f%%", 100 - 100.0 * after.peakWatts() / before.peakWatts());
+    browser.assertText("#tiles", savedShare + " of the peak before optimization");
+    browser.assertText("#runs tr:first-child", savedShare);
+    browser.assertText("#savings-tiles", savedShare);
+    browser.assertText("#tiles", "movedagainst run " + firstRun);
+    browser.assertText(
+        "#tiles", String.format(Locale.ROOT, "%,d off their default plan", after.movedCount()));
+    browser.assertText("#tiles", "Limits met4 slots");
+    assertThat(
+            browser.page.evaluate(
+                "charts.get('load-chart').plot.data.slice(1, 4).map((line) => `[${line.slice(0, -1).join(', ')}]`)"))
+        .isEqualTo(
+            Stream.of(before, after, base)
+                .map(round -> Arrays.toString(round.totalWatts()))
+                .toList());
+    browser.saveScreenshot("amendment");
+  }
+
+  /** No home has plans for the next day, and all had plans today. */
+  private void verifyMissedDaysFilter() {
+    browser.page.selectOption("#home-sort", "missed_days");
+    browser.page.fill("#home-missed-days", "2");
+    browser.assertText("#home-note", "No home matches");
+    browser.page.fill("#home-missed-days", "1");
+    PlaywrightAssertions.assertThat(browser.page.locator("#home-rows tr")).hasCount(10);
+    browser.usePhoneViewport();
+    browser.saveScreenshot("next-day-phone");
+  }
+
+  /** Writes a cap 3% below the peak of {@code base} in {@link #CAPPED_HOUR}. */
+  private Path writeCap(RoundView base) throws Exception {
+    long peakWatts =
+        Arrays.stream(base.totalWatts(), 4 * CAPPED_HOUR, 4 * CAPPED_HOUR + 4).max().orElseThrow();
+    return Files.writeString(
+        directory.resolve("cap.csv"),
+        IntStream.range(0, 24)
+            .mapToObj(
+                hour ->
+                    LocalTime.of(hour, 0) + "," + (hour == CAPPED_HOUR ? peakWatts * 97 / 100 : ""))
+            .collect(Collectors.joining("\n", "time,limit (W)\n", "\n")));
+  }
+}
