@@ -64,7 +64,7 @@ final class RootElection {
     }
     byte[] publicKey = response.sender().publicKey();
     if (response.result() instanceof RoleResult.Acceptance acceptance
-        && publicKey.length == Keys.KEY_BYTES) {
+        && Keys.isValidPublicKey(publicKey)) {
       invitations.cancel();
       invitedByRequestId.clear();
       grantEpoch(new Party(agent, publicKey), acceptance.seedShare());

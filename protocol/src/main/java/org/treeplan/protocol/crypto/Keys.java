@@ -4,6 +4,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.InvalidKeyException;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.math.ec.rfc7748.X25519;
@@ -12,6 +15,22 @@ import org.bouncycastle.math.ec.rfc7748.X25519;
 public final class Keys {
   public static final int KEY_BYTES = 32;
   static final int AES_KEY_BYTES = 16;
+
+  /**
+   * The little-endian encodings of the points whose order divides 8, on the curve or its twist: 0,
+   * 1, p - 1, two points of order 8, p and p + 1. X25519 ignores the last byte's top bit.
+   */
+  private static final byte[][] LOW_ORDER_POINTS =
+      Stream.of(
+              "00".repeat(32),
+              "01" + "00".repeat(31),
+              "ec" + "ff".repeat(30) + "7f",
+              "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+              "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+              "ed" + "ff".repeat(30) + "7f",
+              "ee" + "ff".repeat(30) + "7f")
+          .map(HexFormat.of()::parseHex)
+          .toArray(byte[][]::new);
 
   private static final ThreadLocal<Mac> MACS = ThreadLocal.withInitial(Keys::createMac);
 
@@ -44,6 +63,24 @@ public final class Keys {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("HMAC-SHA256 is unavailable", e);
     }
+  }
+
+  /**
+   * Returns whether {@code publicKey} has {@link #KEY_BYTES} and is no low-order point, for which
+   * every shared secret is zero. A relay calls it for each answer, so it does no curve arithmetic.
+   */
+  public static boolean isValidPublicKey(byte[] publicKey) {
+    if (publicKey.length != KEY_BYTES) {
+      return false;
+    }
+    int last = KEY_BYTES - 1;
+    for (byte[] point : LOW_ORDER_POINTS) {
+      if ((publicKey[last] & 0x7F) == point[last]
+          && Arrays.equals(publicKey, 0, last, point, 0, last)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static byte[] computePublicKey(byte[] privateKey) {

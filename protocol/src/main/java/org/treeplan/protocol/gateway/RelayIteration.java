@@ -221,7 +221,7 @@ final class RelayIteration {
 
   private boolean isWellFormed(Message.MemberAnswer answer) {
     MaskedReply masked = answer.reply().orElse(null);
-    return answer.member().publicKey().length == Keys.KEY_BYTES
+    return Keys.isValidPublicKey(answer.member().publicKey())
         && answer.member().powerLimitWatts() > 0
         && (masked == null
             // A void reply may have an earlier horizon.
