@@ -2,20 +2,14 @@ package org.treeplan.node.hostapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
@@ -30,40 +24,24 @@ import org.treeplan.protocol.host.HostQueries;
 /** A host's HTTP API, through which households submit plans and read their selections. */
 public final class HostApi implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(HostApi.class);
-  private static final long MAX_CLOCK_SKEW_SECONDS = 60;
   public static final String PLANS_PATH = "/v1/agents/{agent}/plans/{date}";
   private static final String OPT_OUT_PATH = "/v1/agents/{agent}/opt-out/{date}";
 
-  /** {@code clockSkewSeconds} is local time minus ledger time; null until the ledger answers. */
-  record Health(
-      String status,
-      int agentCount,
-      @Nullable Long clockSkewSeconds,
-      int damagedFileCount,
-      List<String> warnings) {}
-
-  record Status(
-      List<String> agentIds,
-      boolean connected,
-      OffsetDateTime time,
-      ZoneId timeZone,
-      List<String> warnings) {}
-
-  private final HostConfig config;
   private final HostQueries host;
   private final PlanStore store;
   private final RoundFiles rounds;
   private final HostAccess access;
+  private final HostHealth health;
   private final PlanRoutes plans;
   private final SelectionRoutes selections;
   private final InstructionReader instructions;
 
   public HostApi(HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds) {
-    this.config = config;
     this.host = host;
     this.store = store;
     this.rounds = rounds;
     access = new HostAccess(config);
+    health = new HostHealth(config.agents(), host, store, rounds);
     plans = new PlanRoutes(config.cluster(), host, store, new FixedSlots(host, store, rounds));
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(config.cluster(), host, store, rounds);
@@ -80,12 +58,8 @@ public final class HostApi implements HttpApi {
         "/v1/status",
         context ->
             context.json(
-                new Status(
-                    access.listAgentIds(context),
-                    host.isConnected(),
-                    instructions.getCurrentTime().toOffsetDateTime(),
-                    config.cluster().timeZone(),
-                    listWarnings())));
+                health.describeStatus(
+                    access.listAgentIds(context), instructions.getCurrentTime())));
     var days = new DayViews(instructions, store);
     routes.get(
         "/v1/agents/{agent}/days",
@@ -120,7 +94,9 @@ public final class HostApi implements HttpApi {
 
   /** Serves a PUT of {@link #PLANS_PATH}. */
   public void putPlans(Context context) {
-    plans.putPlans(context, access.authorizeAgent(context));
+    AgentConfig agent = access.authorizeAgent(context);
+    health.requireEnrollment();
+    plans.putPlans(context, agent);
   }
 
   private void setOptOut(Context context, boolean isOptedOut) {
@@ -162,57 +138,12 @@ public final class HostApi implements HttpApi {
 
   @Override
   public CompletableFuture<?> checkHealth() {
-    Optional<Long> skew = computeClockSkewSeconds();
-    List<String> warnings = listWarnings();
-    if (skew.isEmpty()) {
-      warnings.add(0, "the ledger has not answered yet");
-    }
-    return CompletableFuture.completedFuture(
-        new Health(
-            warnings.isEmpty() ? "ok" : "degraded",
-            config.agents().size(),
-            skew.orElse(null),
-            store.getDamagedFiles().size(),
-            warnings));
-  }
-
-  /** Returns the problems of the host itself. */
-  private List<String> listWarnings() {
-    Optional<Long> skew = computeClockSkewSeconds();
-    var warnings = new ArrayList<String>();
-    if (skew.isPresent() && Math.abs(skew.get()) > MAX_CLOCK_SKEW_SECONDS) {
-      warnings.add(
-          "the local clock differs from the ledger's by "
-              + skew.get()
-              + " s; synchronize it before devices follow a schedule");
-    }
-    if (!store.getDamagedFiles().isEmpty()) {
-      warnings.add(
-          "stored plans are damaged; submit the plans again for the dates that the log names");
-    }
-    if (!config.agents().stream().allMatch(agent -> host.hasEnrolledSecret(agent.number()))) {
-      warnings.add(SelectionRoutes.WRONG_SECRET_MESSAGE);
-    }
-    if (rounds.hasUnwrittenDates()) {
-      warnings.add("instructions could not be synced to disk and would not survive a restart");
-    }
-    return warnings;
+    return CompletableFuture.completedFuture(health.describeHealth());
   }
 
   @Override
   public void registerMetrics(MeterRegistry registry) {
-    Gauge.builder("treeplan.host.agents", () -> config.agents().size())
-        .description("Agents on this host")
-        .register(registry);
-    Gauge.builder(
-            "treeplan.host.clock.skew",
-            () -> computeClockSkewSeconds().map(Long::doubleValue).orElse(Double.NaN))
-        .description("Local time minus ledger time")
-        .baseUnit("seconds")
-        .register(registry);
-    Gauge.builder("treeplan.host.damaged.files", () -> store.getDamagedFiles().size())
-        .description("Plan files that failed validation")
-        .register(registry);
+    health.registerMetrics(registry);
   }
 
   /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */
@@ -234,11 +165,5 @@ public final class HostApi implements HttpApi {
                     e.toString());
               }
             });
-  }
-
-  private Optional<Long> computeClockSkewSeconds() {
-    return host.getLedgerTimeMillis().stream()
-        .mapToObj(ledgerMillis -> (System.currentTimeMillis() - ledgerMillis) / 1000)
-        .findFirst();
   }
 }

@@ -26,8 +26,7 @@ public abstract class ClusterDirectory implements PeerDirectory {
   }
 
   /** Implements {@link #authorizePeer} for a peer that is not a replica of this cluster. */
-  abstract CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(
-      int peer, String keyFingerprint);
+  abstract CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint);
 
   @Override
   public final List<Integer> getReplicas() {
@@ -40,25 +39,26 @@ public abstract class ClusterDirectory implements PeerDirectory {
   }
 
   @Override
-  public final CompletableFuture<Optional<PeerKind>> authorizePeer(
-      int peer, String keyFingerprint) {
+  public final CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint) {
     return replicaAddresses.containsKey(peer)
-        ? CompletableFuture.completedFuture(Optional.of(PeerKind.OPERATOR))
+        ? CompletableFuture.completedFuture(Authorization.of(PeerKind.OPERATOR))
         : authorizeOtherPeer(peer, keyFingerprint);
   }
 
-  static Optional<PeerKind> authorizeHost(
+  static Optional<Authorization> authorizeHost(
       Optional<HostRecord> host, String keyFingerprint, int firstEnrolledHost) {
     return host.filter(entry -> entry.keyFingerprint().equals(Optional.of(keyFingerprint)))
-        .map(entry -> entry.number() < firstEnrolledHost ? PeerKind.OPERATOR : PeerKind.HOME);
+        .map(entry -> entry.number() < firstEnrolledHost ? PeerKind.OPERATOR : PeerKind.HOME)
+        .map(Authorization::of);
   }
 
-  static Optional<PeerKind> authorizeGateway(
+  static Authorization authorizeGateway(
       List<GatewayRecord> gateways, int peer, String keyFingerprint) {
     return gateways.stream()
         .filter(gateway -> !Peers.isHost(peer) && Peers.getGatewayPeer(gateway.number()) == peer)
         .findAny()
         .filter(gateway -> gateway.keyFingerprint().equals(keyFingerprint))
-        .map(gateway -> PeerKind.OPERATOR);
+        .map(gateway -> Authorization.of(PeerKind.OPERATOR))
+        .orElse(Authorization.UNKNOWN);
   }
 }

@@ -15,7 +15,6 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
@@ -27,6 +26,7 @@ import org.treeplan.node.runtime.FatalErrors;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Pem;
 import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.Peers;
 
 /**
@@ -228,11 +228,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
         && isHelloSent
         && !isHelloReceived
         && !isCancelled
+        && context.refusal().get() == null
         && !context.scheduler().isClosed()) {
       context
           .log()
           .logWarning(
-              "Peer {} did not admit this node; if this persists, this node's key is revoked or not enrolled, or the peer is full",
+              "Peer {} did not admit this node; if this persists, this node's key is not enrolled, or the peer is full",
               peer);
     }
     close();
@@ -253,11 +254,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void onControlFrame(int header) {
     rateLimiter.recordFrame();
-    if (!isHelloReceived) {
+    if (header == Frames.REVOKED && isOutbound()) {
+      recordRefusal(HostRefusal.REVOKED);
+      close();
+    } else if (!isHelloReceived) {
       if (header != Frames.HELLO) {
-        Frames.findWireVersion(header)
-            .ifPresent(
-                version -> context.versions().recordRefusal(peer, version, System.nanoTime()));
+        Frames.findWireVersion(header).ifPresent(this::onOtherWireVersion);
         throw new CorruptedFrameException(
             "expected HELLO %08x of wire version %d, but received %08x"
                 .formatted(Frames.HELLO, Frames.VERSION, header));
@@ -312,6 +314,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             peer);
   }
 
+  private void onOtherWireVersion(int version) {
+    context.versions().recordRefusal(peer, version, System.nanoTime());
+    if (isOutbound()) {
+      recordRefusal(HostRefusal.INCOMPATIBLE);
+    } else if (!isHelloSent) {
+      // The peer must learn this node's version, although the lookup of its key is still pending.
+      writeControlFrame(Frames.HELLO);
+    }
+  }
+
+  private void recordRefusal(HostRefusal refusal) {
+    if (Peers.isHost(context.localPeer()) && context.refusal().getAndSet(refusal) != refusal) {
+      LOG.error("Peer {} refused this host: {}", peer, refusal.getMessage());
+    }
+  }
+
   /** Frames under an injected delay count as in flight, so the close must not overtake them. */
   private void closeAfterDelayedFrames() {
     long delayNanos = context.faults().getDelayNanos(peer);
@@ -347,10 +365,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
             });
   }
 
-  private void onAuthorizationResult(Optional<PeerKind> result) {
-    if (result.isEmpty()) {
-      refusePeer(
-          "peer " + peer + " is not enrolled, its key is revoked, or the ledger is still starting");
+  private void onAuthorizationResult(Authorization result) {
+    if (result.isRevoked()) {
+      writeControlFrame(Frames.REVOKED);
+      refusePeer("the key of peer " + peer + " is revoked");
+    } else if (result.kind().isEmpty()) {
+      refusePeer("peer " + peer + " is not enrolled, or the ledger is still starting");
     } else if (!isHelloSent
         && Peers.isHost(peer)
         && context.metrics().connectedHosts >= context.settings().maxHostCount()) {
@@ -359,7 +379,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
               + context.settings().maxHostCount()
               + " hosts; raise its file descriptor limit or add a gateway");
     } else if (!isHelloSent && !isClosed && channel.isActive()) {
-      kind = result.get();
+      kind = result.kind().get();
       if (Peers.isHost(peer)) {
         context.metrics().connectedHosts++;
         channel.closeFuture().addListener(closed -> context.metrics().connectedHosts--);
@@ -373,6 +393,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private void openIfReady() {
     if (hasOpened() && !isClosed) {
       openedNanos = System.nanoTime();
+      context.refusal().set(null);
       context.metrics().openedConnections++;
       links.apply(peer).addConnection(this);
     }

@@ -25,6 +25,9 @@ final class Frames {
   /** The sender writes nothing further; the receiver closes the connection. */
   static final int GO_AWAY = -1;
 
+  /** The receiver's key is revoked. It may take the place of HELLO; the connection then closes. */
+  static final int REVOKED = -2;
+
   private Frames() {}
 
   /** Returns the version in {@code header}, if that is the HELLO of any release. */

@@ -19,8 +19,7 @@ import org.treeplan.protocol.registry.HostRecord;
  * query that is sent after it, and simultaneous lookups share one.
  */
 public final class GatewayDirectory extends ClusterDirectory {
-  private record Lookup(
-      int host, String keyFingerprint, CompletableFuture<Optional<PeerKind>> result) {}
+  private record Lookup(int host, String keyFingerprint, CompletableFuture<Authorization> result) {}
 
   private final Function<int[], CompletableFuture<Reply.Hosts>> ledger;
   private final Queue<Lookup> waitingLookups = new ArrayDeque<>();
@@ -45,7 +44,7 @@ public final class GatewayDirectory extends ClusterDirectory {
   }
 
   @Override
-  CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
+  CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint) {
     Lookup lookup = new Lookup(peer, keyFingerprint, new CompletableFuture<>());
     waitingLookups.add(lookup);
     startQueryIfIdle();
@@ -85,13 +84,13 @@ public final class GatewayDirectory extends ClusterDirectory {
     Map<Integer, HostRecord> hostsByNumber = new HashMap<>();
     reply.hosts().forEach(host -> hostsByNumber.put(host.number(), host));
     for (Lookup lookup : batch) {
+      Optional<HostRecord> host = Optional.ofNullable(hostsByNumber.get(lookup.host()));
+      // The reply is linearizable, and the CA certifies only keys that the ledger has enrolled.
       lookup
           .result()
           .complete(
-              authorizeHost(
-                  Optional.ofNullable(hostsByNumber.get(lookup.host())),
-                  lookup.keyFingerprint(),
-                  reply.firstEnrolledHost()));
+              authorizeHost(host, lookup.keyFingerprint(), reply.firstEnrolledHost())
+                  .orElse(host.isPresent() ? Authorization.REVOKED : Authorization.UNKNOWN));
     }
   }
 }

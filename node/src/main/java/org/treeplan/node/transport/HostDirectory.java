@@ -76,7 +76,7 @@ public final class HostDirectory extends ClusterDirectory {
   }
 
   @Override
-  CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
+  CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint) {
     return CompletableFuture.completedFuture(
         authorizeGateway(standaloneGateways, peer, keyFingerprint));
   }

@@ -18,11 +18,8 @@ public interface PeerDirectory {
   /** Returns the address of {@code peer}, if this node dials it. */
   Optional<Endpoint> findAddress(int peer);
 
-  /**
-   * Completes, on the event loop, with the kind of {@code peer}, or with none if its TLS key is not
-   * valid here. Fails if that is unknown for now.
-   */
-  CompletableFuture<Optional<PeerKind>> authorizePeer(int peer, String keyFingerprint);
+  /** Completes on the event loop. Fails if the ledger cannot be asked for now. */
+  CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint);
 
   /**
    * Returns a value that changes whenever an authorized key may have become invalid. Called for

@@ -1,6 +1,5 @@
 package org.treeplan.node.transport;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.treeplan.node.config.ClusterConfig;
@@ -29,20 +28,24 @@ public final class RegistryDirectory extends ClusterDirectory {
 
   /** A home can connect before this replica has applied its enrollment. */
   @Override
-  CompletableFuture<Optional<PeerKind>> authorizeOtherPeer(int peer, String keyFingerprint) {
+  CompletableFuture<Authorization> authorizeOtherPeer(int peer, String keyFingerprint) {
     return peer < state.readRegistry(Registry::getHostCount)
-        ? CompletableFuture.completedFuture(findKind(peer, keyFingerprint))
+        ? CompletableFuture.completedFuture(authorizeLocally(peer, keyFingerprint))
         : ledger
             .read(latest -> latest)
-            .handleAsync((latest, failure) -> findKind(peer, keyFingerprint), eventLoop);
+            .handleAsync((latest, failure) -> authorizeLocally(peer, keyFingerprint), eventLoop);
   }
 
-  private Optional<PeerKind> findKind(int peer, String keyFingerprint) {
+  private Authorization authorizeLocally(int peer, String keyFingerprint) {
     return state.readRegistry(
         registry ->
             Peers.isHost(peer)
                 ? authorizeHost(
-                    registry.findHost(peer), keyFingerprint, state.getFirstEnrolledHost())
+                        registry.findHost(peer), keyFingerprint, state.getFirstEnrolledHost())
+                    .orElse(
+                        registry.isRevokedKey(keyFingerprint)
+                            ? Authorization.REVOKED
+                            : Authorization.UNKNOWN)
                 : authorizeGateway(registry.listGateways(), peer, keyFingerprint));
   }
 }

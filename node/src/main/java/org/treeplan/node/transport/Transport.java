@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.tls.Credentials;
+import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.Network;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.schema.Codec;
@@ -75,6 +77,7 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
             new TransportMetrics(),
             new ThrottledLog(LOG),
             new PeerVersions(),
+            new AtomicReference<@Nullable HostRefusal>(),
             new InputBudget(settings.bufferBytes()),
             new InputBudget(settings.bufferBytes()),
             new ByteBudget(settings.bufferBytes()),
@@ -153,6 +156,11 @@ public final class Transport<M> implements Network<M>, AutoCloseable {
   @Override
   public Optional<SoftwareReport> createSoftwareReport() {
     return Optional.of(context.versions().createReport(System.nanoTime()));
+  }
+
+  @Override
+  public Optional<HostRefusal> findRefusal() {
+    return Optional.ofNullable(context.refusal().get());
   }
 
   @Override

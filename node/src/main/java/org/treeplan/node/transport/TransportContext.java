@@ -1,6 +1,9 @@
 package org.treeplan.node.transport;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.runtime.HostRefusal;
 
 /** What the links and connections of one transport share. */
 record TransportContext(
@@ -12,6 +15,7 @@ record TransportContext(
     TransportMetrics metrics,
     ThrottledLog log,
     PeerVersions versions,
+    AtomicReference<@Nullable HostRefusal> refusal,
     InputBudget homeInputBudget,
     InputBudget operatorInputBudget,
     ByteBudget outputBudget,

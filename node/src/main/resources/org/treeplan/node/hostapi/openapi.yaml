@@ -229,7 +229,7 @@ paths:
   /health:
     get:
       operationId: getHealth
-      summary: Report clock skew and damaged plan files
+      summary: Report the connection, clock skew and damaged plan files
       security: []
       responses:
         "200":
@@ -280,6 +280,7 @@ components:
       properties:
         agent_ids: {type: array, items: {type: string}}
         connected: {type: boolean, description: The host's gateway is in touch with the ledger's leader.}
+        refusal: {$ref: "#/components/schemas/Refusal"}
         time: {type: string, format: date-time, description: "The ledger's, or the host's until the ledger has answered."}
         time_zone: {type: string}
         warnings: {type: array, items: {type: string}}
@@ -452,10 +453,16 @@ components:
       type: object
       properties:
         status: {type: string, enum: [ok, degraded]}
+        refusal: {$ref: "#/components/schemas/Refusal"}
         agent_count: {type: integer}
         clock_skew_seconds: {type: integer, nullable: true, description: Local time minus ledger time.}
         damaged_file_count: {type: integer}
         warnings: {type: array, items: {type: string}}
+    Refusal:
+      type: string
+      nullable: true
+      enum: [revoked, incompatible, null]
+      description: Why the gateways refuse this host. A removed home is revoked, and its submissions get 403.
     Problem:
       type: object
       properties:

@@ -48,6 +48,7 @@ import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.host.OpenRun;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Selection;
@@ -55,6 +56,7 @@ import org.treeplan.protocol.member.Selection.Kind;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
@@ -123,6 +125,16 @@ class HostApiTest {
     @Override
     public boolean isConnected() {
       return hasQuorum;
+    }
+
+    @Override
+    public Optional<HostRefusal> findRefusal() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<OpenRun> findOpenRun(String date) {
+      return Optional.empty();
     }
 
     @Override

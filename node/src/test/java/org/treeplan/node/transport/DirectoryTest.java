@@ -44,9 +44,16 @@ class DirectoryTest {
     queries.get(1).complete(createReply("new"));
 
     assertThat(queries).hasSize(2);
-    assertThat(beforeRotation).isCompletedWithValue(Optional.of(PeerKind.HOME));
-    assertThat(afterRotation).isCompletedWithValue(Optional.empty());
-    assertThat(newKey).isCompletedWithValue(Optional.of(PeerKind.HOME));
+    assertThat(beforeRotation).isCompletedWithValue(Authorization.of(PeerKind.HOME));
+    assertThat(afterRotation).isCompletedWithValue(Authorization.REVOKED);
+    assertThat(newKey).isCompletedWithValue(Authorization.of(PeerKind.HOME));
+  }
+
+  @Test
+  void aGatewayDoesNotReportAnUnknownHostAsRevoked() {
+    var lookup = gateway.authorizePeer(6, "key");
+    queries.get(0).complete(createReply("key"));
+    assertThat(lookup).isCompletedWithValue(Authorization.UNKNOWN);
   }
 
   @Test
@@ -69,9 +76,9 @@ class DirectoryTest {
 
     HostDirectory restarted = new HostDirectory(CLUSTER, directory);
     assertThat(restarted.getGateways()).containsExactly(-1, -1002);
-    assertThat(restarted.authorizePeer(-1002, "key").join()).isPresent();
-    assertThat(restarted.authorizePeer(-1002, "other").join()).isEmpty();
-    assertThat(restarted.authorizePeer(-1001, "key").join()).isEmpty();
+    assertThat(restarted.authorizePeer(-1002, "key").join().kind()).isPresent();
+    assertThat(restarted.authorizePeer(-1002, "other").join().kind()).isEmpty();
+    assertThat(restarted.authorizePeer(-1001, "key").join().kind()).isEmpty();
   }
 
   private static Reply.Hosts createReply(String keyFingerprint) {

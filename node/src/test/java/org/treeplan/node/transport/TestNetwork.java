@@ -39,6 +39,7 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
   final CertificateAuthority authority = CertificateAuthority.create();
   final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   final Set<Integer> revokedPeers = ConcurrentHashMap.newKeySet();
+  final Set<Integer> pendingPeers = ConcurrentHashMap.newKeySet();
   final Set<Integer> homes = ConcurrentHashMap.newKeySet();
   TransportSettings settings = TransportSettings.createDefault();
   private final List<Peer> peers = new ArrayList<>();
@@ -142,11 +143,14 @@ final class TestNetwork implements PeerDirectory, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Optional<PeerKind>> authorizePeer(int peer, String keyFingerprint) {
+  public CompletableFuture<Authorization> authorizePeer(int peer, String keyFingerprint) {
+    if (pendingPeers.contains(peer)) {
+      return new CompletableFuture<>();
+    }
     return CompletableFuture.completedFuture(
         revokedPeers.contains(peer)
-            ? Optional.empty()
-            : Optional.of(homes.contains(peer) ? PeerKind.HOME : PeerKind.OPERATOR));
+            ? Authorization.REVOKED
+            : Authorization.of(homes.contains(peer) ? PeerKind.HOME : PeerKind.OPERATOR));
   }
 
   @Override

@@ -18,8 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.treeplan.core.calendar.DeliveryDay;
-import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.agent.RunContext;
@@ -32,9 +30,9 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.GatewayRecord;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
+import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
@@ -70,8 +68,8 @@ public final class HostNode implements HostQueries {
   private final Map<Long, HostedRun> runs = new HashMap<>();
   private Optional<GatewayListWatcher> gatewayWatcher = Optional.empty();
 
-  /** The requests of {@link #runs}, newest first, for other threads. */
-  private final Map<Long, RunRequest> requests =
+  /** The definitions of {@link #runs}, newest first, for other threads. */
+  private final Map<Long, OpenRun> openRuns =
       new ConcurrentSkipListMap<>(Comparator.reverseOrder());
 
   /** The deliveries that wait for a run's definition. */
@@ -181,13 +179,13 @@ public final class HostNode implements HostQueries {
   }
 
   @Override
-  public Horizon getHorizon(DeliveryDay day) {
-    return requests.values().stream()
-        .filter(request -> request.date().equals(day.date().toString()))
-        .findFirst()
-        .flatMap(RunRequest::lookahead)
-        .map(lookahead -> new Horizon(day, lookahead.slotCount()))
-        .orElseGet(() -> HostQueries.super.getHorizon(day));
+  public Optional<OpenRun> findOpenRun(String date) {
+    return openRuns.values().stream().filter(run -> run.request().date().equals(date)).findFirst();
+  }
+
+  @Override
+  public Optional<HostRefusal> findRefusal() {
+    return environment.network().findRefusal();
   }
 
   @Override
@@ -207,8 +205,19 @@ public final class HostNode implements HostQueries {
 
   private CompletableFuture<Selections> querySelections(Query.RoundSelector selector) {
     CompletableFuture<Selections> result = new CompletableFuture<>();
-    scheduler.execute(() -> selections.querySelections(selector, result));
-    return result;
+    findRefusal()
+        .ifPresentOrElse(
+            refusal -> result.completeExceptionally(createException(refusal)),
+            () -> scheduler.execute(() -> selections.querySelections(selector, result)));
+    // The refusal may arrive while the query waits for the ledger.
+    return result.exceptionallyCompose(
+        failure ->
+            CompletableFuture.failedFuture(
+                findRefusal().map(HostNode::createException).orElse(failure)));
+  }
+
+  private static Throwable createException(HostRefusal refusal) {
+    return new RefusedException(RefusedException.Reason.UNAVAILABLE, refusal.getMessage());
   }
 
   private <T> CompletableFuture<T> callOnScheduler(Supplier<CompletableFuture<T>> call) {
@@ -248,7 +257,7 @@ public final class HostNode implements HostQueries {
       if (spec.number() <= list.runCount() && !unfinished.contains(spec.key())) {
         run.stop();
         runs.remove(spec.key());
-        requests.remove(spec.key());
+        openRuns.remove(spec.key());
         finalRuns.computeIfAbsent(spec.key(), unused -> true);
       }
     }
@@ -322,7 +331,7 @@ public final class HostNode implements HostQueries {
               secretCheck::hasEnrolledSecret,
               polled -> synchronizer.recordPoll(key, polled));
       runs.put(key, run);
-      requests.put(key, spec.request());
+      openRuns.put(key, new OpenRun(spec.request(), policy));
       queued.forEach(action -> action.accept(run));
     }
   }

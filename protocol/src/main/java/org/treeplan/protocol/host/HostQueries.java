@@ -1,11 +1,13 @@
 package org.treeplan.protocol.host;
 
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.runtime.HostRefusal;
 
 /**
  * What a host answers about its own agents. Thread-safe. Selections are linearizable, and futures
@@ -30,6 +32,12 @@ public interface HostQueries {
   /** Returns whether the host has a gateway that is in touch with the ledger's leader. */
   boolean isConnected();
 
+  /** Returns why the gateways refuse this host, until one accepts it again. */
+  Optional<HostRefusal> findRefusal();
+
+  /** Returns the newest run of the ISO {@code date} that the host knows to be open. */
+  Optional<OpenRun> findOpenRun(String date);
+
   /** Returns false once the secret of {@code agent} is known not to match its enrolled key. */
   boolean hasEnrolledSecret(int agent);
 
@@ -41,6 +49,9 @@ public interface HostQueries {
    * lookahead.
    */
   default Horizon getHorizon(DeliveryDay day) {
-    return Horizon.ofHours(day, Horizon.DEFAULT_LOOKAHEAD_HOURS);
+    return findOpenRun(day.date().toString())
+        .flatMap(run -> run.request().lookahead())
+        .map(lookahead -> new Horizon(day, lookahead.slotCount()))
+        .orElseGet(() -> Horizon.ofHours(day, Horizon.DEFAULT_LOOKAHEAD_HOURS));
   }
 }

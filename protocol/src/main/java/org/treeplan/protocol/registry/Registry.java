@@ -182,6 +182,10 @@ public final class Registry {
     return IntStream.range(entry.firstAgent(), entry.getEndAgent());
   }
 
+  public boolean isRevokedKey(String keyFingerprint) {
+    return revokedKeys.contains(keyFingerprint);
+  }
+
   /** Returns the number of TLS keys that have been revoked. */
   public int getRevocationCount() {
     return revokedKeys.size();

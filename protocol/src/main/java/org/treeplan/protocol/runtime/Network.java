@@ -29,6 +29,11 @@ public interface Network<M> {
     return Optional.empty();
   }
 
+  /** Returns why a peer has refused this node since a connection last opened. Thread-safe. */
+  default Optional<HostRefusal> findRefusal() {
+    return Optional.empty();
+  }
+
   /**
    * Closes the connection to {@code peer}, if any, and discards the messages that are queued for
    * it.

@@ -1,9 +1,11 @@
 package org.treeplan.testkit.enrollment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.config.ClientConfig;
@@ -173,6 +177,42 @@ class EnrollmentIT {
     assertThat(deployment.runAsOperator("enroll list")).doesNotContain(agentId);
     assertThat(deployment.runCommand(1, "enroll renew --config ~/second/config"))
         .contains("revoked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"remove", "revoke"})
+  void hostReportsItsRevocationAndRefusesPlans(String command) throws Exception {
+    String name = "home-to-" + command;
+    deployment.joinHome(
+        name, deployment.runAsOperator("enroll invite " + name + " --daily-kwh 24"), "");
+    deployment.startProcess("host", name);
+    ApiClient host = deployment.createHostClient(name);
+    deployment.waitUntil(() -> host.getJson("/health").path("status").asText().equals("ok"));
+
+    deployment.runAsOperator("enroll " + command + " " + name);
+
+    verifyRevocation(name);
+    deployment.restartProcess("host", name);
+    verifyRevocation(name);
+    deployment.killProcess(name);
+  }
+
+  private void verifyRevocation(String name) throws Exception {
+    String expectedMessage = "the operator has removed this home, or this device's key is revoked";
+    ApiClient host = deployment.createHostClient(name);
+    deployment.waitUntil(() -> host.getJson("/health").path("refusal").asText().equals("revoked"));
+    JsonNode health = host.getJson("/health");
+    assertThat(health.get("status").asText()).isEqualTo("degraded");
+    assertThat(health.get("warnings").toString()).contains(expectedMessage);
+    assertThatThrownBy(() -> deployment.submitPlans(name, date, 0, 4000))
+        .hasMessageContaining(expectedMessage);
+    HttpResponse<String> selection =
+        deployment.sendGet(
+            name,
+            deployment.readHost(name).apiToken(),
+            "/v1/agents/" + name + "/selection/" + date);
+    assertThat(selection.statusCode()).isEqualTo(503);
+    assertThat(selection.body()).contains(expectedMessage).doesNotContain("quorum");
   }
 
   @Test

@@ -175,8 +175,13 @@ final class TestDeployment implements AutoCloseable {
     return createClient(host.apiAddress(), host.apiToken());
   }
 
-  /** Returns the HTTP status of one GET request to the host {@code name}, without retries. */
   int getStatus(String name, String token, String path) throws IOException, InterruptedException {
+    return sendGet(name, token, path).statusCode();
+  }
+
+  /** Sends one GET request to the host {@code name}, without retries. */
+  HttpResponse<String> sendGet(String name, String token, String path)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(readHost(name).apiAddress().toHttpsUrl() + path))
             .header("Authorization", "Bearer " + token)
@@ -185,8 +190,7 @@ final class TestDeployment implements AutoCloseable {
     return HttpClient.newBuilder()
         .sslContext(createTlsContext())
         .build()
-        .send(request, HttpResponse.BodyHandlers.discarding())
-        .statusCode();
+        .send(request, HttpResponse.BodyHandlers.ofString());
   }
 
   private SSLContext createTlsContext() throws IOException {

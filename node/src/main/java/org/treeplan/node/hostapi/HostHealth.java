@@ -1,0 +1,139 @@
+package org.treeplan.node.hostapi;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.RoundFiles;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.HostRefusal;
+import org.treeplan.protocol.runtime.RefusedException;
+
+/** Reports the state of a host to monitoring and to the household's page. */
+final class HostHealth {
+  private static final long MAX_CLOCK_SKEW_SECONDS = 60;
+
+  /** {@code clockSkewSeconds} is local time minus ledger time; null until the ledger answers. */
+  record Health(
+      String status,
+      @Nullable String refusal,
+      int agentCount,
+      @Nullable Long clockSkewSeconds,
+      int damagedFileCount,
+      List<String> warnings) {}
+
+  /** {@code warnings} omits the state of the connection. */
+  record Status(
+      List<String> agentIds,
+      boolean connected,
+      @Nullable String refusal,
+      OffsetDateTime time,
+      ZoneId timeZone,
+      List<String> warnings) {}
+
+  private final List<AgentConfig> agents;
+  private final HostQueries host;
+  private final PlanStore store;
+  private final RoundFiles rounds;
+
+  HostHealth(List<AgentConfig> agents, HostQueries host, PlanStore store, RoundFiles rounds) {
+    this.agents = agents;
+    this.host = host;
+    this.store = store;
+    this.rounds = rounds;
+  }
+
+  Health describeHealth() {
+    Optional<Long> skew = computeClockSkewSeconds();
+    List<String> warnings = listWarnings();
+    Optional<HostRefusal> refusal = host.findRefusal();
+    if (refusal.isPresent()) {
+      warnings.add(0, refusal.get().getMessage());
+    } else if (skew.isEmpty()) {
+      warnings.add(0, "the ledger has not answered yet");
+    } else if (!host.isConnected()) {
+      warnings.add(0, "the host is not connected to the ledger");
+    }
+    return new Health(
+        warnings.isEmpty() ? "ok" : "degraded",
+        formatRefusal(refusal),
+        agents.size(),
+        skew.orElse(null),
+        store.getDamagedFiles().size(),
+        warnings);
+  }
+
+  Status describeStatus(List<String> agentIds, ZonedDateTime now) {
+    return new Status(
+        agentIds,
+        host.isConnected(),
+        formatRefusal(host.findRefusal()),
+        now.toOffsetDateTime(),
+        now.getZone(),
+        listWarnings());
+  }
+
+  /** Responds 403 if the host's key is revoked, because no run would read its plans. */
+  void requireEnrollment() {
+    if (host.findRefusal().equals(Optional.of(HostRefusal.REVOKED))) {
+      throw new RefusedException(
+          RefusedException.Reason.FORBIDDEN, HostRefusal.REVOKED.getMessage());
+    }
+  }
+
+  private static @Nullable String formatRefusal(Optional<HostRefusal> refusal) {
+    return refusal.map(value -> value.name().toLowerCase(Locale.ROOT)).orElse(null);
+  }
+
+  /** Returns the problems of the host itself. */
+  private List<String> listWarnings() {
+    Optional<Long> skew = computeClockSkewSeconds();
+    var warnings = new ArrayList<String>();
+    if (skew.isPresent() && Math.abs(skew.get()) > MAX_CLOCK_SKEW_SECONDS) {
+      warnings.add(
+          "the local clock differs from the ledger's by "
+              + skew.get()
+              + " s; synchronize it before devices follow a schedule");
+    }
+    if (!store.getDamagedFiles().isEmpty()) {
+      warnings.add(
+          "stored plans are damaged; submit the plans again for the dates that the log names");
+    }
+    if (!agents.stream().allMatch(agent -> host.hasEnrolledSecret(agent.number()))) {
+      warnings.add(SelectionRoutes.WRONG_SECRET_MESSAGE);
+    }
+    if (rounds.hasUnwrittenDates()) {
+      warnings.add("instructions could not be synced to disk and would not survive a restart");
+    }
+    return warnings;
+  }
+
+  void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("treeplan.host.agents", () -> agents.size())
+        .description("Agents on this host")
+        .register(registry);
+    Gauge.builder(
+            "treeplan.host.clock.skew",
+            () -> computeClockSkewSeconds().map(Long::doubleValue).orElse(Double.NaN))
+        .description("Local time minus ledger time")
+        .baseUnit("seconds")
+        .register(registry);
+    Gauge.builder("treeplan.host.damaged.files", () -> store.getDamagedFiles().size())
+        .description("Plan files that failed validation")
+        .register(registry);
+  }
+
+  private Optional<Long> computeClockSkewSeconds() {
+    return host.getLedgerTimeMillis().stream()
+        .mapToObj(ledgerMillis -> (System.currentTimeMillis() - ledgerMillis) / 1000)
+        .findFirst();
+  }
+}
