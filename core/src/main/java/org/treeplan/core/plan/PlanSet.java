@@ -3,6 +3,7 @@ package org.treeplan.core.plan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -145,13 +146,18 @@ public final class PlanSet {
                         watts[index], firstSlot, endSlot, other.watts[index], firstSlot, endSlot));
   }
 
-  /** Returns a set with the results of {@code mapper}, which receives a copy of each plan. */
-  public PlanSet mapWatts(UnaryOperator<int[]> mapper) {
+  /** Returns a set whose plan at each index has the values that {@code getWatts} returns for it. */
+  public PlanSet withWatts(IntFunction<int[]> getWatts) {
     return new PlanSet(
-        Arrays.stream(watts).map(int[]::clone).map(mapper).toArray(int[][]::new),
+        IntStream.range(0, watts.length).mapToObj(getWatts).toArray(int[][]::new),
         localCosts,
         defaultIndex,
         beta);
+  }
+
+  /** Returns a set with the results of {@code mapper}, which receives a copy of each plan. */
+  public PlanSet mapWatts(UnaryOperator<int[]> mapper) {
+    return withWatts(index -> mapper.apply(watts[index].clone()));
   }
 
   /**

@@ -2,17 +2,19 @@ package org.treeplan.node.hostapi;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.optimize.RecommendationChooser;
+import org.treeplan.core.plan.Burden;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
 import org.treeplan.node.plans.PlanStore;
-import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
@@ -60,21 +62,17 @@ final class DayViews {
 
   Day describeDay(AgentConfig agent, String date) {
     Resolved resolved = instructions.requireInstruction(agent, date);
-    Optional<Submission> submission = findSubmission(resolved.selection(), date);
+    Optional<PlanVersion> version = resolved.version();
     DeliveryDay day = instructions.parseDay(date);
     Optional<RunRequest> request = resolved.round().map(KnownRound::request);
     return new Day(
         resolved.view(),
-        submission.flatMap(Submission::optOut).isPresent(),
-        submission
-            .map(stored -> PlanView.listPlans(stored.withoutOptOut(), day).plans())
+        version.filter(PlanVersion::isOptedOut).isPresent(),
+        version
+            .map(stored -> PlanView.listPlans(stored.getSubmitted(), day).plans())
             .orElse(List.of()),
-        submission
-            .map(
-                stored ->
-                    stored.optOut().isPresent()
-                        ? stored.withoutOptOut().plans().getDefaultIndex()
-                        : resolved.selection().planIndex())
+        version
+            .map(stored -> stored.toSubmittedIndex(resolved.selection().planIndex()))
             .orElse(null),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
@@ -100,8 +98,8 @@ final class DayViews {
             .flatMap(
                 date ->
                     store
-                        .scanDate(
-                            date,
+                        .scanDates(
+                            List.of(date, LocalDate.parse(date).minusDays(1).toString()),
                             () ->
                                 instructions
                                     .resolveInstruction(agent, date)
@@ -117,14 +115,17 @@ final class DayViews {
         date,
         view.source(),
         view.isFinal(),
-        findSubmission(selection, date).flatMap(Submission::optOut).isPresent(),
+        resolved.version().filter(PlanVersion::isOptedOut).isPresent(),
         view.plan().planIndex(),
         view.plan().id(),
         view.plan().isDefault(),
-        selection.computeBurden().orElse(null));
-  }
-
-  private Optional<Submission> findSubmission(Selection selection, String date) {
-    return selection.plans().flatMap(plans -> store.findSubmission(selection.agent(), date, plans));
+        resolved
+            .version()
+            .map(
+                stored ->
+                    Burden.computeBurden(
+                        stored.getSubmitted().plans(),
+                        stored.toSubmittedIndex(selection.planIndex())))
+            .orElse(null));
   }
 }

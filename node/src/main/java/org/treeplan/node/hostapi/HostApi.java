@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +33,10 @@ public final class HostApi implements HttpApi {
   private final RoundFiles rounds;
   private final HostAccess access;
   private final HostHealth health;
+  private final List<AgentConfig> agents;
+  private final PlanEditor editor;
   private final PlanRoutes plans;
+  private final OptOutRoutes optOuts;
   private final SelectionRoutes selections;
   private final InstructionReader instructions;
 
@@ -42,9 +46,15 @@ public final class HostApi implements HttpApi {
     this.rounds = rounds;
     access = new HostAccess(config);
     health = new HostHealth(config.agents(), host, store, rounds);
-    plans = new PlanRoutes(config.cluster(), host, store, new FixedSlots(host, store, rounds));
+    var schedule = new HomeSchedule(config.cluster(), host, store, rounds);
+    var writes = new PlanWrites(host, store);
+    agents = config.agents();
+    editor = new PlanEditor(schedule, host, store);
+    plans = new PlanRoutes(schedule, editor, writes);
+    optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);
-    instructions = new InstructionReader(config.cluster(), host, store, rounds);
+    instructions = new InstructionReader(schedule);
+    rounds.setListener(date -> updateNextDay(LocalDate.parse(date)));
   }
 
   public InstructionReader getInstructions() {
@@ -69,19 +79,12 @@ public final class HostApi implements HttpApi {
         context ->
             context.json(
                 days.describeDay(access.authorizeAgent(context), context.pathParam("date"))));
-    routes.get(
-        "/v1/agents/{agent}/schedule",
-        context ->
-            context.json(
-                Map.of(
-                    "slots",
-                    instructions.listSlots(
-                        access.authorizeAgent(context), instructions.getCurrentTime()))));
+    routes.get("/v1/agents/{agent}/schedule", this::getSchedule);
     routes.put(PLANS_PATH, this::putPlans);
     routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));
     routes.delete(
-        PLANS_PATH, context -> plans.deletePlans(context, access.authorizeAgent(context)));
-    routes.get(OPT_OUT_PATH, context -> plans.getOptOut(context, access.authorizeAgent(context)));
+        PLANS_PATH, context -> optOuts.deletePlans(context, access.authorizeAgent(context)));
+    routes.get(OPT_OUT_PATH, context -> optOuts.getOptOut(context, access.authorizeAgent(context)));
     routes.put(OPT_OUT_PATH, context -> setOptOut(context, true));
     routes.delete(OPT_OUT_PATH, context -> setOptOut(context, false));
     routes.get(
@@ -99,12 +102,23 @@ public final class HostApi implements HttpApi {
     plans.putPlans(context, agent);
   }
 
+  private void getSchedule(Context context) {
+    AgentConfig agent = access.authorizeAgent(context);
+    String date = context.queryParam("date");
+    context.json(
+        Map.of(
+            "slots",
+            date == null
+                ? instructions.listSlots(agent, instructions.getCurrentTime())
+                : instructions.listSlots(agent, instructions.parseDay(date).date())));
+  }
+
+  private void updateNextDay(LocalDate date) {
+    agents.forEach(agent -> editor.updateNextDay(agent, date));
+  }
+
   private void setOptOut(Context context, boolean isOptedOut) {
-    plans.setOptOut(
-        context,
-        access.authorizeAgent(context),
-        isOptedOut,
-        instructions.getCurrentTime().toLocalDate());
+    optOuts.setOptOut(context, access.authorizeAgent(context), isOptedOut);
   }
 
   @Override
@@ -150,6 +164,8 @@ public final class HostApi implements HttpApi {
   public void runMaintenance() {
     store.unloadIdleDates();
     rounds.retryWrites();
+    // Repeats an update that a crash or a full disk has prevented.
+    updateNextDay(instructions.getCurrentTime().toLocalDate());
     // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
     host.getLedgerTimeMillis()
         .ifPresent(

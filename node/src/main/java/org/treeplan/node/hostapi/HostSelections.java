@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,15 @@ public record HostSelections(
   }
 
   /**
+   * Returns the value of {@code counted_as}. An agent that has lost its plans is counted at one.
+   */
+  static String formatKind(Selection.Kind kind) {
+    return (kind == Selection.Kind.UNRESOLVED ? Selection.Kind.PLAN : kind)
+        .name()
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /**
    * {@code planIndex} is null for an agent that is counted at its standard profile. {@code watts}
    * and {@code lookaheadWatts} are its parts of the round's total.
    */
@@ -63,9 +73,12 @@ public record HostSelections(
       int[] watts =
           request.includesLookahead() ? Arrays.copyOf(counted, request.getDaySlotCount()) : counted;
       int[] lookaheadWatts = Arrays.copyOfRange(counted, watts.length, counted.length);
-      return selection.kind() == Selection.Kind.PLAN
-          ? new AgentEntry(agentId, "plan", selection.planIndex(), watts, lookaheadWatts)
-          : new AgentEntry(agentId, "standard_profile", null, watts, lookaheadWatts);
+      return new AgentEntry(
+          agentId,
+          formatKind(selection.kind()),
+          selection.kind() == Selection.Kind.PLAN ? selection.planIndex() : null,
+          watts,
+          lookaheadWatts);
     }
   }
 }

@@ -4,20 +4,15 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.plans.PlanStore;
-import org.treeplan.node.plans.RoundFiles;
-import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
@@ -27,14 +22,11 @@ import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 
 /**
- * Answers which plan an agent should follow, from the host's own disk. May block on disk I/O, but
- * never on the network.
+ * Describes a {@link HomeSchedule} for the routes and MQTT. May block on disk I/O, but never on the
+ * network.
  */
 public final class InstructionReader {
-  /**
-   * {@code round} and {@code confirmedAt} are null unless the ledger has confirmed the host's
-   * tokens.
-   */
+  /** {@code round} and {@code confirmedAt} are null until the host knows a committed round. */
   public record InstructionView(
       String agentId,
       String source,
@@ -45,28 +37,35 @@ public final class InstructionReader {
       @Nullable String countedAs,
       @JsonUnwrapped SelectedPlan plan) {}
 
-  /** The planned mean power from {@code start} until {@code end}. */
-  public record Slot(Instant start, Instant end, int watts) {}
+  /**
+   * An instruction with what it was derived from.
+   *
+   * @param version empty if the host has lost the plans
+   * @param finder derives the instruction under any other known round
+   */
+  record Resolved(
+      InstructionView view,
+      Selection selection,
+      Optional<KnownRound> round,
+      Optional<PlanVersion> version,
+      InstructionFinder finder) {
+    /** Returns the instruction under the result that {@code round} amends. */
+    Optional<Selection> findPrevious() {
+      return round
+          .flatMap(known -> finder.findAmendedInstruction(known.request()))
+          .map(Instruction::plan);
+    }
+  }
 
-  /** An instruction with what it was derived from. */
-  record Resolved(InstructionView view, Selection selection, Optional<KnownRound> round) {}
+  private final HomeSchedule schedule;
 
-  private final ClusterConfig cluster;
-  private final HostQueries host;
-  private final PlanStore store;
-  private final RoundFiles rounds;
-
-  InstructionReader(ClusterConfig cluster, HostQueries host, PlanStore store, RoundFiles rounds) {
-    this.cluster = cluster;
-    this.host = host;
-    this.store = store;
-    this.rounds = rounds;
+  InstructionReader(HomeSchedule schedule) {
+    this.schedule = schedule;
   }
 
   /** Returns the ledger's time, or the host's until the ledger has answered. */
   public ZonedDateTime getCurrentTime() {
-    return Instant.ofEpochMilli(host.getLedgerTimeMillis().orElseGet(System::currentTimeMillis))
-        .atZone(cluster.timeZone());
+    return schedule.getNow().atZone(schedule.cluster().timeZone());
   }
 
   /**
@@ -76,30 +75,28 @@ public final class InstructionReader {
     return resolveInstruction(agent, date.toString()).map(Resolved::view);
   }
 
-  /**
-   * Returns the slots from {@code now} through tomorrow's plan. Where plans overlap, the later
-   * date's applies.
-   */
+  /** Returns the slots from {@code now} through tomorrow's plan. */
   public List<Slot> listSlots(AgentConfig agent, ZonedDateTime now) {
-    var slots = new TreeMap<Instant, Slot>();
-    for (int dayOffset = -1; dayOffset <= 1; dayOffset++) {
-      findInstruction(agent, now.toLocalDate().plusDays(dayOffset))
-          .ifPresent(instruction -> putSlots(slots, instruction.plan()));
-    }
-    return slots.values().stream().filter(slot -> slot.end().isAfter(now.toInstant())).toList();
+    return streamSlots(agent, now.toLocalDate(), now.toLocalDate().plusDays(1))
+        .filter(slot -> slot.end().isAfter(now.toInstant()))
+        .toList();
   }
 
-  private static void putSlots(Map<Instant, Slot> slots, SelectedPlan plan) {
-    Instant start = plan.start().toInstant();
-    for (int watts : plan.values()) {
-      Instant end = start.plusSeconds(plan.slotSeconds());
-      slots.put(start, new Slot(start, end, watts));
-      start = end;
-    }
+  /** Returns the slots of {@code date}. Without plans for it, the previous day's plan continues. */
+  List<Slot> listSlots(AgentConfig agent, LocalDate date) {
+    return streamSlots(agent, date, date)
+        .filter(
+            slot -> LocalDate.ofInstant(slot.start(), schedule.cluster().timeZone()).equals(date))
+        .toList();
+  }
+
+  private Stream<Slot> streamSlots(AgentConfig agent, LocalDate first, LocalDate last) {
+    first.minusDays(1).datesUntil(last.plusDays(1)).forEach(date -> checkSecret(agent, date));
+    return schedule.listSlots(agent, first, last).stream();
   }
 
   DeliveryDay parseDay(String dateText) {
-    return PlanRoutes.parseDay(cluster, dateText);
+    return schedule.parseDay(dateText);
   }
 
   Resolved requireInstruction(AgentConfig agent, String dateText) {
@@ -109,30 +106,36 @@ public final class InstructionReader {
 
   Optional<Resolved> resolveInstruction(AgentConfig agent, String dateText) {
     DeliveryDay day = parseDay(dateText);
-    String date = day.date().toString();
-    Optional<KnownRound> round =
-        rounds.getRounds(date).findInForce(getCurrentTime().toInstant().toEpochMilli());
-    if (!host.hasEnrolledSecret(agent.number())
-        && round
+    checkSecret(agent, day.date());
+    return schedule
+        .findPlan(agent, day)
+        .map(
+            plan ->
+                new Resolved(
+                    describeInstruction(agent, plan),
+                    plan.instruction().plan(),
+                    plan.round(),
+                    plan.version(),
+                    schedule.createFinder(agent, day)));
+  }
+
+  private void checkSecret(AgentConfig agent, LocalDate date) {
+    if (!schedule.host().hasEnrolledSecret(agent.number())
+        && schedule
+            .rounds()
+            .getRounds(date.toString())
+            .findInForce(schedule.getNow().toEpochMilli())
             .flatMap(known -> known.findToken(agent.number()))
             .filter(Token::isJoined)
             .isPresent()) {
       throw new RefusedException(
           RefusedException.Reason.UNAVAILABLE, SelectionRoutes.WRONG_SECRET_MESSAGE);
     }
-    return new InstructionFinder(agent.toIdentity(), store, date, rounds.getRounds(date))
-        .findInstruction(round)
-        .map(
-            instruction ->
-                new Resolved(
-                    describeInstruction(agent, day, instruction, round),
-                    instruction.plan(),
-                    round));
   }
 
-  private InstructionView describeInstruction(
-      AgentConfig agent, DeliveryDay day, Instruction instruction, Optional<KnownRound> round) {
-    Selection plan = instruction.plan();
+  private InstructionView describeInstruction(AgentConfig agent, DayPlan plan) {
+    Instruction instruction = plan.instruction();
+    Optional<KnownRound> round = plan.round();
     Optional<Confirmation> confirmation = round.flatMap(KnownRound::confirmation);
     return new InstructionView(
         agent.id(),
@@ -141,21 +144,7 @@ public final class InstructionReader {
         round.map(KnownRound::runId).orElse(null),
         confirmation.map(Confirmation::round).orElse(null),
         round.filter(KnownRound::isFinal).isPresent(),
-        round.map(known -> instruction.isJoined() ? "plan" : "standard_profile").orElse(null),
-        round
-            .map(KnownRound::request)
-            .filter(request -> request.getSlotCount() == plan.watts().length)
-            .map(request -> SelectedPlan.describe(plan, store, request))
-            .orElseGet(() -> describeWithoutRun(plan, day)));
-  }
-
-  /** Imported plans need not have the calendar's slots. */
-  private SelectedPlan describeWithoutRun(Selection plan, DeliveryDay day) {
-    return SelectedPlan.describe(
-        plan,
-        store,
-        day.date().toString(),
-        OffsetDateTime.ofInstant(day.getStart(), day.timeZone()),
-        day.slotSeconds() * day.getSlotCount() / plan.watts().length);
+        round.isPresent() ? HostSelections.formatKind(instruction.countedAs()) : null,
+        SelectedPlan.describe(plan, schedule.store()));
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.PlanStore;
-import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 
@@ -28,38 +28,68 @@ public record SelectedPlan(
     String unit,
     int[] values,
     @JsonRawValue @Nullable String payload) {
+  /** Describes the plan that a round counts. */
   static SelectedPlan describe(Selection selection, PlanStore store, RunRequest request) {
-    return describe(
+    Optional<PlanVersion> version =
+        selection.plans().flatMap(set -> store.findVersion(selection.agent(), request.date(), set));
+    return create(
         selection,
-        store,
-        request.date(),
-        OffsetDateTime.ofInstant(
-            Instant.ofEpochMilli(request.dayStartMillis()), ZoneId.of(request.timeZone())),
-        request.slotSeconds());
+        version,
+        hasNewerPlans(selection, store, request.date()),
+        getStart(request),
+        request.slotSeconds(),
+        selection.watts(),
+        version.flatMap(stored -> stored.getAnnotation(selection.planIndex()).payload()));
   }
 
-  static SelectedPlan describe(
-      Selection selection, PlanStore store, String date, OffsetDateTime start, int slotSeconds) {
+  /** Describes the plan to follow. */
+  static SelectedPlan describe(DayPlan plan, PlanStore store) {
+    Selection selection = plan.instruction().plan();
+    return create(
+        selection,
+        plan.version(),
+        hasNewerPlans(selection, store, plan.day().date().toString()),
+        plan.getStart(),
+        plan.getSlotSeconds(),
+        plan.watts(),
+        plan.setpoints().payload());
+  }
+
+  static OffsetDateTime getStart(RunRequest request) {
+    return OffsetDateTime.ofInstant(
+        Instant.ofEpochMilli(request.dayStartMillis()), ZoneId.of(request.timeZone()));
+  }
+
+  private static boolean hasNewerPlans(Selection selection, PlanStore store, String date) {
+    return selection
+        .plans()
+        .filter(set -> store.hasNewerPlans(selection.agent(), date, set))
+        .isPresent();
+  }
+
+  private static SelectedPlan create(
+      Selection selection,
+      Optional<PlanVersion> version,
+      boolean hasNewerPlans,
+      OffsetDateTime start,
+      int slotSeconds,
+      int[] watts,
+      Optional<String> payload) {
     int index = selection.planIndex();
-    Optional<PlanSet> plans = selection.plans().filter(unused -> index >= 0);
-    Submission.Annotation annotation =
-        plans
-            .flatMap(set -> store.findSubmission(selection.agent(), date, set))
-            .map(submission -> submission.getAnnotation(index))
-            .orElse(Submission.Annotation.NONE);
+    Optional<PlanSet> plans = selection.plans();
     return new SelectedPlan(
-        plans.filter(set -> store.hasNewerPlans(selection.agent(), date, set)).isPresent(),
+        hasNewerPlans,
         index >= 0 ? index : null,
-        annotation.id().orElse(null),
+        version.flatMap(stored -> stored.getAnnotation(index).id()).orElse(null),
         plans
             .map(set -> (double) set.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE)
             .orElse(null),
         plans.map(set -> set.getDefaultIndex() == index).orElse(null),
         start,
-        Duration.ofSeconds((long) slotSeconds * selection.watts().length),
+        Duration.ofSeconds((long) slotSeconds * watts.length),
         slotSeconds,
         "W",
-        selection.watts(),
-        annotation.payload().orElse(null));
+        watts,
+        payload.orElse(null));
   }
 }

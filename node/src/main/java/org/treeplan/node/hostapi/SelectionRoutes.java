@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.plans.PlanStore;
@@ -118,7 +117,7 @@ final class SelectionRoutes {
         round.runId(),
         round.round(),
         round.isFinal(),
-        AgentEntry.of(agent.id(), selection, request).countedAs(),
+        HostSelections.formatKind(selection.kind()),
         SelectedPlan.describe(selection, store, request));
   }
 }

@@ -9,6 +9,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.SelectedPlan;
+import org.treeplan.node.hostapi.Slot;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -31,12 +32,12 @@ final class EntityStates {
     states.putState(Entity.CONNECTION, Optional.of(formatBoolean(isConnected)));
     try {
       ZonedDateTime now = instructions.getCurrentTime();
-      states.putState(
-          Entity.PLANNED_POWER,
+      Optional<Slot> current =
           instructions.listSlots(agent, now).stream()
               .findFirst()
-              .filter(slot -> !slot.start().isAfter(now.toInstant()))
-              .map(slot -> Integer.toString(slot.watts())));
+              .filter(slot -> !slot.start().isAfter(now.toInstant()));
+      current.ifPresent(slot -> states.putAttributes(Entity.PLANNED_POWER, slot));
+      states.putState(Entity.PLANNED_POWER, current.map(slot -> Integer.toString(slot.watts())));
       states.putPlan(Entity.PLAN_TODAY, instructions.findInstruction(agent, now.toLocalDate()));
       Optional<InstructionView> tomorrow =
           instructions.findInstruction(agent, now.toLocalDate().plusDays(1));
@@ -50,9 +51,12 @@ final class EntityStates {
   }
 
   private void putPlan(Entity entity, Optional<InstructionView> instruction) {
-    instruction.ifPresent(
-        view -> payloadsByTopic.put(entity.getTopic(agent, Entity.ATTRIBUTES), Json.format(view)));
+    instruction.ifPresent(view -> putAttributes(entity, view));
     putState(entity, instruction.map(view -> formatPlanName(view.plan())));
+  }
+
+  private void putAttributes(Entity entity, Object attributes) {
+    payloadsByTopic.put(entity.getTopic(agent, Entity.ATTRIBUTES), Json.format(attributes));
   }
 
   private void putState(Entity entity, Optional<String> state) {

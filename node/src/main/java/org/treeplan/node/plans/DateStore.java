@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +37,13 @@ import org.treeplan.node.storage.DurableFiles;
  * AGENT.opt-out-1}, where 1 is its format version, is an opt-out that awaits a submission.
  */
 final class DateStore {
+  /**
+   * Bounds an agent's pinned versions per date, at thousands of typical size. A later version is
+   * stored and followed, but no run counts it. Opt-outs and unpinned versions each have the same
+   * budget again.
+   */
+  static final long BUDGET_BYTES = 16 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(DateStore.class);
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("(\\d{12})(?:-(\\d{1,9}))?\\.segment");
@@ -43,20 +51,20 @@ final class DateStore {
   /** {@code agent} is empty for a shared segment. */
   private record SegmentName(long sequence, Optional<Integer> agent) {}
 
-  private static final class Version {
-    final Submission submission;
+  private static final class Entry {
+    final PlanVersion version;
     final SegmentName segment;
     boolean isPinned;
 
-    Version(Submission submission, SegmentName segment, boolean isPinned) {
-      this.submission = submission;
+    Entry(PlanVersion version, SegmentName segment, boolean isPinned) {
+      this.version = version;
       this.segment = segment;
       this.isPinned = isPinned;
     }
 
-    boolean isRetainedBeside(Submission newer) {
-      return submission.reservedAfterMillis() < newer.reservedAfterMillis()
-          || (isPinned && !submission.hasPlans(newer.plans()));
+    boolean isRetainedBeside(PlanVersion newer) {
+      return version.getReservedAfterMillis() < newer.getReservedAfterMillis()
+          || (isPinned && !version.hasPlans(newer.getPlans()));
     }
   }
 
@@ -67,7 +75,7 @@ final class DateStore {
 
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
   private final List<SegmentName> damagedSegments = new ArrayList<>();
-  private volatile @Nullable Map<Integer, List<Version>> versionsByAgent;
+  private volatile @Nullable Map<Integer, List<Entry>> entriesByAgent;
   private long lastSequence;
   private volatile boolean isRecentlyUsed;
 
@@ -78,28 +86,54 @@ final class DateStore {
   /** Counts as a use, and returns whether the date is in memory. Never waits for a load. */
   boolean retainIfLoaded() {
     isRecentlyUsed = true;
-    return versionsByAgent != null;
+    return entriesByAgent != null;
   }
 
   synchronized void preloadVersions() {
     loadVersions();
   }
 
-  /** Pins the agent's versions that have {@code plans}, and returns whether there is one. */
+  /** Pins the agent's versions that have {@code plans}, unless {@link #canPin} is false. */
   synchronized boolean pinVersion(int agent, PlanSet plans) {
-    List<Version> matches =
-        getVersions(agent).stream().filter(version -> version.submission.hasPlans(plans)).toList();
-    matches.forEach(version -> version.isPinned = true);
+    List<Entry> matches = findPinnable(agent, plans);
+    matches.forEach(entry -> entry.isPinned = true);
     return !matches.isEmpty();
   }
 
+  /** Returns whether the agent has a version with {@code plans} that its budget admits. */
+  synchronized boolean canPin(int agent, PlanSet plans) {
+    return !findPinnable(agent, plans).isEmpty();
+  }
+
+  private List<Entry> findPinnable(int agent, PlanSet plans) {
+    return getEntries(agent).stream()
+        .filter(entry -> entry.version.hasPlans(plans))
+        .filter(
+            entry ->
+                entry.isPinned
+                    || countPinnedBytes(agent, entry.version.isOptedOut()) < BUDGET_BYTES)
+        .toList();
+  }
+
+  private long countPinnedBytes(int agent, boolean isOptedOut) {
+    return countBytes(
+        getEntries(agent), entry -> entry.isPinned && entry.version.isOptedOut() == isOptedOut);
+  }
+
+  private static long countBytes(List<Entry> entries, Predicate<Entry> isCounted) {
+    return entries.stream()
+        .filter(isCounted)
+        .mapToLong(entry -> entry.version.getSubmitted().countBytes())
+        .sum();
+  }
+
   /**
-   * Returns the agent's newest submission for a run that opened at {@code openedAtMillis}, unless a
+   * Returns the agent's newest version for a run that opened at {@code openedAtMillis}, unless a
    * damaged segment may hold a newer one.
    */
-  synchronized Optional<Submission> findLatestSubmission(int agent, long openedAtMillis) {
-    return getVersions(agent).stream()
-        .filter(version -> version.submission.reservedAfterMillis() < openedAtMillis)
+  synchronized Optional<PlanVersion> findLatestVersion(int agent, long openedAtMillis) {
+    return getEntries(agent).stream()
+        .filter(entry -> entry.version.getReservedAfterMillis() < openedAtMillis)
         .findFirst()
         .filter(
             newest ->
@@ -108,36 +142,31 @@ final class DateStore {
                         damaged ->
                             damaged.agent().orElse(agent) == agent
                                 && damaged.sequence() > newest.segment.sequence()))
-        .map(newest -> newest.submission);
+        .map(newest -> newest.version);
   }
 
-  /** Returns the agent's submissions, newest first. */
-  synchronized List<Submission> getSubmissions(int agent) {
-    return getVersions(agent).stream().map(version -> version.submission).toList();
+  /** Returns the agent's versions, newest first. */
+  synchronized List<PlanVersion> getVersions(int agent) {
+    return getEntries(agent).stream().map(entry -> entry.version).toList();
   }
 
-  /** Returns how many of the agent's versions would remain beside {@code newer}. */
-  synchronized long countRetainedVersions(int agent, Submission newer) {
-    return getVersions(agent).stream().filter(version -> version.isRetainedBeside(newer)).count();
-  }
-
-  /** Syncs one segment to disk, then makes its submissions the newest versions. */
-  void writeSegment(Map<Integer, Submission> submissions, boolean isPinned) throws IOException {
+  /** Syncs one segment to disk, then makes its versions the newest. */
+  void writeSegment(Map<Integer, PlanVersion> versions, boolean isPinned) throws IOException {
     SegmentName segment;
     synchronized (this) {
       loadVersions();
-      if (versionsByAgent == null) {
+      if (entriesByAgent == null) {
         throw new IOException(directory + " cannot be read, so the next segment number is unknown");
       }
       segment =
           new SegmentName(
               ++lastSequence,
-              submissions.size() == 1 ? submissions.keySet().stream().findAny() : Optional.empty());
+              versions.size() == 1 ? versions.keySet().stream().findAny() : Optional.empty());
     }
-    SegmentFile.writeEntries(getFile(segment), submissions);
+    SegmentFile.writeEntries(getFile(segment), versions);
     List<Path> obsoleteFiles;
     synchronized (this) {
-      obsoleteFiles = addSegment(loadVersions(), segment, submissions, isPinned);
+      obsoleteFiles = addSegment(loadVersions(), segment, versions, isPinned);
     }
     for (Path file : obsoleteFiles) {
       Files.deleteIfExists(file);
@@ -169,14 +198,14 @@ final class DateStore {
   }
 
   synchronized void unloadVersions() {
-    if (versionsByAgent != null) {
+    if (entriesByAgent != null) {
       unpinnedSegments.clear();
-      versionsByAgent.values().stream()
+      entriesByAgent.values().stream()
           .flatMap(List::stream)
-          .filter(version -> !version.isPinned)
-          .forEach(version -> unpinnedSegments.add(version.segment));
+          .filter(entry -> !entry.isPinned)
+          .forEach(entry -> unpinnedSegments.add(entry.segment));
     }
-    versionsByAgent = null;
+    entriesByAgent = null;
   }
 
   /** Omits a file once its only agent has submitted again. */
@@ -184,33 +213,37 @@ final class DateStore {
     return damagedFiles;
   }
 
-  private List<Version> getVersions(int agent) {
+  private List<Entry> getEntries(int agent) {
     return loadVersions().getOrDefault(agent, List.of());
   }
 
   /** Adds a segment's versions to {@code index} and returns the files that they make obsolete. */
   private List<Path> addSegment(
-      Map<Integer, List<Version>> index,
+      Map<Integer, List<Entry>> index,
       SegmentName segment,
-      Map<Integer, Submission> submissions,
+      Map<Integer, PlanVersion> versions,
       boolean isPinned) {
     damagedSegments.stream()
-        .filter(damaged -> damaged.agent().filter(submissions::containsKey).isPresent())
+        .filter(damaged -> damaged.agent().filter(versions::containsKey).isPresent())
         .forEach(damaged -> damagedFiles.remove(getFile(damaged)));
     var obsoleteFiles = new ArrayList<Path>();
-    submissions.forEach(
-        (agent, submission) -> {
-          var added = new Version(submission, segment, isPinned);
+    versions.forEach(
+        (agent, version) -> {
+          var added = new Entry(version, segment, isPinned);
           var retained = new ArrayList<>(List.of(added));
-          for (Version version : index.getOrDefault(agent, List.of())) {
-            if (version.isRetainedBeside(submission)) {
-              retained.add(version);
+          List<Entry> earlier = index.getOrDefault(agent, List.of());
+          // Without the ledger, each submission for the next run has another reservation.
+          boolean isFull = countBytes(earlier, entry -> !entry.isPinned) >= BUDGET_BYTES;
+          for (Entry entry : earlier) {
+            boolean isEvicted = isFull && !entry.isPinned && entry.equals(earlier.get(0));
+            if (entry.isRetainedBeside(version) && !isEvicted) {
+              retained.add(entry);
               continue;
             }
-            added.isPinned |= version.isPinned;
+            added.isPinned |= entry.isPinned;
             // A reload during the write has already indexed the new segment itself.
-            if (version.segment.agent().isPresent() && !version.segment.equals(segment)) {
-              obsoleteFiles.add(getFile(version.segment));
+            if (entry.segment.agent().isPresent() && !entry.segment.equals(segment)) {
+              obsoleteFiles.add(getFile(entry.segment));
             }
           }
           index.put(agent, List.copyOf(retained));
@@ -218,20 +251,20 @@ final class DateStore {
     return obsoleteFiles;
   }
 
-  private Map<Integer, List<Version>> loadVersions() {
+  private Map<Integer, List<Entry>> loadVersions() {
     isRecentlyUsed = true;
-    if (versionsByAgent == null) {
+    if (entriesByAgent == null) {
       try {
-        versionsByAgent = Files.isDirectory(directory) ? readSegments() : new HashMap<>();
+        entriesByAgent = Files.isDirectory(directory) ? readSegments() : new HashMap<>();
       } catch (IOException e) {
         reportDamage(directory, e.toString());
         return new HashMap<>();
       }
     }
-    return versionsByAgent;
+    return entriesByAgent;
   }
 
-  private Map<Integer, List<Version>> readSegments() throws IOException {
+  private Map<Integer, List<Entry>> readSegments() throws IOException {
     List<SegmentName> segments;
     try (Stream<Path> files = Files.list(directory)) {
       segments =
@@ -250,7 +283,7 @@ final class DateStore {
     DurableFiles.syncDirectory(directory);
     damagedFiles.clear();
     damagedSegments.clear();
-    var index = new HashMap<Integer, List<Version>>();
+    var index = new HashMap<Integer, List<Entry>>();
     for (SegmentName segment : segments) {
       lastSequence = Math.max(lastSequence, segment.sequence());
       addSegment(index, segment, readSegment(segment), !unpinnedSegments.contains(segment));
@@ -258,19 +291,19 @@ final class DateStore {
     return index;
   }
 
-  private Map<Integer, Submission> readSegment(SegmentName segment) {
+  private Map<Integer, PlanVersion> readSegment(SegmentName segment) {
     Path file = getFile(segment);
-    var submissions = new HashMap<Integer, Submission>();
+    var versions = new HashMap<Integer, PlanVersion>();
     try {
-      if (SegmentFile.readEntries(file, submissions::put)) {
-        return submissions;
+      if (SegmentFile.readEntries(file, versions::put)) {
+        return versions;
       }
       reportDamage(file, "truncated, checksum mismatch or unknown format version");
     } catch (IOException e) {
       reportDamage(file, e.toString());
     }
     damagedSegments.add(segment);
-    return submissions;
+    return versions;
   }
 
   private void reportDamage(Path path, String cause) {

@@ -1,12 +1,13 @@
 package org.treeplan.node.plans;
 
-import java.util.List;
+import java.util.BitSet;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.EnergyTolerance;
+import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.InputErrors;
 
@@ -14,14 +15,18 @@ import org.treeplan.node.series.InputErrors;
  * The instruction that new plans replace, and the slots in which they cannot change it.
  *
  * @param watts empty if the agent has no instruction
- * @param elapsedSlotCount the slots that have ended; empty before and after the delivery day
+ * @param elapsedSlotCount the slots that have ended; empty before and after the instruction
  * @param freezesNextDay whether the next day is final, so that the load after midnight is fixed
  */
 public record FollowedPlan(
-    DeliveryDay day, int[] watts, OptionalInt elapsedSlotCount, boolean freezesNextDay) {
+    DeliveryDay day,
+    int[] watts,
+    Optional<String> payload,
+    OptionalInt elapsedSlotCount,
+    boolean freezesNextDay) {
   /** Returns one that restricts nothing, and requires plans for the whole {@code day}. */
   public static FollowedPlan createEmpty(DeliveryDay day) {
-    return new FollowedPlan(day, new int[0], OptionalInt.empty(), false);
+    return new FollowedPlan(day, new int[0], Optional.empty(), OptionalInt.empty(), false);
   }
 
   /** Returns whether a plan may omit the slots before {@code firstSlot}. */
@@ -41,7 +46,7 @@ public record FollowedPlan(
   }
 
   /** Refuses a candidate that moves energy into or out of the fixed slots. */
-  public void checkPlans(Submission submission) {
+  void checkPlans(Submission submission) {
     PlanSet plans = submission.plans();
     int reference = findReference(plans);
     for (int index = 0; index < plans.getPlanCount(); index++) {
@@ -55,57 +60,43 @@ public record FollowedPlan(
     }
   }
 
-  /**
-   * Drops the candidates that {@link #checkPlans} refuses, and gives the others the followed values
-   * in the fixed slots.
-   */
-  public Submission restrictPlans(Submission submission) {
-    if (watts.length == 0) {
-      return submission;
-    }
-    if (submission.optOut().isPresent()) {
-      return restrictPlans(submission.withoutOptOut())
-          .withOptOut(submission.optOut().get().isPersistent());
-    }
-    PlanSet plans = submission.plans();
-    int reference = findReference(plans);
-    List<Integer> indexes =
-        IntStream.range(0, plans.getPlanCount())
-            .filter(index -> findConflict(plans, index, reference).isEmpty())
-            .boxed()
-            .toList();
-    PlanSet restricted =
-        new PlanSet(
-            indexes.stream().map(plans::getWatts).map(this::applyFixedSlots).toArray(int[][]::new),
-            indexes.stream().mapToLong(plans::getLocalCost).toArray(),
-            indexes.indexOf(
-                indexes.contains(plans.getDefaultIndex()) ? plans.getDefaultIndex() : reference),
-            plans.getBeta());
-    return new Submission(
-        restricted,
-        indexes.stream().map(submission::getAnnotation).toList(),
-        submission.reservedAfterMillis());
+  FixedLoad toFixedLoad() {
+    return new FixedLoad(
+        watts,
+        elapsedSlotCount.orElse(0),
+        Optional.of(day.getSlotCount()).filter(unused -> freezesNextDay));
   }
 
-  private int[] applyFixedSlots(int[] plan) {
-    int[] result = (freezesNextDay ? watts : plan).clone();
-    System.arraycopy(plan, 0, result, 0, day.getSlotCount());
-    return fillSlots(result, elapsedSlotCount.orElse(0));
+  /** Returns the indexes of the candidates that {@link #checkPlans} accepts. */
+  BitSet findContinuingPlans(PlanSet plans) {
+    int reference = findReference(plans);
+    BitSet indexes = new BitSet();
+    IntStream.range(0, plans.getPlanCount())
+        .filter(index -> findConflict(plans, index, reference).isEmpty())
+        .forEach(indexes::set);
+    return indexes;
+  }
+
+  /** Returns the one of {@code indexes} that is nearest to the followed plan in all slots. */
+  int findNearestPlan(PlanSet plans, BitSet indexes) {
+    int[] candidates = indexes.stream().toArray();
+    return candidates[plans.selectPlans(candidates, 0).findNearestPlan(watts, slot -> true)];
   }
 
   /** Returns the candidate that is nearest to the followed plan in the fixed slots. */
   private int findReference(PlanSet plans) {
-    return plans.findNearestPlan(
-        watts,
-        slot ->
-            slot < elapsedSlotCount.orElse(0) || (freezesNextDay && slot >= day.getSlotCount()));
+    return plans.findNearestPlan(watts, toFixedLoad()::isFixed);
   }
 
   private Optional<String> findConflict(PlanSet plans, int index, int reference) {
     if (watts.length == 0) {
       return Optional.empty();
     }
-    return compareEnergy(plans, index, reference, IntStream.range(0, elapsedSlotCount.orElse(0)))
+    return compareEnergy(
+            plans,
+            index,
+            reference,
+            IntStream.range(0, Math.min(plans.getSlotCount(), elapsedSlotCount.orElse(0))))
         .map(difference -> difference + " in the elapsed slots")
         .or(
             () ->

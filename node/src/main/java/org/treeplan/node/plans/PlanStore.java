@@ -19,12 +19,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.PlanVersion.OptOut;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -34,7 +37,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  * disk before it is visible. Thread-safe.
  */
 public final class PlanStore implements PlanSource {
-  static final int MAX_VERSION_COUNT = 16;
+
   static final int MAX_DATE_COUNT = 128;
   static final Duration RETENTION = Duration.ofDays(35);
 
@@ -83,8 +86,8 @@ public final class PlanStore implements PlanSource {
   public CompletableFuture<?> scanDateAsync(String date, Runnable reader, Executor scheduler) {
     return runOnLoader(
         () ->
-            scanDate(
-                date,
+            scanDates(
+                List.of(date),
                 () -> {
                   reader.run();
                   return date;
@@ -110,13 +113,18 @@ public final class PlanStore implements PlanSource {
     DateStore store = dates.get(date);
     return store == null
         ? List.of()
-        : store.getSubmissions(agent).stream().map(Submission::plans).toList();
+        : store.getVersions(agent).stream().map(PlanVersion::getPlans).toList();
   }
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
 
-    return findLatestSubmission(agent, date, openedAtMillis).map(Submission::plans);
+    return findLatest(agent, date, openedAtMillis).map(PlanVersion::getPlans);
+  }
+
+  @Override
+  public FixedLoad getFixedLoad(int agent, String date, PlanSet plans) {
+    return findVersion(agent, date, plans).map(PlanVersion::getFixedLoad).orElse(FixedLoad.NONE);
   }
 
   @Override
@@ -131,20 +139,23 @@ public final class PlanStore implements PlanSource {
 
   @Override
   public void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    if (findSubmission(agent, date, aligned).isEmpty()) {
+    if (findVersion(agent, date, aligned).isEmpty()) {
       loader.execute(() -> writeAlignedVersion(agent, date, submitted, aligned));
     }
   }
 
   private void writeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
     synchronized (getLock(agent)) {
-      Optional<Submission> original = findSubmission(agent, date, submitted);
-      if (original.isPresent() && findSubmission(agent, date, aligned).isEmpty()) {
+      Optional<PlanVersion> original = findVersion(agent, date, submitted);
+      if (original.isPresent() && findVersion(agent, date, aligned).isEmpty()) {
         try {
           openDate(date)
               .writeSegment(
                   Map.of(
-                      agent, new Submission(aligned, original.get().annotations(), Long.MAX_VALUE)),
+                      agent,
+                      PlanVersion.of(
+                              new Submission(aligned, original.get().getSubmitted().annotations()))
+                          .withReservation(Long.MAX_VALUE)),
                   false);
         } catch (IOException e) {
           LOG.error(
@@ -161,58 +172,80 @@ public final class PlanStore implements PlanSource {
     return dates.keySet().stream().sorted(Comparator.reverseOrder()).toList();
   }
 
-  /** Runs {@code reader}, and frees the memory of {@code date} if the reader had to load it. */
-  public <T> T scanDate(String date, Supplier<T> reader) {
-    Optional<DateStore> unloaded =
-        Optional.ofNullable(dates.get(date)).filter(store -> !store.retainIfLoaded());
+  /** Runs {@code reader}, and frees the memory of those of {@code scanned} that it had to load. */
+  public <T> T scanDates(List<String> scanned, Supplier<T> reader) {
+    List<DateStore> unloaded =
+        scanned.stream()
+            .map(dates::get)
+            .filter(store -> store != null && !store.retainIfLoaded())
+            .toList();
     try {
       return reader.get();
     } finally {
-      unloaded.ifPresent(DateStore::unloadVersions);
+      unloaded.forEach(DateStore::unloadVersions);
     }
   }
 
-  /** Returns the submission of {@link #findLatestVersion}. */
-  public Optional<Submission> findLatestSubmission(int agent, String date, long openedAtMillis) {
+  private Optional<PlanVersion> findLatest(int agent, String date, long openedAtMillis) {
     return Optional.ofNullable(dates.get(date))
-        .flatMap(store -> store.findLatestSubmission(agent, openedAtMillis));
+        .flatMap(store -> store.findLatestVersion(agent, openedAtMillis));
   }
 
-  /** Returns the agent's last submission, unless it is lost. */
-  public Optional<Submission> findLatestSubmission(int agent, String date) {
-    return findLatestSubmission(agent, date, Long.MAX_VALUE);
+  /** Returns the version of the agent's last submission, unless it is lost. */
+  public Optional<PlanVersion> findLatest(int agent, String date) {
+    return findLatest(agent, date, Long.MAX_VALUE);
   }
 
-  /** Returns whether the agent's last submission has other plans than {@code plans}. */
+  /** Returns whether the agent's latest version has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
     // An aligned version is newer than the submission that it stands for.
-    return findLatestSubmission(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
+    return findLatest(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
         && !getVersions(agent, date).get(0).hasSameContent(plans);
   }
 
-  /** Returns the stored submission that has {@code plans}, for its annotations. */
-  public Optional<Submission> findSubmission(int agent, String date, PlanSet plans) {
+  /** Returns the newest version that has {@code plans}. */
+  public Optional<PlanVersion> findVersion(int agent, String date, PlanSet plans) {
     return Stream.ofNullable(dates.get(date))
-        .flatMap(store -> store.getSubmissions(agent).stream())
-        .filter(submission -> submission.hasPlans(plans))
+        .flatMap(store -> store.getVersions(agent).stream())
+        .filter(version -> version.hasPlans(plans))
         .findFirst();
   }
 
+  /** Returns whether {@link #pinVersion} would succeed. */
+  public boolean canPinVersion(int agent, String date, PlanSet plans) {
+    DateStore store = dates.get(date);
+    return store != null && store.canPin(agent, plans);
+  }
+
+  /** Stores {@code received} without adjustments. */
+  public PlanVersion submitPlans(int agent, String date, Submission received) throws IOException {
+    return submitPlans(agent, date, 0, latest -> PlanVersion.of(received));
+  }
+
   /**
-   * Durably makes {@code received} the agent's newest version. Repeating the newest version writes
-   * nothing, and a failure leaves the earlier versions in place. A first submission is not
-   * reserved, since the agent would have no plans for the current run. Returns it with any
-   * persistent opt-out applied.
+   * Durably stores what {@code createVersion} returns for the agent's latest version, and applies a
+   * persistent opt-out to it. Repeating the latest version writes nothing, and a failure leaves the
+   * earlier versions in place.
+   *
+   * @param reservedAfterMillis ignored for a first submission, since the agent would have no plans
+   *     for the current run
    */
-  public Submission submitPlans(int agent, String date, Submission received) throws IOException {
+  public PlanVersion submitPlans(
+      int agent,
+      String date,
+      long reservedAfterMillis,
+      Function<Optional<PlanVersion>, PlanVersion> createVersion)
+      throws IOException {
     synchronized (getLock(agent)) {
-      Optional<Submission> latest = findLatestSubmission(agent, date);
-      Submission stored =
+      Optional<PlanVersion> latest = findLatest(agent, date);
+      PlanVersion stored =
           addVersion(
               agent,
               date,
-              (hasPersistentOptOut(agent, date) ? received.withOptOut(true) : received)
-                  .withReservation(latest.isEmpty() ? 0 : received.reservedAfterMillis()));
+              createVersion
+                  .apply(latest)
+                  .withOptOut(hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
+                  .withReservation(latest.isEmpty() ? 0 : reservedAfterMillis));
       openDate(date).deletePendingOptOut(agent);
       return stored;
     }
@@ -223,43 +256,36 @@ public final class PlanStore implements PlanSource {
    */
   public boolean hasPersistentOptOut(int agent, String date) {
     DateStore store = dates.get(date);
-    return findLatestSubmission(agent, date)
-        .map(latest -> latest.optOut().filter(Submission.OptOut::isPersistent).isPresent())
+    return findLatest(agent, date)
+        .map(latest -> latest.getOptOut() == OptOut.PERSISTENT)
         .orElseGet(() -> store != null && store.hasPendingOptOut(agent));
   }
 
   /**
-   * Durably starts a persistent opt-out, or ends any opt-out. Returns the {@code restriction} of
-   * the last submission with that change, or empty if the change awaits the first submission.
+   * Durably starts a persistent opt-out, or ends any opt-out. Returns the {@code revision} of the
+   * latest version with that change, or empty if the change awaits the first submission.
    */
-  public Optional<Submission> setOptOut(
-      int agent, String date, boolean isOptedOut, UnaryOperator<Submission> restriction)
+  public Optional<PlanVersion> setOptOut(
+      int agent, String date, boolean isOptedOut, UnaryOperator<PlanVersion> revision)
       throws IOException {
+    OptOut optOut = isOptedOut ? OptOut.PERSISTENT : OptOut.NONE;
     synchronized (getLock(agent)) {
-      Optional<Submission> latest = findLatestSubmission(agent, date).map(restriction);
-      if (latest.isPresent()) {
-        return Optional.of(
-            addVersion(
-                agent,
-                date,
-                isOptedOut ? latest.get().withOptOut(true) : latest.get().withoutOptOut()));
-      }
-      if (isOptedOut) {
+      Optional<PlanVersion> stored =
+          revisePlans(agent, date, latest -> revision.apply(latest).withOptOut(optOut));
+      if (stored.isEmpty() && isOptedOut) {
         openDate(date).writePendingOptOut(agent);
-      } else if (hasPersistentOptOut(agent, date)) {
+      } else if (stored.isEmpty() && hasPersistentOptOut(agent, date)) {
         openDate(date).deletePendingOptOut(agent);
       }
-      return Optional.empty();
+      return stored;
     }
   }
 
-  /**
-   * Like {@link #submitPlans}, for the {@code revision} of the last submission. Empty without one.
-   */
-  public Optional<Submission> revisePlans(
-      int agent, String date, UnaryOperator<Submission> revision) throws IOException {
+  /** Durably stores the {@code revision} of the latest version. Empty without one. */
+  public Optional<PlanVersion> revisePlans(
+      int agent, String date, UnaryOperator<PlanVersion> revision) throws IOException {
     synchronized (getLock(agent)) {
-      Optional<Submission> revised = findLatestSubmission(agent, date).map(revision);
+      Optional<PlanVersion> revised = findLatest(agent, date).map(revision);
       return revised.isEmpty() ? revised : Optional.of(addVersion(agent, date, revised.get()));
     }
   }
@@ -268,27 +294,11 @@ public final class PlanStore implements PlanSource {
     return agentLocks[Math.floorMod(agent, agentLocks.length)];
   }
 
-  private Submission addVersion(int agent, String date, Submission submission) throws IOException {
-    DateStore store = openDate(date);
-    if (findLatestSubmission(agent, date)
-        .filter(
-            newest ->
-                newest.hasContentOf(submission)
-                    && newest.reservedAfterMillis() <= submission.reservedAfterMillis())
-        .isPresent()) {
-      return submission;
+  private PlanVersion addVersion(int agent, String date, PlanVersion version) throws IOException {
+    if (findLatest(agent, date).filter(latest -> latest.isEquivalentTo(version)).isEmpty()) {
+      openDate(date).writeSegment(Map.of(agent, version), false);
     }
-    if (store.countRetainedVersions(agent, submission) >= MAX_VERSION_COUNT) {
-      throw new RefusedException(
-          RefusedException.Reason.CONFLICT,
-          "The agent has reached the limit of "
-              + MAX_VERSION_COUNT
-              + " plan sets that runs for "
-              + date
-              + " may count; only one of those can be submitted again");
-    }
-    store.writeSegment(Map.of(agent, submission), false);
-    return submission;
+    return version;
   }
 
   /**
@@ -297,11 +307,11 @@ public final class PlanStore implements PlanSource {
    * submission.
    */
   public void importPlans(String date, Map<Integer, PlanSet> plansByAgent) throws IOException {
-    var missing = new TreeMap<Integer, Submission>();
+    var missing = new TreeMap<Integer, PlanVersion>();
     plansByAgent.forEach(
         (agent, plans) -> {
-          if (findSubmission(agent, date, plans).isEmpty()) {
-            missing.put(agent, new Submission(plans, List.of()));
+          if (findVersion(agent, date, plans).isEmpty()) {
+            missing.put(agent, PlanVersion.of(new Submission(plans, List.of())));
           }
         });
     if (!missing.isEmpty()) {

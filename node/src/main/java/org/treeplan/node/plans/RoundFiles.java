@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,8 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private final Set<String> unwrittenDates = ConcurrentHashMap.newKeySet();
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
+  private volatile Consumer<String> listener = date -> {};
+
   public RoundFiles(Path directory) throws IOException {
     this.directory = directory;
     DurableFiles.createDirectories(directory);
@@ -82,6 +85,12 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   @Override
   public void updateRounds(String date, UnaryOperator<KnownRounds> update) {
     enqueueWrite(getFile(date), () -> writeRounds(date, update.apply(getRounds(date))));
+    enqueueWrite(getFile(date), () -> listener.accept(date));
+  }
+
+  /** Calls {@code onUpdated} with the ISO date after each update, and before the next one. */
+  public void setListener(Consumer<String> onUpdated) {
+    listener = onUpdated;
   }
 
   @Override

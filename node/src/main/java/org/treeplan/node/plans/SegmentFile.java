@@ -14,10 +14,12 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.PlanVersion.OptOut;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.schema.Codec;
 
 /**
- * The immutable file that holds the submissions of one write, as a sequence of frames. A reader
+ * The immutable file that holds the plan versions of one write, as a sequence of frames. A reader
  * skips a damaged frame by scanning for the next magic number, so other agents keep their plans.
  *
  * <pre>
@@ -25,26 +27,29 @@ import org.treeplan.node.storage.DurableFiles;
  * entry: | entries in file (4) | agent (4) | plan count (4) | slot count (4) | default index (4) |
  *        | beta (8; NaN if absent) | reserved after (8; not in version 2) |
  *        | opt-out (1; from version 4; 0: none, 1: until the next submission, 2: persistent) |
- *        | per plan: local cost (8), watts (4 each) | annotations, if any |
+ *        | per plan: local cost (8), watts (4 each) |
+ *        | length (4) and message of the {@link Adjustments} (from version 5) | annotations, if any |
  * annotation: | id length (4; -1 if absent) | UTF-8 id | payload length (4) | UTF-8 payload |
  * </pre>
  */
 final class SegmentFile {
   private static final int MAGIC = 0x545053;
   private static final int OLDEST_VERSION = 2;
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+  private static final Codec<Adjustments> ADJUSTMENTS = Codec.of(Adjustments.class);
   private static final int HEADER_BYTES = 12;
+  private static final List<OptOut> OPT_OUTS =
+      List.of(OptOut.NONE, OptOut.UNTIL_NEXT_SUBMISSION, OptOut.PERSISTENT);
 
   private SegmentFile() {}
 
-  static void writeEntries(Path file, Map<Integer, Submission> submissions) throws IOException {
+  static void writeEntries(Path file, Map<Integer, PlanVersion> versions) throws IOException {
     DurableFiles.writeAtomically(
         file,
         stream -> {
           var output = new DataOutputStream(stream);
-          for (var submission : submissions.entrySet()) {
-            byte[] entry =
-                encodeEntry(submissions.size(), submission.getKey(), submission.getValue());
+          for (var version : versions.entrySet()) {
+            byte[] entry = encodeEntry(versions.size(), version.getKey(), version.getValue());
             output.writeInt(MAGIC << Byte.SIZE | VERSION);
             output.writeInt(entry.length);
             output.writeInt(computeChecksum(ByteBuffer.wrap(entry)));
@@ -54,7 +59,7 @@ final class SegmentFile {
   }
 
   /** Passes each intact entry to {@code consumer}, and returns whether the file is undamaged. */
-  static boolean readEntries(Path file, BiConsumer<Integer, Submission> consumer)
+  static boolean readEntries(Path file, BiConsumer<Integer, PlanVersion> consumer)
       throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     int readCount = 0;
@@ -70,16 +75,15 @@ final class SegmentFile {
       offset = start + content.getInt(offset + 4);
       ByteBuffer entry = content.slice(start, offset - start);
       expectedCount = entry.getInt();
-      consumer.accept(entry.getInt(), decodeSubmission(entry, version));
+      consumer.accept(entry.getInt(), decodeVersion(entry, version));
       readCount++;
     }
     return readCount == expectedCount;
   }
 
-  private static byte[] encodeEntry(int entryCount, int agent, Submission submission)
+  private static byte[] encodeEntry(int entryCount, int agent, PlanVersion version)
       throws IOException {
-    Submission original = submission.withoutOptOut();
-    PlanSet plans = original.plans();
+    PlanSet plans = version.getSubmitted().plans();
     var bytes = new ByteArrayOutputStream();
     var output = new DataOutputStream(bytes);
     for (int field :
@@ -89,8 +93,8 @@ final class SegmentFile {
       output.writeInt(field);
     }
     output.writeDouble(plans.getBeta().orElse(Double.NaN));
-    output.writeLong(submission.reservedAfterMillis());
-    output.writeByte(submission.optOut().map(optOut -> optOut.isPersistent() ? 2 : 1).orElse(0));
+    output.writeLong(version.getReservedAfterMillis());
+    output.writeByte(OPT_OUTS.indexOf(version.getOptOut()));
     byte[] row = new byte[Long.BYTES + Integer.BYTES * plans.getSlotCount()];
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       ByteBuffer.wrap(row)
@@ -99,14 +103,17 @@ final class SegmentFile {
           .put(plans.getWatts(plan));
       output.write(row);
     }
-    for (Submission.Annotation annotation : original.annotations()) {
+    byte[] adjustments = ADJUSTMENTS.encode(version.getAdjustments());
+    output.writeInt(adjustments.length);
+    output.write(adjustments);
+    for (Submission.Annotation annotation : version.getSubmitted().annotations()) {
       writeText(output, annotation.id());
       writeText(output, annotation.payload());
     }
     return bytes.toByteArray();
   }
 
-  private static Submission decodeSubmission(ByteBuffer entry, int version) {
+  private static PlanVersion decodeVersion(ByteBuffer entry, int version) {
     int[][] watts = new int[entry.getInt()][entry.getInt()];
     int defaultIndex = entry.getInt();
     Optional<Double> beta = Optional.of(entry.getDouble()).filter(value -> !value.isNaN());
@@ -118,15 +125,20 @@ final class SegmentFile {
       entry.asIntBuffer().get(watts[plan]);
       entry.position(entry.position() + Integer.BYTES * watts[plan].length);
     }
+    var plans = new PlanSet(watts, localCosts, defaultIndex, beta);
+    Adjustments adjustments =
+        version >= 5
+            ? ADJUSTMENTS.decode(readBytes(entry, entry.getInt()))
+            : Adjustments.createNeutral(plans);
     var annotations = new ArrayList<Submission.Annotation>();
     while (entry.hasRemaining()) {
       annotations.add(new Submission.Annotation(readText(entry), readText(entry)));
     }
-    var original =
-        new Submission(
-            new PlanSet(watts, localCosts, defaultIndex, beta), List.copyOf(annotations));
-    return (optOut == 0 ? original : original.withOptOut(optOut == 2))
-        .withReservation(reservedAfterMillis);
+    return new PlanVersion(
+        new Submission(plans, List.copyOf(annotations)),
+        reservedAfterMillis,
+        OPT_OUTS.get(optOut),
+        adjustments);
   }
 
   private static void writeText(DataOutputStream output, Optional<String> text) throws IOException {
@@ -137,12 +149,15 @@ final class SegmentFile {
 
   private static Optional<String> readText(ByteBuffer entry) {
     int length = entry.getInt();
-    if (length < 0) {
-      return Optional.empty();
-    }
+    return length < 0
+        ? Optional.empty()
+        : Optional.of(new String(readBytes(entry, length), StandardCharsets.UTF_8));
+  }
+
+  private static byte[] readBytes(ByteBuffer entry, int length) {
     byte[] bytes = new byte[length];
     entry.get(bytes);
-    return Optional.of(new String(bytes, StandardCharsets.UTF_8));
+    return bytes;
   }
 
   private static boolean isIntactFrame(ByteBuffer content, int offset) {

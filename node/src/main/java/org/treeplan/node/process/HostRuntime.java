@@ -86,6 +86,7 @@ public final class HostRuntime {
             environment,
             config.number(),
             config.agents().stream().map(AgentConfig::toIdentity).toList());
+    api = new HostApi(config, node, store, rounds);
     node.watchGateways(directory.getStandaloneGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);
@@ -95,7 +96,6 @@ public final class HostRuntime {
         () ->
             CompletableFuture.runAsync(node::storePolledTokens, scheduler)
                 .get(1, TimeUnit.SECONDS));
-    api = new HostApi(config, node, store, rounds);
   }
 
   /** Starts a host inside this process, on {@code scheduler}, which {@link #stop} closes. */

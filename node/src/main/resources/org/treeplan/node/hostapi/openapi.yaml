@@ -154,9 +154,13 @@ paths:
   /v1/agents/{agent}/schedule:
     get:
       operationId: getSchedule
-      summary: Read the planned power from the current slot through tomorrow's instruction
+      summary: Read the planned power and setpoints from the current slot through tomorrow's instruction
       parameters:
         - $ref: "#/components/parameters/Agent"
+        - name: date
+          in: query
+          description: Returns all slots of this day instead. Without plans for it, the previous day's plan continues.
+          schema: {type: string, format: date}
       responses:
         "200":
           description: The slots in order. Those without an instruction are absent.
@@ -295,6 +299,10 @@ components:
               start: {type: string, format: date-time}
               end: {type: string, format: date-time}
               watts: {type: integer}
+              setpoints:
+                type: object
+                additionalProperties: {type: number}
+                description: The slot's value of each payload member that has one number per slot. Absent without any.
     Day:
       type: object
       properties:
@@ -321,7 +329,7 @@ components:
             type: object
             properties:
               date: {type: string, format: date}
-              source: {type: string, enum: [selection, recommendation, default]}
+              source: {type: string, enum: [selection, nearest, recommendation, default]}
               final: {type: boolean}
               opted_out: {type: boolean}
               plan_index: {type: integer, nullable: true}
@@ -393,18 +401,18 @@ components:
           type: boolean
           nullable: true
           description: That run will not count these plans. Null if admission is if_cost_allows or unknown.
-    CountedAs: {type: string, enum: [plan, standard_profile]}
+    CountedAs: {type: string, enum: [plan, estimate, standard_profile]}
     Instruction:
       allOf:
         - $ref: "#/components/schemas/AgentPlan"
         - type: object
           properties:
-            source: {type: string, enum: [selection, recommendation, default]}
+            source: {type: string, enum: [selection, nearest, recommendation, default]}
             confirmed_at: {type: string, format: date-time, nullable: true, description: When the ledger last confirmed the round.}
             run: {type: string, nullable: true}
             round: {type: integer, nullable: true}
             final: {type: boolean}
-            counted_as: {type: string, nullable: true, description: "How the run counts the agent: plan or standard_profile."}
+            counted_as: {type: string, nullable: true, description: "How the run counts the agent: plan, estimate or standard_profile."}
     SelectedPlan:
       allOf:
         - $ref: "#/components/schemas/AgentPlan"

@@ -53,12 +53,10 @@ import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.Selection.Kind;
-import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /** Drives the routes over TLS with a real plan store and scripted protocol answers. */
@@ -87,7 +85,7 @@ class HostApiTest {
           TreeSettings.create(4, 512, 32, 1),
           SearchSettings.create(Objective.of("peak")));
 
-  private static final class ScriptedHost implements HostQueries {
+  static final class ScriptedHost implements HostQueries {
     volatile int wrongSecretAgent = -1;
     volatile List<Selection> selections = List.of();
     volatile Admission admission = Admission.AT_START;
@@ -250,7 +248,7 @@ class HostApiTest {
   }
 
   @Test
-  void revisionsThatNoRunCountsDoNotReachTheVersionLimit() throws Exception {
+  void revisionsThatNoRunCountsAreNotKept() throws Exception {
     for (int kilowatts = 1; kilowatts <= 20; kilowatts++) {
       putPlans(PLANS_PATH, kilowatts, "", 200);
       assertThat(store.findLatestVersion(0, DATE, OPENED_AT_MILLIS)).isPresent();
@@ -540,7 +538,7 @@ class HostApiTest {
         && server.sendRequest("PUT", PLANS_PATH, "a-token", "").statusCode() != 429) {
       requestCount++;
     }
-    assertThat(requestCount).isBetween(PlanRoutes.SUBMISSION_BURST, 999);
+    assertThat(requestCount).isBetween(PlanWrites.SUBMISSION_BURST, 999);
     assertThat(server.sendRequest("PUT", "/v1/agents/b/plans/" + DATE, "b-token", "").statusCode())
         .isEqualTo(400);
   }
@@ -589,14 +587,8 @@ class HostApiTest {
   private void storeFinalRound(String date, int planIndex) {
     PlanSet plans = store.getVersions(0, DATE).get(0);
     var identity = new AgentIdentity(0, new byte[32], 32, 100_000, false);
-    // With 256 plans, the ciphertext 0 decrypts to the pad.
-    var probe = new PlanSet(new int[256][1], new long[256], 0);
-    int pad =
-        new SelectionReader(identity, (agent, unused) -> List.of(probe), 1, REQUEST)
-            .resolve(new Token(1, (byte) 0, identity.computeDigest(1, probe), 0), 0)
-            .planIndex();
     TokenTable tokens = TokenTable.create(1);
-    tokens.set(0, new Token(1, (byte) (pad ^ planIndex), identity.computeDigest(1, plans), 0));
+    tokens.set(0, TestRounds.createToken(identity, 1, REQUEST, plans, planIndex));
     var round =
         new KnownRound(
             1,
@@ -698,7 +690,7 @@ class HostApiTest {
     return parseResponse(server.sendRequest("GET", path, token, ""), expectedStatus);
   }
 
-  private static JsonNode parseResponse(HttpResponse<String> response, int expectedStatus)
+  static JsonNode parseResponse(HttpResponse<String> response, int expectedStatus)
       throws IOException {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
     return Json.MAPPER.readTree(response.body());

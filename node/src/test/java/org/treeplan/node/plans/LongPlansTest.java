@@ -48,7 +48,12 @@ class LongPlansTest {
     assertThat(
             new CsvPlans(
                     Horizon.ofHours(DAY, 12),
-                    new FollowedPlan(DAY, new int[DAY.getSlotCount()], OptionalInt.of(12), false),
+                    new FollowedPlan(
+                        DAY,
+                        new int[DAY.getSlotCount()],
+                        Optional.empty(),
+                        OptionalInt.of(12),
+                        false),
                     100_000,
                     new CsvPlans.Options(Optional.empty(), Optional.empty(), Optional.empty()))
                 .parseSubmission(csv.getBytes(StandardCharsets.UTF_8))

@@ -65,7 +65,7 @@ class PlanStoreTest {
                 Submission.Annotation.NONE));
     store.submitPlans(1, DATE, submission);
     openStore();
-    assertThat(store.findSubmission(1, DATE, createPlans(5)).orElseThrow())
+    assertThat(store.findVersion(1, DATE, createPlans(5)).orElseThrow().getSubmitted())
         .usingRecursiveComparison()
         .isEqualTo(submission);
     assertThat(readVersions(2)).isEmpty();
@@ -85,15 +85,65 @@ class PlanStoreTest {
   }
 
   @Test
-  void refusesANewVersionInsteadOfEvictingAPinnedOne() throws IOException {
-    for (int watts = 0; watts < PlanStore.MAX_VERSION_COUNT; watts++) {
-      submitPlans(1, watts);
+  void beyondTheBudgetARevisionIsStoredButNotPinnedAndAnOptOutIs() throws IOException {
+    for (int watts = 0; watts < 16; watts++) {
+      submitLargePlans(watts, 0);
       assertThat(readVersions(1)).hasSize(watts + 1);
     }
-    assertThatThrownBy(() -> submitPlans(1, 99)).hasMessageContaining("limit of 16 plan sets");
-    submitPlans(1, 3);
+
+    for (int watts = 16; watts < 20; watts++) {
+      assertThat(store.pinVersion(1, DATE, submitLargePlans(watts, 0))).isFalse();
+    }
+    PlanSet optOut = store.setOptOut(1, DATE, true, version -> version).orElseThrow().getPlans();
+
+    assertThat(store.pinVersion(1, DATE, optOut)).isTrue();
     openStore();
-    assertThat(readVersions(1)).hasSize(PlanStore.MAX_VERSION_COUNT).startsWith(3);
+    assertThat(store.getVersions(1, DATE)).hasSize(17);
+    assertThat(store.findLatest(1, DATE).orElseThrow().getSubmitted().plans().getWatts(0))
+        .startsWith(19);
+  }
+
+  @Test
+  void reservedVersionsStayWithinTheBudget() throws IOException {
+    for (int watts = 0; watts < 20; watts++) {
+      submitLargePlans(watts, watts);
+    }
+
+    assertThat(listSegments()).hasSize(16);
+    assertThat(store.findLatestVersion(1, DATE, 1).orElseThrow().getWatts(0)).startsWith(0);
+    assertThat(readVersions(1)).startsWith(19);
+  }
+
+  @Test
+  void opensEveryKindOfVersionOfFormat4() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/fixtures-plans-4", DATE))) {
+      Path target = Files.createDirectory(directory.resolve(DATE));
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    openStore();
+
+    assertThat(store.findLatestVersion(0, DATE, 5000).orElseThrow().getWatts(0))
+        .containsExactly(1, 0);
+    assertThat(store.findLatestVersion(0, DATE, 5001).orElseThrow().getWatts(0))
+        .containsExactly(2, 0);
+    PlanVersion optOut = store.findLatest(1, DATE).orElseThrow();
+    assertThat(
+            optOut.hasPlans(new PlanSet(new int[][] {{0, 3}}, new long[1], 0, Optional.of(0.25))))
+        .isTrue();
+    assertThat(optOut.getAnnotation(0).id()).contains("usual");
+    assertThat(store.findLatest(2, DATE).orElseThrow().getOptOut())
+        .isEqualTo(PlanVersion.OptOut.UNTIL_NEXT_SUBMISSION);
+    assertThat(IntStream.range(0, 5).filter(agent -> store.hasPersistentOptOut(agent, DATE)))
+        .containsExactly(1, 3);
+    assertThat(readVersions(4)).as("an amendment may count the first").containsExactly(6, 5);
+    assertThat(store.findLatest(4, DATE).orElseThrow().getPlans().getWatts(0)).startsWith(5);
+
+    store.setOptOut(1, DATE, false, version -> version);
+    openStore();
+    assertThat(store.findLatest(1, DATE).orElseThrow().getAnnotation(0).payload()).contains("[1]");
+    assertThat(store.getDamagedFiles()).isEmpty();
   }
 
   @Test
@@ -269,6 +319,18 @@ class PlanStoreTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Submits a sixteenth of the budget. */
+  private PlanSet submitLargePlans(int firstWatts, long reservedAfterMillis) throws IOException {
+    var large =
+        new Submission.Annotation(
+            Optional.empty(), Optional.of("1".repeat((int) DateStore.BUDGET_BYTES / 16)));
+    var submission =
+        new Submission(createPlans(firstWatts), List.of(large, Submission.Annotation.NONE));
+    return store
+        .submitPlans(1, DATE, reservedAfterMillis, latest -> PlanVersion.of(submission))
+        .getPlans();
   }
 
   private void importPlans(int agentCount) throws IOException {

@@ -94,7 +94,7 @@ class StoredFormatTest {
     addFields(
         "selection.annotation",
         store
-            .findSubmission(0, FormatFixtures.DATE, plans)
+            .findVersion(0, FormatFixtures.DATE, plans)
             .orElseThrow()
             .getAnnotation(selection.planIndex()));
     addFields(

@@ -5,14 +5,16 @@ import org.treeplan.protocol.member.Selection;
 /**
  * The plan that an agent should follow.
  *
- * @param isJoined whether the known round counts the agent at a plan, which may be another one
+ * @param countedAs how the known round counts the agent, which may be at another plan
  */
-public record Instruction(Source source, Selection plan, boolean isJoined) {
+public record Instruction(Source source, Selection plan, Selection.Kind countedAs) {
   /** Where the plan comes from. */
   public enum Source {
-    /** The run counts the agent at it. */
+    /** The committed token names it. */
     SELECTION,
-    /** The agent's own response to the run's prices. It is not part of the run's total. */
+    /** The agent can no longer follow the plan that its token names. This one shifts most alike. */
+    NEAREST,
+    /** The agent has no committed plan. This is its own response to the run's prices. */
     RECOMMENDATION,
     /** The agent knows no prices, or has only one plan. */
     DEFAULT

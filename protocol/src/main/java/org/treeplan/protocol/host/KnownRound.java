@@ -2,7 +2,11 @@ package org.treeplan.protocol.host;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
@@ -48,12 +52,20 @@ public record KnownRound(
     return row < 0 ? Optional.empty() : Optional.of(tokens.get(row));
   }
 
+  /** Ignores the tag, which the ledger drops from a final run. */
+  boolean hasToken(int agent, Token token) {
+    return findToken(agent)
+        .filter(own -> own.iteration() == token.iteration() && own.digest() == token.digest())
+        .isPresent();
+  }
+
   KnownRound toFinal(long timeMillis) {
     return copyWith(
         confirmation.map(last -> new Confirmation(last.round(), true, timeMillis)), restoredPlans);
   }
 
-  KnownRound copyWith(Optional<Confirmation> newConfirmation, List<RestoredPlan> newRestoredPlans) {
+  private KnownRound copyWith(
+      Optional<Confirmation> newConfirmation, List<RestoredPlan> newRestoredPlans) {
     return new KnownRound(
         run,
         runId,
@@ -68,34 +80,32 @@ public record KnownRound(
   }
 
   /**
-   * A round that a host learns during the delivery day must not change what it has recommended for
-   * the elapsed slots. Such a round keeps the prices of the run's {@code earlier} one, or else
-   * freezes those slots.
+   * Returns this round with the first restoration of each agent. A final round that is fetched
+   * again keeps the time from which it has been in force.
    */
-  KnownRound preserveRecommendations(Optional<KnownRound> earlier) {
-    long timeMillis = confirmation.map(Confirmation::timeMillis).orElse(0L);
-    if (request.amendment().isEmpty()
-        || timeMillis <= Math.max(request.dayStartMillis(), request.cutoffMillis())) {
-      return this;
-    }
-    long begunCount = 1 + (timeMillis - request.dayStartMillis()) / (1000L * request.slotSeconds());
-    int frozenCount =
-        Math.max(
-            request.getFrozenSlotCount(),
-            (int) Math.min(begunCount, request.getDaySlotCount() - 1));
-    Optional<KnownRound> priced =
-        earlier.filter(known -> known.totalWatts.length == totalWatts.length);
-    return new KnownRound(
-        run,
-        runId,
-        openedAtMillis,
-        request.withFrozenSlotCount(
-            priced.map(known -> known.request.getFrozenSlotCount()).orElse(frozenCount)),
-        confirmation,
-        priced.map(KnownRound::totalWatts).orElse(totalWatts),
-        agents,
-        tokens,
-        restoredPlans,
-        initialTotalWatts);
+  KnownRound mergeEarlier(KnownRound earlier) {
+    Map<Integer, RestoredPlan> restored = new TreeMap<>();
+    Stream.concat(earlier.restoredPlans.stream(), restoredPlans.stream())
+        .forEach(plan -> restored.putIfAbsent(plan.backup().agent(), plan));
+    return copyWith(
+        earlier.isFinal() ? earlier.confirmation : confirmation, List.copyOf(restored.values()));
+  }
+
+  /** Returns the slots that had ended when this host began to follow this round. */
+  int countElapsedSlots() {
+    long learnedMillis = confirmation.map(Confirmation::timeMillis).orElse(0L);
+    long millis = isFinal() ? learnedMillis : Math.max(learnedMillis, request.cutoffMillis());
+    long count = (millis - request.dayStartMillis()) / (1000L * request.slotSeconds());
+    return (int) Math.max(0, Math.min(count, PlanSet.MAX_SLOT_COUNT));
+  }
+
+  /** Returns the first slots, in which this round changes no instruction. */
+  int countFixedSlots() {
+    return replansElapsedSlots() ? 0 : Math.max(request.getFrozenSlotCount(), countElapsedSlots());
+  }
+
+  /** Returns whether the run ignores that its day has begun, as a fresh run does. */
+  boolean replansElapsedSlots() {
+    return request.getFrozenSlotCount() == 0 && request.cutoffMillis() > request.dayStartMillis();
   }
 }

@@ -41,6 +41,9 @@ final class RoundSynchronizer {
     /** The last round, until it is stored as final. */
     @Nullable KnownRound closed;
 
+    /** An amendment inherits the backups of its base only when it becomes final. */
+    boolean awaitsBackups;
+
     boolean isComplete;
   }
 
@@ -125,8 +128,9 @@ final class RoundSynchronizer {
   }
 
   private static boolean isDue(Message.RunSummary run, RunState state) {
-    return !state.isComplete
-        && (run.isClosed() || run.settledRound().orElse(-1) > state.confirmedRound);
+    return state.isComplete
+        ? state.awaitsBackups && run.phase() == RunPhase.FINAL
+        : run.isClosed() || run.settledRound().orElse(-1) > state.confirmedRound;
   }
 
   private void fetchRound(Message.RunSummary run) {
@@ -167,6 +171,7 @@ final class RoundSynchronizer {
         && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
       LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
       state.isComplete = true;
+      state.awaitsBackups = false;
     }
   }
 
@@ -178,6 +183,7 @@ final class RoundSynchronizer {
               KnownRound round = createRound(tokens, restored);
               state.polled = null;
               state.closed = round.isFinal() ? null : round;
+              state.awaitsBackups = !round.isFinal() && selections.lacksBackups(tokens);
               storeRound(round);
               storeFinalRounds();
               return selections.storeBackups(tokens);

@@ -100,8 +100,18 @@ final class SelectionService {
                                     .map(
                                         latest ->
                                             getIdentity(backup.agent())
-                                                .computeDigest(round.run(), latest))))
+                                                .computeDigest(
+                                                    round.request().getFirstRun(round.run()),
+                                                    latest))))
                     .toList());
+  }
+
+  /** Returns whether an agent has lost its plans, and has no backup in {@code round}. */
+  boolean lacksBackups(Reply.Tokens round) {
+    IntStream rows = IntStream.range(0, round.agents().length);
+    return listUnresolved(resolveRows(round, rows.filter(row -> !round.backedUpRows().get(row))))
+            .length
+        > 0;
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 
 /** The durable plan sets of a host's agents. Called on the host's scheduler, so it must be fast. */
@@ -40,9 +41,14 @@ public interface PlanSource {
     return getVersions(agent, date).stream().findFirst();
   }
 
+  /** Returns the load that could no longer change when {@code plans} became the latest version. */
+  default FixedLoad getFixedLoad(int agent, String date, PlanSet plans) {
+    return FixedLoad.NONE;
+  }
+
   /**
    * Keeps {@code plans} stored after later submissions, because a run may count them from now on.
-   * Returns false if they have already been replaced.
+   * Returns false if they have already been replaced, or exceed the agent's storage budget.
    */
   default boolean pinVersion(int agent, String date, PlanSet plans) {
     return true;

@@ -157,7 +157,7 @@ class AmendmentTest {
       List<Instruction> after = listInstructions(agents);
       for (int row = 0; row < agents.length; row++) {
         assertThat(after.get(row).source())
-            .isEqualTo(row == 0 ? Instruction.Source.RECOMMENDATION : Instruction.Source.SELECTION);
+            .isEqualTo(row == 0 ? Instruction.Source.NEAREST : Instruction.Source.SELECTION);
         assertThat(after.get(row).plan().watts())
             .startsWith(Arrays.copyOf(before.get(row).plan().watts(), FROZEN_SLOT_COUNT));
       }

@@ -19,6 +19,8 @@ import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.run.Amendment;
 
 class InstructionTest {
   private static final int AGENT = 7;
@@ -65,17 +67,17 @@ class InstructionTest {
   }
 
   @Test
-  void homesWhosePlansAreNotCountedGetARecommendation() {
+  void onlyAHomeWithoutACommittedPlanGetsARecommendation() {
     run.simulation.getPopulation().setMinMoversFloor(0, 1000);
     run.openRun().runForSeconds(50);
     submitLargePlans(1);
     run.waitUntil(run.getTruth()::isFinal);
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
 
-    assertThat(IntStream.range(0, 3))
-        .allMatch(agent -> getInstruction(agent).source() == Source.RECOMMENDATION);
-    assertThat(getInstruction(0).isJoined()).isFalse();
-    assertThat(getInstruction(1).plan().watts()).containsOnly(89_000);
+    assertThat(IntStream.range(0, 3).mapToObj(agent -> getInstruction(agent).source()))
+        .containsExactly(Source.RECOMMENDATION, Source.NEAREST, Source.NEAREST);
+    assertThat(getInstruction(0).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
+    assertThat(getInstruction(1).plan().watts()[0]).isIn(89_000, 90_000);
   }
 
   @Test
@@ -131,6 +133,45 @@ class InstructionTest {
         .extracting(Selection::kind)
         .containsOnly(Selection.Kind.PLAN);
     IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCountedPlan);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aRestoredSelectionOutlastsAnAmendment(boolean missesBase) {
+    // Half of the lost disks will be old instead of empty.
+    run.cluster.submitPlans(run.request, IntStream.range(0, 5), 1);
+    run.openRun().waitUntil(run.getTruth()::isFinal);
+    String baseId = run.getTruth().getId();
+    run.simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                missesBase
+                    && from >= 0
+                    && from < 10
+                    && message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.LedgerRequest request
+                    && request.request() instanceof Query.GetTokens query
+                    && query
+                        .selector()
+                        .equals(new Query.RoundSelector(baseId, false, Optional.empty())),
+            PERMANENT_NANOS);
+    for (int agent = 0; agent < 10; agent++) {
+      run.getHost(agent).crashFor(SECOND);
+      run.getHost(agent).getDisk().dropVersions(1);
+    }
+    run.runForSeconds(4);
+
+    for (int amendment = 0; amendment < 2; amendment++) {
+      run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
+      run.cluster.awaitFinalRuns();
+      run.runForSeconds(60);
+
+      assertThat(findRound(0).orElseThrow().runId())
+          .isEqualTo(run.getTruth().getId())
+          .isNotEqualTo(baseId);
+      IntStream.range(0, 10).forEach(this::assertFollowsCountedPlan);
+    }
   }
 
   @Test

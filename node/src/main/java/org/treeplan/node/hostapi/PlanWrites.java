@@ -1,0 +1,139 @@
+package org.treeplan.node.hostapi;
+
+import io.github.bucket4j.Bucket;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.TooManyRequestsResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.protocol.host.Admission;
+import org.treeplan.protocol.host.HostQueries;
+
+/** What all requests that change plans share: the rate limit, disk errors and the receipt. */
+final class PlanWrites {
+  /** An agent may send this many submissions at once, and one per second after that. */
+  static final int SUBMISSION_BURST = 300;
+
+  /** A submission needs only the disk, so a busy ledger must not make its client time out. */
+  static final int LEDGER_TIMEOUT_SECONDS = 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PlanWrites.class);
+
+  /**
+   * {@code nextRunOnly}: the date's newest run will not count the plans; null while that is
+   * undecided or unknown.
+   */
+  record Receipt(
+      String agentId,
+      LocalDate date,
+      int planCount,
+      int slotCount,
+      int defaultIndex,
+      String admission,
+      @Nullable Boolean nextRunOnly,
+      boolean optedOut) {}
+
+  interface PlanWriter<T> {
+    T writePlans() throws IOException;
+  }
+
+  private final HostQueries host;
+  private final PlanStore store;
+  private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
+
+  PlanWrites(HostQueries host, PlanStore store) {
+    this.host = host;
+    this.store = store;
+  }
+
+  void checkRate(Context context, AgentConfig agent) {
+    Bucket bucket =
+        rateLimits.computeIfAbsent(
+            agent.number(),
+            number ->
+                Bucket.builder()
+                    .withNanosecondPrecision()
+                    .addLimit(
+                        limit ->
+                            limit.capacity(SUBMISSION_BURST).refillGreedy(1, Duration.ofSeconds(1)))
+                    .build());
+    if (!bucket.tryConsume(1)) {
+      context.header(Header.RETRY_AFTER, "1");
+      throw new TooManyRequestsResponse(
+          "agent "
+              + agent.id()
+              + " exceeds the limit of 1 submission per second after a burst of "
+              + SUBMISSION_BURST);
+    }
+  }
+
+  static <T> T storePlans(DeliveryDay day, PlanWriter<T> writer) {
+    try {
+      return writer.writePlans();
+    } catch (IOException e) {
+      LOG.error(
+          "Cannot store plans for {}; check the data directory's disk: {}",
+          day.date(),
+          e.toString());
+      throw new HttpResponseException(
+          HttpStatus.INSUFFICIENT_STORAGE.getCode(),
+          "the plans could not be synced to disk ("
+              + e.getMessage()
+              + "); free space and submit them again");
+    }
+  }
+
+  CompletableFuture<Void> sendReceipt(
+      Context context,
+      AgentConfig agent,
+      DeliveryDay day,
+      PlanVersion stored,
+      boolean queriesLedger) {
+    PlanSet plans = stored.getRemainingPlans().plans();
+    CompletableFuture<Admission> query =
+        queriesLedger
+            ? checkAdmission(agent, day.date().toString(), stored.getPlans())
+            : CompletableFuture.completedFuture(Admission.UNKNOWN);
+    return query.thenAcceptAsync(
+        admission ->
+            context.json(
+                new Receipt(
+                    agent.id(),
+                    day.date(),
+                    plans.getPlanCount(),
+                    stored.getPlans().getSlotCount(),
+                    plans.getDefaultIndex(),
+                    admission.name().toLowerCase(Locale.ROOT),
+                    switch (admission) {
+                      case AT_START, COUNTED -> false;
+                      case NEXT_RUN -> true;
+                      case IF_COST_ALLOWS, UNKNOWN -> null;
+                    },
+                    stored.isOptedOut())),
+        context.req().getAsyncContext()::start);
+  }
+
+  private CompletableFuture<Admission> checkAdmission(
+      AgentConfig agent, String date, PlanSet plans) {
+    return store.canPinVersion(agent.number(), date, plans)
+        ? host.checkAdmission(agent.number(), date, plans)
+            .completeOnTimeout(Admission.UNKNOWN, LEDGER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        : CompletableFuture.completedFuture(Admission.NEXT_RUN);
+  }
+}

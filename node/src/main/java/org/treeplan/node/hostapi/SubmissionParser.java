@@ -1,0 +1,52 @@
+package org.treeplan.node.hostapi;
+
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.node.plans.CsvPlans;
+import org.treeplan.node.plans.FollowedPlan;
+import org.treeplan.node.plans.JsonPlans;
+import org.treeplan.node.plans.Submission;
+import org.treeplan.node.series.InputErrors;
+import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
+/** Reads the plans of a request, as JSON or CSV. */
+final class SubmissionParser {
+  private static final List<String> CSV_PARAMETERS =
+      List.of("unit", "time_zone", "decimal", "next_run");
+
+  private final HostQueries host;
+
+  SubmissionParser(HostQueries host) {
+    this.host = host;
+  }
+
+  /** Synchronized to bound memory: a parse tree is many times larger than its {@code body}. */
+  synchronized Submission parseSubmission(
+      Context context, byte[] body, FollowedPlan followed, int maxWatts) {
+    Horizon horizon = host.getHorizon(followed.day());
+    if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
+      return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
+    }
+    for (String name : context.queryParamMap().keySet()) {
+      if (!CSV_PARAMETERS.contains(name)) {
+        throw new RefusedException(
+            Reason.INVALID,
+            "unknown parameter "
+                + InputErrors.quoteText(name)
+                + ", expected one of "
+                + CSV_PARAMETERS);
+      }
+    }
+    var options =
+        new CsvPlans.Options(
+            Optional.ofNullable(context.queryParam("unit")),
+            Optional.ofNullable(context.queryParam("time_zone")),
+            Optional.ofNullable(context.queryParam("decimal")));
+    return new CsvPlans(horizon, followed, maxWatts, options).parseSubmission(body);
+  }
+}

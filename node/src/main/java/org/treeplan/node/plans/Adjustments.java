@@ -1,0 +1,113 @@
+package org.treeplan.node.plans;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.FixedLoad;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * How a {@link PlanVersion} differs from its submission. Tokens name the result by its digest, so
+ * the same stored values must yield the same plans in every release.
+ *
+ * @param carryOver empty for imported plans, which do not depend on the previous day
+ * @param alignment the values that {@code alignedPlans} take in its fixed slots
+ * @param fixedLoad what an instruction from this version must continue
+ * @param fixedPayload has the setpoints of {@code fixedLoad}
+ * @param keptIndex the submitted plan that an opt-out keeps
+ */
+record Adjustments(
+    Optional<CarryOver> carryOver,
+    FixedLoad alignment,
+    BitSet alignedPlans,
+    FixedLoad fixedLoad,
+    Optional<String> fixedPayload,
+    int keptIndex) {
+  static Adjustments createNeutral(PlanSet submitted) {
+    return new Adjustments(
+        Optional.empty(),
+        FixedLoad.NONE,
+        new BitSet(),
+        FixedLoad.NONE,
+        Optional.empty(),
+        submitted.getDefaultIndex());
+  }
+
+  Adjustments withCarryOver(CarryOver other) {
+    return new Adjustments(
+        Optional.of(other), alignment, alignedPlans, fixedLoad, fixedPayload, keptIndex);
+  }
+
+  /**
+   * Returns the adjustments with which {@code submitted} continues {@code followed}. The alignment
+   * stays while one plan does so exactly, which keeps the digest that a run has committed.
+   */
+  Adjustments continueFrom(FollowedPlan followed, PlanSet submitted) {
+    FixedLoad load = followed.toFixedLoad();
+    PlanSet current = applyTo(submitted);
+    PlanSet carried = addCarryOver(submitted);
+    BitSet continuing = followed.findContinuingPlans(carried);
+    int kept =
+        continuing.get(submitted.getDefaultIndex())
+            ? submitted.getDefaultIndex()
+            : followed.findNearestPlan(carried, continuing);
+    return IntStream.range(0, current.getPlanCount())
+            .anyMatch(index -> load.computeDistanceWatts(current.getWatts(index)) == 0)
+        ? new Adjustments(carryOver, alignment, alignedPlans, load, followed.payload(), kept)
+        : new Adjustments(carryOver, load, continuing, load, followed.payload(), kept);
+  }
+
+  /**
+   * Returns the adjustments that give all of {@code submitted} the fixed values of {@code
+   * followed}.
+   */
+  static Adjustments createAligned(PlanSet submitted, FollowedPlan followed) {
+    FixedLoad load = followed.toFixedLoad();
+    BitSet all = new BitSet();
+    all.set(0, submitted.getPlanCount());
+    return new Adjustments(
+        Optional.empty(), load, all, load, followed.payload(), submitted.getDefaultIndex());
+  }
+
+  /** Returns all plans of {@code submitted}, in their order. */
+  PlanSet applyTo(PlanSet submitted) {
+    PlanSet carried = addCarryOver(submitted);
+    if (alignedPlans.isEmpty()) {
+      return carried;
+    }
+    return carried.withWatts(
+        index ->
+            alignedPlans.get(index)
+                ? alignment.overwriteSlots(carried.getWatts(index))
+                : alignment.fitLength(carried.getWatts(index)));
+  }
+
+  /**
+   * Returns the kept plan. If that is not the default plan, the default plan follows it: a run
+   * counts a home by its shift from that plan, although the home can no longer follow it.
+   */
+  PlanSet applyOptOut(PlanSet submitted) {
+    PlanSet plans = applyTo(submitted);
+    int[] indexes = IntStream.of(keptIndex, plans.getDefaultIndex()).distinct().toArray();
+    return new PlanSet(
+        Arrays.stream(indexes)
+            .mapToObj(
+                index ->
+                    index == keptIndex
+                        ? fixedLoad.overwriteSlots(plans.getWatts(index))
+                        : fixedLoad.fitLength(plans.getWatts(index)))
+            .toArray(int[][]::new),
+        Arrays.stream(indexes).mapToLong(plans::getLocalCost).toArray(),
+        indexes.length - 1,
+        plans.getBeta());
+  }
+
+  private PlanSet addCarryOver(PlanSet submitted) {
+    return carryOver
+        .filter(change -> change.addedWatts().length > 0)
+        .map(
+            change -> submitted.withWatts(index -> change.addTo(submitted.getWatts(index).clone())))
+        .orElse(submitted);
+  }
+}

@@ -1,0 +1,161 @@
+package org.treeplan.node.plans;
+
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.core.plan.FixedLoad;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * A submission, and the plans that its host derives from it and offers to runs. Every version holds
+ * the whole submission, so an opt-out or an adjustment loses nothing. Immutable.
+ */
+public final class PlanVersion {
+  /** Whether only one plan is offered. */
+  public enum OptOut {
+    NONE,
+    UNTIL_NEXT_SUBMISSION,
+    /** Also applies to the date's later submissions. */
+    PERSISTENT
+  }
+
+  private final Submission submitted;
+  private final long reservedAfterMillis;
+  private final OptOut optOut;
+  private final Adjustments adjustments;
+  private final PlanSet plans;
+
+  /** Only runs that open after {@code reservedAfterMillis} use the version; 0 for every run. */
+  PlanVersion(
+      Submission submitted, long reservedAfterMillis, OptOut optOut, Adjustments adjustments) {
+    this.submitted = submitted;
+    this.reservedAfterMillis = reservedAfterMillis;
+    this.optOut = optOut;
+    this.adjustments = adjustments;
+    plans =
+        optOut == OptOut.NONE
+            ? adjustments.applyTo(submitted.plans())
+            : adjustments.applyOptOut(submitted.plans());
+  }
+
+  /** Returns the version that offers {@code submitted} as it is. */
+  public static PlanVersion of(Submission submitted) {
+    return new PlanVersion(submitted, 0, OptOut.NONE, Adjustments.createNeutral(submitted.plans()));
+  }
+
+  /**
+   * Returns the version that gives each plan the fixed values of {@code followed}. Refuses a plan
+   * that cannot continue it.
+   */
+  public static PlanVersion createAligned(Submission submitted, FollowedPlan followed) {
+    followed.checkPlans(submitted);
+    return new PlanVersion(
+        submitted, 0, OptOut.NONE, Adjustments.createAligned(submitted.plans(), followed));
+  }
+
+  public Submission getSubmitted() {
+    return submitted;
+  }
+
+  /** Returns the plans that runs choose from, and that tokens name. */
+  public PlanSet getPlans() {
+    return plans;
+  }
+
+  public OptOut getOptOut() {
+    return optOut;
+  }
+
+  public boolean isOptedOut() {
+    return optOut != OptOut.NONE;
+  }
+
+  public Optional<CarryOver> findCarryOver() {
+    return adjustments.carryOver();
+  }
+
+  /** Returns the slots in which each plan continues the instruction that this version replaced. */
+  public FixedLoad getFixedLoad() {
+    return adjustments.fixedLoad();
+  }
+
+  /** Returns the payload of the instruction that this version replaced. */
+  public Optional<String> findFixedPayload() {
+    return adjustments.fixedPayload();
+  }
+
+  /** Maps an index of {@link #getPlans} to one of {@link #getSubmitted}. */
+  public int toSubmittedIndex(int planIndex) {
+    if (!isOptedOut()) {
+      return planIndex;
+    }
+    return planIndex == 0 ? adjustments.keptIndex() : submitted.plans().getDefaultIndex();
+  }
+
+  /** Returns the annotation of an index of {@link #getPlans}. */
+  public Submission.Annotation getAnnotation(int planIndex) {
+    return submitted.getAnnotation(toSubmittedIndex(planIndex));
+  }
+
+  /** Returns the submitted plans that no opt-out has withdrawn. */
+  public Submission getRemainingPlans() {
+    return isOptedOut()
+        ? new Submission(
+            submitted.plans().selectPlans(new int[] {adjustments.keptIndex()}, 0),
+            List.of(getAnnotation(0)))
+        : submitted;
+  }
+
+  /** Returns whether {@code other} equals {@link #getPlans}. */
+  public boolean hasPlans(PlanSet other) {
+    return plans.hasSameContent(other);
+  }
+
+  public PlanVersion withReservation(long afterMillis) {
+    return new PlanVersion(submitted, afterMillis, optOut, adjustments);
+  }
+
+  /** An opt-out, and the end of one, applies to every run. */
+  public PlanVersion withOptOut(OptOut other) {
+    return other == optOut ? this : new PlanVersion(submitted, 0, other, adjustments);
+  }
+
+  public PlanVersion withCarryOver(CarryOver carryOver) {
+    return findCarryOver().equals(Optional.of(carryOver))
+        ? this
+        : withAdjustments(adjustments.withCarryOver(carryOver));
+  }
+
+  /** Returns a version that can continue {@code followed}, with the same plans if possible. */
+  public PlanVersion continueFrom(FollowedPlan followed) {
+    return followed.watts().length == 0
+        ? this
+        : withAdjustments(adjustments.continueFrom(followed, submitted.plans()));
+  }
+
+  /** Returns this version for a repeated submission of the same plans. */
+  public PlanVersion withAnnotations(List<Submission.Annotation> annotations) {
+    return new PlanVersion(
+        new Submission(submitted.plans(), annotations), reservedAfterMillis, optOut, adjustments);
+  }
+
+  long getReservedAfterMillis() {
+    return reservedAfterMillis;
+  }
+
+  Adjustments getAdjustments() {
+    return adjustments;
+  }
+
+  /** Returns whether storing {@code newer} after this version would change nothing. */
+  boolean isEquivalentTo(PlanVersion newer) {
+    return reservedAfterMillis <= newer.reservedAfterMillis
+        && optOut == newer.optOut
+        && hasPlans(newer.plans)
+        && submitted.plans().hasSameContent(newer.submitted.plans())
+        && submitted.annotations().equals(newer.submitted.annotations());
+  }
+
+  private PlanVersion withAdjustments(Adjustments other) {
+    return new PlanVersion(submitted, reservedAfterMillis, optOut, other);
+  }
+}

@@ -1,0 +1,68 @@
+package org.treeplan.protocol.host;
+
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.FixedLoad;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.Selection;
+
+/**
+ * Chooses among the candidates that continue what a home has done. If none does so exactly, it
+ * chooses among the nearest.
+ *
+ * @param atSubmission the load that was fixed when {@code plans} became the latest
+ * @param atRound the load that was fixed when the round came into force
+ */
+record ContinuationChooser(PlanSet plans, FixedLoad atSubmission, FixedLoad atRound) {
+  int chooseDefault() {
+    return choosePlan(plans.getDefaultIndex());
+  }
+
+  /** Returns {@code preferredIndex} if it continues the load, and else the nearest that does. */
+  int choosePlan(int preferredIndex) {
+    return chooseNearest(plans.getWatts(preferredIndex), getDefaultWatts(plans), preferredIndex);
+  }
+
+  /**
+   * Returns the candidate whose shift from the default plan is nearest to that of {@code
+   * committed}. A backup has no default plan, so its load is compared instead.
+   */
+  int chooseNearest(Selection committed) {
+    return chooseNearest(
+        committed.watts(), getDefaultWatts(committed.plans().orElse(plans)), committed.planIndex());
+  }
+
+  private int chooseNearest(int[] watts, int[] defaultWatts, int preferredIndex) {
+    return IntStream.concat(
+            IntStream.of(preferredIndex, plans.getDefaultIndex()),
+            IntStream.range(0, plans.getPlanCount()))
+        .filter(index -> index < plans.getPlanCount())
+        .boxed()
+        .min(
+            compareByDistance(atSubmission)
+                .thenComparing(compareByDistance(atRound))
+                .thenComparingDouble(index -> computeShiftDistance(index, watts, defaultWatts)))
+        .orElseThrow();
+  }
+
+  private Comparator<Integer> compareByDistance(FixedLoad load) {
+    return Comparator.comparingLong(index -> load.computeDistanceWatts(plans.getWatts(index)));
+  }
+
+  /** Returns the squared distance between the shifts of plan {@code index} and of {@code watts}. */
+  private double computeShiftDistance(int index, int[] watts, int[] defaultWatts) {
+    double sum = 0;
+    for (int slot = 0; slot < plans.getSlotCount(); slot++) {
+      double difference = plans.getWatts(index)[slot] - getDefaultWatts(plans)[slot];
+      if (slot < Math.min(watts.length, defaultWatts.length)) {
+        difference -= watts[slot] - defaultWatts[slot];
+      }
+      sum += difference * difference;
+    }
+    return sum;
+  }
+
+  private static int[] getDefaultWatts(PlanSet set) {
+    return set.getWatts(set.getDefaultIndex());
+  }
+}
