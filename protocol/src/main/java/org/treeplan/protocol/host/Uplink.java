@@ -9,7 +9,7 @@ import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
- * A host's one connection. It probes its gateway when that is quiet, and moves on to the next when
+ * A host's one connection. It probes its gateway when either side is quiet, and moves on to the next when
  * the gateway closes the connection or stays silent.
  */
 final class Uplink {
@@ -50,6 +50,9 @@ final class Uplink {
 
   /** Counted in ticks, so that a pause of this process is not taken for the gateway's silence. */
   private long silenceNanos;
+
+  /** The time since this host's last message, in ticks. */
+  private long ownSilenceNanos;
 
   /**
    * The remaining idle time before this host may leave a working gateway. A run ends for all hosts
@@ -94,6 +97,7 @@ final class Uplink {
   }
 
   void send(Message message) {
+    ownSilenceNanos = 0;
     network.send(gateway, message);
   }
 
@@ -148,6 +152,7 @@ final class Uplink {
   private void checkGateway() {
     scheduler.schedule(TICK_NANOS, this::checkGateway);
     silenceNanos += TICK_NANOS;
+    ownSilenceNanos += TICK_NANOS;
     rebalanceDelayNanos =
         isUrgent ? computeRebalanceDelayNanos() : rebalanceDelayNanos - TICK_NANOS;
     long probingNanos = silenceNanos - (isAttached ? getProbeDelayNanos() : 0);
@@ -159,6 +164,9 @@ final class Uplink {
       if (probingNanos / TICK_NANOS % (1 + queueingNanos / 2 / TICK_NANOS) == 0) {
         send(new Message.Watch(!isAttached));
       }
+    } else if (isUrgent && ownSilenceNanos >= getProbeDelayNanos()) {
+      // Polls of offline agents get no answer, and the ledger takes a silent host for offline.
+      send(new Message.Watch(false));
     } else if (rebalanceDelayNanos < 0
         && (!gateways.equals(network.getGateways())
             || scheduler.getNanoTime() - chosenNanos > REBALANCE_NANOS)) {

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import org.treeplan.protocol.run.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -51,6 +52,29 @@ class AttendanceTest {
         simulation.getLog().getCommittedState().getAttendance(cluster.getLatestRun().getId());
     assertThat(attendance.countAgents(AgentStatus.WAITING)).isEqualTo(40);
     assertThat(attendance.countAgents(AgentStatus.SELECTED)).isEqualTo(AGENT_COUNT - 40);
+  }
+
+  @Test
+  void countsOnlyTheSilentAgentsOfAConnectedHostAsOffline() {
+    cluster.openRunWithPlans(request);
+    for (int agent = 0; agent < AGENT_COUNT; agent += 25) {
+      simulation.getAgentFaults().crashAgent(agent, AgentFaultTable.PERMANENT_NANOS);
+    }
+    simulation.startMachines();
+    simulation.getEvents().runFor(25 * SECOND);
+
+    assertOfflineCountStays(AGENT_COUNT / 25, 70);
+  }
+
+  private void assertOfflineCountStays(int expectedCount, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      simulation.getEvents().runFor(SECOND);
+      RunAttendance attendance =
+          simulation.getLog().getCommittedState().getAttendance(cluster.getLatestRun().getId());
+      assertThat(attendance.countAgents(AgentStatus.OFFLINE))
+          .as("after %s s", second)
+          .isEqualTo(expectedCount);
+    }
   }
 
   @Test
