@@ -132,6 +132,7 @@ function drawLoadChart(run, latest, display) {
     points: extendToDayEnd(round.total_watts),
     stroke: COLORS.amended,
     width: 1,
+    dash: [3, 3],
     paths: uPlot.paths.stepped({ align: 1 }),
   });
   const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];

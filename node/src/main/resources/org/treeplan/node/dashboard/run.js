@@ -40,8 +40,8 @@ function describeAmendedLoad({ amended_load: change, amends }, display) {
   const [reduced, added] = [change.reduced_watt_hours, change.added_watt_hours]
     .map((wattHours) => `${display.formatPower(wattHours)}h`);
   return change.reduced_watt_hours + change.added_watt_hours === 0
-    ? ["Amendment", "No change", `against run ${amends}`]
-    : ["Amendment", `${reduced} moved`, `against run ${amends}${reduced === added ? "" : `; ${added} added`}`];
+    ? ["Moved by the amendment", "Nothing", `against run ${amends}`]
+    : ["Moved by the amendment", reduced, `against run ${amends}, with ${added} more in other slots`];
 }
 
 function describeNodes(nodes) {

@@ -93,7 +93,7 @@ class AmendmentFiguresIT {
     browser.assertText("#tiles", savedShare + " of the peak before optimization");
     browser.assertText("#runs tr:first-child", savedShare);
     browser.assertText("#savings-tiles", savedShare);
-    browser.assertText("#tiles", "movedagainst run " + firstRun);
+    browser.assertText("#tiles", "Whagainst run " + firstRun);
     browser.assertText(
         "#tiles", String.format(Locale.ROOT, "%,d off their default plan", after.movedCount()));
     browser.assertText("#tiles", "Limits met4 slots");
