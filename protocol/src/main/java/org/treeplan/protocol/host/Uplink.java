@@ -9,8 +9,8 @@ import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
- * A host's one connection. It probes its gateway when either side is quiet, and moves on to the next when
- * the gateway closes the connection or stays silent.
+ * A host's one connection. It probes its gateway when either side is quiet, and moves on to the
+ * next when the gateway closes the connection or stays silent.
  */
 final class Uplink {
   private static final long TICK_NANOS = 500_000_000;

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.protocol.run.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
