@@ -12,6 +12,7 @@ import org.treeplan.testkit.history.CheckCommand;
 import org.treeplan.testkit.privacy.PrivacyCommand;
 import org.treeplan.testkit.search.BurdenCommand;
 import org.treeplan.testkit.search.SearchCommand;
+import org.treeplan.testkit.simulation.command.LimitsCommand;
 import org.treeplan.testkit.simulation.command.SimulateCommand;
 import picocli.CommandLine.Command;
 
@@ -31,6 +32,7 @@ public final class TestkitMain {
                 new BenchmarkCommand(),
                 new FleetCommand(),
                 new SimulateCommand(),
+                new LimitsCommand(),
                 new FieldCommand(),
                 new SearchCommand(),
                 new BurdenCommand(),

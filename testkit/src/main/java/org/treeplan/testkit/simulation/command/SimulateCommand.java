@@ -43,10 +43,7 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--seeds is " + seedCount + ", expected at least 1, and exactly 1 with --trace");
     }
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
-    // Scenarios inject wrong secrets, so this logger's errors are expected.
-    System.getProperties()
-        .putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol.host.SecretCheck", "off");
+    reduceLogging();
     long failureCount =
         LongStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
@@ -54,6 +51,13 @@ public final class SimulateCommand implements Callable<Integer> {
             .count();
     System.out.printf("%s: %s of %s seeds passed%n", name, seedCount - failureCount, seedCount);
     return failureCount == 0 ? 0 : 1;
+  }
+
+  static void reduceLogging() {
+    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol", "error");
+    // Scenarios inject wrong secrets, so this logger's errors are expected.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.org.treeplan.protocol.host.SecretCheck", "off");
   }
 
   private boolean checkSeed(long seed) {

@@ -3,22 +3,22 @@ package org.treeplan.testkit.simulation.scenario;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
-import java.util.List;
+import java.util.Collections;
 import java.util.SplittableRandom;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
-import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
-import org.treeplan.testkit.simulation.SimulatedNetwork;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.check.SelectionSpace;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
 
@@ -27,18 +27,21 @@ import org.treeplan.testkit.simulation.device.DeviceFaultInjector;
  * cutoff, so that progress can be required.
  */
 final class RandomScenario {
-  private static final long START_NANOS = 4 * SECOND;
+  static final long START_NANOS = 4 * SECOND;
+  private static final int SLOT_COUNT = 8;
+  private static final long FAULT_NANOS = 10 * SECOND;
   private static final long LONG_FAULT_NANOS = 65 * SECOND;
-  private static final List<Fault> FAULTS = List.of(Fault.values());
 
   private final RandomGenerator random;
 
   /** Separate, so that device faults change no other draw of a seed. */
   private final RandomGenerator deviceRandom;
 
+  /** The same for limits and amendments. */
+  private final RandomGenerator limitRandom;
+
   private final CheckedCluster cluster;
   private final Simulation simulation;
-  private final StepObserver steps = new StepObserver();
   private final int agentCount;
   private final boolean hasLongFault;
   private final long healNanos;
@@ -53,11 +56,12 @@ final class RandomScenario {
     this.recoveryNanos = recoveryNanos;
     random = new SplittableRandom(seed).split();
     deviceRandom = new SplittableRandom(~seed).split();
-    agentCount = (int) drawLogUniform(16, 64);
+    limitRandom = new SplittableRandom(Long.reverse(seed)).split();
+    agentCount = (int) RandomFaults.drawLogUniform(random, 16, 64);
     int hostCount = random.nextInt(4) == 0 ? agentCount : random.nextInt(8, 14);
     LinkModel link =
         new LinkModel(
-            drawLogUniform(MILLISECOND, 40 * MILLISECOND),
+            RandomFaults.drawLogUniform(random, MILLISECOND, 40 * MILLISECOND),
             10_000_000,
             random.nextInt(4) == 0 ? 0.01 : 0);
     ClusterShape shape =
@@ -66,7 +70,7 @@ final class RandomScenario {
             hostCount,
             random.nextInt((hostCount - 8) / 2 + 1),
             random.nextInt(4) == 0 ? 5 : 3,
-            8,
+            SLOT_COUNT,
             link);
     if (hasEnrolledHomes) {
       shape =
@@ -75,9 +79,8 @@ final class RandomScenario {
     }
     cluster = new CheckedCluster(seed, shape);
     simulation = cluster.getSimulation();
-    simulation.addObserver(steps);
     hasLongFault = random.nextInt(30) == 0;
-    healNanos = 10 * SECOND + (hasLongFault ? LONG_FAULT_NANOS : 0);
+    healNanos = FAULT_NANOS + (hasLongFault ? LONG_FAULT_NANOS : 0);
   }
 
   Scenario createScenario() {
@@ -92,20 +95,21 @@ final class RandomScenario {
         .schedule(
             random.nextLong(healNanos),
             () -> cluster.submitPlans(request, IntStream.range(0, lateCount), 0));
+    RandomFaults faults = new RandomFaults(simulation, random, request.date(), healNanos);
     if (random.nextInt(10) > 0) {
-      addNoise();
-      addPermanentFaults();
-      for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
-        addFault(request.date(), drawLogUniform(10 * MILLISECOND, 8 * SECOND));
-      }
+      faults.addNoise();
+      faults.addPermanentFaults();
+      faults.addTemporaryFaults();
     }
     if (hasLongFault) {
-      addFault(request.date(), LONG_FAULT_NANOS);
+      faults.addFault(LONG_FAULT_NANOS);
     }
     if (deviceRandom.nextInt(3) == 0) {
       addDeviceFaults();
     }
-    return new Scenario(cluster, healNanos);
+    int amendmentCount = limitRandom.nextInt(3) > 0 ? 0 : limitRandom.nextInt(1, 3);
+    return new Scenario(
+        cluster, healNanos, Collections.nCopies(amendmentCount, this::openAmendment));
   }
 
   private void addDeviceFaults() {
@@ -123,15 +127,75 @@ final class RandomScenario {
             Objective.of(random.nextInt(4) == 0 ? "variance" : "peak"),
             random.nextInt(4, 20),
             random.nextBoolean());
+    TreeSettings tree = drawTree();
+    Limits limits = limitRandom.nextInt(4) > 0 ? Limits.NONE : drawCap(createInitialSpace(), 0);
     RunRequest request =
         cluster.createRequest(
-            drawTree(),
-            search,
+            tree,
+            search.withObjective(search.objective().withLimits(limits)),
             delayNanos + START_NANOS,
             healNanos + recoveryNanos,
             random.nextInt(4) == 0);
     cluster.openRun(request, delayNanos);
     return request;
+  }
+
+  /**
+   * Amends the latest result under new faults, and returns when they end. Some homes revise before
+   * the amendment, and others while it runs.
+   */
+  private long openAmendment() {
+    RunTruth base = cluster.getLatestRun();
+    int frozenSlotCount = base.getRequest().getFrozenSlotCount() + limitRandom.nextInt(3);
+    SelectionSpace space = SelectionSpace.createForResult(base, frozenSlotCount, agent -> true);
+    Objective objective =
+        Objective.of(base.getRequest().search().objective().name())
+            .withLimits(
+                limitRandom.nextInt(4) == 0 ? Limits.NONE : drawCap(space, frozenSlotCount));
+    RunRequest request =
+        cluster
+            .createRequest(
+                base.getRequest().tree(),
+                new SearchSettings(
+                    objective, limitRandom.nextInt(10, 40), limitRandom.nextBoolean()),
+                START_NANOS,
+                FAULT_NANOS + recoveryNanos,
+                limitRandom.nextBoolean())
+            .withAmendment(Amendment.REQUESTED)
+            .withFrozenSlotCount(frozenSlotCount);
+    int revisionCount = limitRandom.nextBoolean() ? 0 : limitRandom.nextInt(agentCount / 2);
+    for (int agent : limitRandom.ints(revisionCount, 0, agentCount).toArray()) {
+      int revision = limitRandom.nextInt(1, 4);
+      simulation
+          .getEvents()
+          .schedule(
+              limitRandom.nextBoolean() ? 0 : limitRandom.nextLong(FAULT_NANOS),
+              () -> cluster.submitPlans(request, IntStream.of(agent), revision));
+    }
+    cluster.openRun(request, 0);
+    long endNanos = simulation.getEvents().getNanos() + FAULT_NANOS;
+    if (limitRandom.nextInt(4) > 0) {
+      RandomFaults faults = new RandomFaults(simulation, limitRandom, request.date(), endNanos);
+      faults.addNoise();
+      faults.addTemporaryFaults();
+    }
+    return endNanos;
+  }
+
+  private SelectionSpace createInitialSpace() {
+    return SelectionSpace.createForPlans(
+        IntStream.range(0, agentCount)
+            .mapToObj(agent -> simulation.getPopulation().generatePlans(agent, 0))
+            .toList(),
+        SLOT_COUNT,
+        SLOT_COUNT);
+  }
+
+  /** A quarter of the caps cannot be met. */
+  private Limits drawCap(SelectionSpace space, int frozenSlotCount) {
+    return RandomLimits.createForTotal(limitRandom)
+        .drawLimits(space, SLOT_COUNT, frozenSlotCount, limitRandom.nextInt(4) > 0)
+        .totalLimits();
   }
 
   private TreeSettings drawTree() {
@@ -154,79 +218,5 @@ final class RandomScenario {
         random.nextInt(4) == 0,
         random.nextInt(4) > 0 ? 0 : 2,
         random.nextInt(4) == 0 ? 0.8 : 1);
-  }
-
-  private void addNoise() {
-    simulation
-        .getReplicas()
-        .forEach(replica -> replica.setClockSkewMillis(random.nextLong(-1_500, 1_500)));
-    simulation.getLog().setMaxLagNanos(drawLogUniform(MILLISECOND, 300 * MILLISECOND));
-    simulation.getLog().setAnomalyRate(drawRate(0.3));
-    simulation
-        .getNetwork()
-        .setNoise(
-            new SimulatedNetwork.Noise(
-                drawRate(0.05), drawRate(0.2), drawRate(0.2), drawLogUniform(MILLISECOND, SECOND)));
-    simulation
-        .getEvents()
-        .scheduleAt(
-            healNanos,
-            () -> {
-              simulation.getLog().setAnomalyRate(0);
-              simulation.getNetwork().setNoise(SimulatedNetwork.Noise.NONE);
-            });
-  }
-
-  private void addPermanentFaults() {
-    AgentFaultTable faults = simulation.getAgentFaults();
-    if (random.nextInt(3) == 0) {
-      faults.delayAgent(
-          random.nextInt(agentCount),
-          random.nextLong(SECOND / 5, SECOND),
-          AgentFaultTable.PERMANENT_NANOS);
-    }
-    if (random.nextInt(3) == 0) {
-      simulation
-          .getEvents()
-          .schedule(
-              random.nextBoolean() ? 0 : random.nextLong(healNanos),
-              () -> faults.crashAgent(random.nextInt(agentCount), AgentFaultTable.PERMANENT_NANOS));
-    }
-  }
-
-  /** Adds a fault at a random time, or at the sender or receiver of a random protocol step. */
-  private void addFault(String date, long maxDurationNanos) {
-    Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
-    IntConsumer injector =
-        agent -> {
-          long durationNanos =
-              Math.min(maxDurationNanos, healNanos - simulation.getEvents().getNanos());
-          if (durationNanos > MILLISECOND) {
-            fault.inject(simulation, date, agent, durationNanos);
-          }
-        };
-    if (random.nextInt(3) == 0) {
-      simulation
-          .getEvents()
-          .schedule(
-              random.nextLong(2 * START_NANOS), () -> injector.accept(random.nextInt(agentCount)));
-      return;
-    }
-    Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
-    boolean duringJoin = random.nextInt(4) == 0;
-    steps.addTrigger(
-        drawLogUniform(1, duringJoin ? 8 : 60),
-        step ->
-            step.type() == type
-                && step.poll().kind() == (duringJoin ? IterationKind.JOIN : IterationKind.MOVE),
-        step -> injector.accept(random.nextInt(3) < 2 ? step.agent() : step.getRoot()));
-  }
-
-  private double drawRate(double maxRate) {
-    return random.nextBoolean() ? 0 : random.nextDouble(maxRate);
-  }
-
-  private long drawLogUniform(long min, long max) {
-    return (long) (min * StrictMath.pow((double) max / min, random.nextDouble()));
   }
 }

@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation.scenario;
 
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 import org.treeplan.testkit.simulation.Violation;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
@@ -9,8 +11,14 @@ import org.treeplan.testkit.simulation.check.CheckedCluster;
  * #execute}.
  *
  * @param healNanos the final state is checked no earlier than this, when all machines are up again
+ * @param amendments each opens a run once the earlier ones are checked, and returns its own {@code
+ *     healNanos}
  */
-public record Scenario(CheckedCluster cluster, long healNanos) {
+public record Scenario(CheckedCluster cluster, long healNanos, List<LongSupplier> amendments) {
+  public Scenario(CheckedCluster cluster, long healNanos) {
+    this(cluster, healNanos, List.of());
+  }
+
   /** Runs until all runs are final, or throws the first {@link Violation}. */
   public void execute() {
 
@@ -24,8 +32,13 @@ public record Scenario(CheckedCluster cluster, long healNanos) {
    */
   public void executeWithoutAudit() {
     cluster.getSimulation().startMachines();
+    finishRuns(healNanos);
+    amendments.forEach(amendment -> finishRuns(amendment.getAsLong()));
+  }
+
+  private void finishRuns(long endNanos) {
     cluster.awaitFinalRuns();
-    cluster.getSimulation().getEvents().runUntil(() -> false, healNanos);
+    cluster.getSimulation().getEvents().runUntil(() -> false, endNanos);
     cluster.checkFinalState();
   }
 }

@@ -1,0 +1,118 @@
+package org.treeplan.testkit.simulation.scenario;
+
+import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.testkit.simulation.AgentFaultTable;
+import org.treeplan.testkit.simulation.SimulatedNetwork;
+import org.treeplan.testkit.simulation.Simulation;
+
+/** Draws the faults of one run of {@code date}. The temporary ones end by {@code healNanos}. */
+final class RandomFaults {
+  private static final List<Fault> FAULTS = List.of(Fault.values());
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final String date;
+  private final long healNanos;
+  private final int agentCount;
+  private final StepObserver steps = new StepObserver();
+
+  RandomFaults(Simulation simulation, RandomGenerator random, String date, long healNanos) {
+    this.simulation = simulation;
+    this.random = random;
+    this.date = date;
+    this.healNanos = healNanos;
+    agentCount = simulation.getShape().agentCount();
+    simulation.addObserver(steps);
+  }
+
+  /** Adds 1 to 11 faults of up to 8 s. */
+  void addTemporaryFaults() {
+    for (int remaining = random.nextInt(1, 12); remaining > 0; remaining--) {
+      addFault(drawLogUniform(random, 10 * MILLISECOND, 8 * SECOND));
+    }
+  }
+
+  void addNoise() {
+    simulation
+        .getReplicas()
+        .forEach(replica -> replica.setClockSkewMillis(random.nextLong(-1_500, 1_500)));
+    simulation.getLog().setMaxLagNanos(drawLogUniform(random, MILLISECOND, 300 * MILLISECOND));
+    simulation.getLog().setAnomalyRate(drawRate(0.3));
+    simulation
+        .getNetwork()
+        .setNoise(
+            new SimulatedNetwork.Noise(
+                drawRate(0.05),
+                drawRate(0.2),
+                drawRate(0.2),
+                drawLogUniform(random, MILLISECOND, SECOND)));
+    simulation
+        .getEvents()
+        .scheduleAt(
+            healNanos,
+            () -> {
+              simulation.getLog().setAnomalyRate(0);
+              simulation.getNetwork().setNoise(SimulatedNetwork.Noise.NONE);
+            });
+  }
+
+  void addPermanentFaults() {
+    AgentFaultTable faults = simulation.getAgentFaults();
+    if (random.nextInt(3) == 0) {
+      faults.delayAgent(
+          random.nextInt(agentCount),
+          random.nextLong(SECOND / 5, SECOND),
+          AgentFaultTable.PERMANENT_NANOS);
+    }
+    if (random.nextInt(3) == 0) {
+      simulation
+          .getEvents()
+          .schedule(
+              random.nextBoolean() ? 0 : random.nextLong(healNanos),
+              () -> faults.crashAgent(random.nextInt(agentCount), AgentFaultTable.PERMANENT_NANOS));
+    }
+  }
+
+  /** Adds a fault at a random time, or at the sender or receiver of a random protocol step. */
+  void addFault(long maxDurationNanos) {
+    Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
+    IntConsumer injector =
+        agent -> {
+          long durationNanos =
+              Math.min(maxDurationNanos, healNanos - simulation.getEvents().getNanos());
+          if (durationNanos > MILLISECOND) {
+            fault.inject(simulation, date, agent, durationNanos);
+          }
+        };
+    if (random.nextInt(3) == 0) {
+      simulation
+          .getEvents()
+          .schedule(
+              random.nextLong(2 * RandomScenario.START_NANOS),
+              () -> injector.accept(random.nextInt(agentCount)));
+      return;
+    }
+    Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
+    boolean duringJoin = random.nextInt(4) == 0;
+    steps.addTrigger(
+        drawLogUniform(random, 1, duringJoin ? 8 : 60),
+        step ->
+            step.type() == type
+                && step.poll().kind() == (duringJoin ? IterationKind.JOIN : IterationKind.MOVE),
+        step -> injector.accept(random.nextInt(3) < 2 ? step.agent() : step.getRoot()));
+  }
+
+  private double drawRate(double maxRate) {
+    return random.nextBoolean() ? 0 : random.nextDouble(maxRate);
+  }
+
+  static long drawLogUniform(RandomGenerator random, long min, long max) {
+    return (long) (min * StrictMath.pow((double) max / min, random.nextDouble()));
+  }
+}
