@@ -2,10 +2,8 @@ package org.treeplan.cli.command;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.node.ledgerapi.RunOptions;
-import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.PowerUnit;
 import org.treeplan.node.series.SeriesUnit;
@@ -41,8 +39,7 @@ final class CostOptions {
         .map(text -> new SeriesUnit(PowerUnit.parse(text).getWatts(), false));
   }
 
-  void applyTo(
-      RunOptions options, @Nullable Double planUnitWatts, Function<Curve, double[]> alignCurve)
+  void applyTo(RunOptions options, @Nullable Double planUnitWatts, CurveAligner aligner)
       throws IOException {
     Optional<SeriesUnit> requestedUnit = parseUnit(unit);
     Optional<SeriesUnit> planUnit =
@@ -51,7 +48,7 @@ final class CostOptions {
     options.alpha = alpha;
     options.beta = beta;
     options.costUnitWatts = requestedUnit.or(() -> planUnit).map(SeriesUnit::watts).orElse(null);
-    curveOptions.applyTo(options, requestedUnit, planUnit, alignCurve);
+    curveOptions.applyTo(options, requestedUnit, planUnit, aligner);
   }
 
   @Nullable DecimalSeparator getDecimal() {

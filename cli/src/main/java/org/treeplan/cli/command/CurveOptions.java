@@ -1,27 +1,38 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.node.ledgerapi.DailyInputs;
 import org.treeplan.node.series.Curve;
+import org.treeplan.node.series.CurveSelection;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
 import org.treeplan.node.series.Notation;
 import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.SeriesUnit;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options that name the files of prices, a target and limits, and say how to read them. */
 final class CurveOptions {
   private static final String COLUMN_DESCRIPTION =
       "Part of its column's header, if it has several.";
+  private static final String ROWS_LABEL = "COLUMN=VALUE";
+  private static final String ROWS_DESCRIPTION = "Read only its rows with this cell. Repeatable.";
+
+  @Spec private CommandSpec spec = CommandSpec.create();
 
   @Option(
       names = "--target",
@@ -32,6 +43,9 @@ final class CurveOptions {
   @Option(names = "--target-column", paramLabel = "NAME", description = COLUMN_DESCRIPTION)
   private @Nullable String targetColumn;
 
+  @Option(names = "--target-rows", paramLabel = ROWS_LABEL, description = ROWS_DESCRIPTION)
+  private Map<String, String> targetRows = new LinkedHashMap<>();
+
   @Option(
       names = "--prices",
       paramLabel = "FILE",
@@ -41,14 +55,20 @@ final class CurveOptions {
   @Option(names = "--prices-column", paramLabel = "NAME", description = COLUMN_DESCRIPTION)
   private @Nullable String priceColumn;
 
+  @Option(names = "--prices-rows", paramLabel = ROWS_LABEL, description = ROWS_DESCRIPTION)
+  private Map<String, String> priceRows = new LinkedHashMap<>();
+
   @Option(
       names = "--lower-limit",
       paramLabel = "FILE",
-      description = "Lowest total per slot; a blank sets no limit.")
+      description = "Lowest total per slot, or an export limit; a blank sets no limit.")
   private @Nullable Path lowerLimitFile;
 
   @Option(names = "--lower-limit-column", paramLabel = "NAME", description = COLUMN_DESCRIPTION)
   private @Nullable String lowerLimitColumn;
+
+  @Option(names = "--lower-limit-rows", paramLabel = ROWS_LABEL, description = ROWS_DESCRIPTION)
+  private Map<String, String> lowerLimitRows = new LinkedHashMap<>();
 
   @Option(
       names = "--upper-limit",
@@ -58,6 +78,9 @@ final class CurveOptions {
 
   @Option(names = "--upper-limit-column", paramLabel = "NAME", description = COLUMN_DESCRIPTION)
   private @Nullable String upperLimitColumn;
+
+  @Option(names = "--upper-limit-rows", paramLabel = ROWS_LABEL, description = ROWS_DESCRIPTION)
+  private Map<String, String> upperLimitRows = new LinkedHashMap<>();
 
   @Option(
       names = "--decimal",
@@ -71,51 +94,85 @@ final class CurveOptions {
       description = "Time zone of their timestamps, if they state none (default: the ledger's).")
   private @Nullable ZoneId timeZone;
 
-  /** The units are those of {@link Curve#parseWatts}; {@code alignCurve} yields a run's slots. */
+  /** The units are those of {@link Curve#parseWatts}. */
   void applyTo(
       DailyInputs options,
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
-      Function<Curve, double[]> alignCurve)
+      CurveAligner aligner)
       throws IOException {
     var notation = new Notation(Optional.ofNullable(timeZone), Optional.ofNullable(decimal));
-    var reader = new CurveReader(notation, requestedUnit, defaultUnit, alignCurve);
-    options.prices = priceFile == null ? null : reader.readPrices(priceFile, priceColumn);
-    options.targetWatts = reader.readWatts(targetFile, targetColumn, Resampling.MEAN);
+    var reader =
+        new CurveReader(notation, requestedUnit, defaultUnit, aligner, spec.commandLine().getErr());
+    options.prices =
+        reader.readPrices(
+            priceFile, createSelection("--prices", priceFile, priceColumn, priceRows));
+    options.targetWatts =
+        reader.readWatts(
+            targetFile,
+            createSelection("--target", targetFile, targetColumn, targetRows),
+            Resampling.MEAN);
     options.lowerLimitWatts =
-        reader.readWatts(lowerLimitFile, lowerLimitColumn, Resampling.MAXIMUM);
+        reader.readWatts(
+            lowerLimitFile,
+            createSelection("--lower-limit", lowerLimitFile, lowerLimitColumn, lowerLimitRows),
+            Resampling.MAXIMUM);
     options.upperLimitWatts =
-        reader.readWatts(upperLimitFile, upperLimitColumn, Resampling.MINIMUM);
+        reader.readWatts(
+            upperLimitFile,
+            createSelection("--upper-limit", upperLimitFile, upperLimitColumn, upperLimitRows),
+            Resampling.MINIMUM);
+  }
+
+  private static CurveSelection createSelection(
+      String option, @Nullable Path file, @Nullable String column, Map<String, String> rows) {
+    if (file == null && (column != null || !rows.isEmpty())) {
+      throw new IllegalArgumentException(
+          option + (column == null ? "-rows" : "-column") + " requires " + option);
+    }
+    return new CurveSelection(Optional.ofNullable(column), rows);
   }
 
   private record CurveReader(
       Notation notation,
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
-      Function<Curve, double[]> alignCurve) {
+      CurveAligner aligner,
+      PrintWriter errorOutput) {
 
-    double[] readPrices(Path file, @Nullable String column) throws IOException {
-      return readValues(
-          file, text -> Curve.parsePrices(text, notation, Optional.ofNullable(column)));
+    double @Nullable [] readPrices(@Nullable Path file, CurveSelection selection)
+        throws IOException {
+      return file == null
+          ? null
+          : readValues(file, text -> Curve.parsePrices(text, notation, selection));
     }
 
-    long @Nullable [] readWatts(@Nullable Path file, @Nullable String column, Resampling resampling)
-        throws IOException {
+    long @Nullable [] readWatts(
+        @Nullable Path file, CurveSelection selection, Resampling resampling) throws IOException {
       if (file == null) {
         return null;
       }
-      Optional<String> name = Optional.ofNullable(column);
       double[] watts =
           readValues(
               file,
               text ->
-                  Curve.parseWatts(text, notation, name, requestedUnit, defaultUnit, resampling));
+                  Curve.parseWatts(
+                      text, notation, selection, requestedUnit, defaultUnit, resampling));
       return Arrays.stream(watts).mapToLong(CurveReader::roundWatts).toArray();
     }
 
     private double[] readValues(Path file, Function<String, Curve> parseCurve) throws IOException {
       String text = InputText.readFile(file);
-      return InputErrors.parseAt(file.toString(), () -> alignCurve.apply(parseCurve.apply(text)));
+      return InputErrors.parseAt(
+          file.toString(),
+          () -> {
+            Curve curve = parseCurve.apply(text);
+            double[] values = aligner.alignCurve(curve);
+            Stream.of(curve.describeUnreadColumns(), aligner.describeUnusedRows(curve))
+                .flatMap(Optional::stream)
+                .forEach(note -> errorOutput.printf("treeplan: %s: %s%n", file, note));
+            return values;
+          });
     }
 
     /** An infinite limit becomes the largest that the ledger accepts, which no total reaches. */

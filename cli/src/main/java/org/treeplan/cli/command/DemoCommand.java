@@ -39,13 +39,12 @@ public final class DemoCommand implements Callable<Integer> {
       ProgressLog.printStep("Generating " + agentCount + " homes");
       Path planDirectory = cleanup.createTemporaryDirectory();
       PlanFileWriter.writeHomes(planDirectory, POPULATION_SEED, IntStream.range(0, agentCount));
-      solveOptions.solveFiles(
+      return solveOptions.solveFiles(
           planDirectory,
           PlanFileWriter.WATTS_PER_UNIT,
           /* isUnitless= */ false,
           outputDirectory,
           cleanup);
     }
-    return 0;
   }
 }

@@ -44,7 +44,8 @@ public final class InputsCommand {
       @Option(
               names = "--cost",
               paramLabel = "NAME",
-              description = "Global cost (default: the one that --prices or --target implies).")
+              description =
+                  "Global cost (default: that of the schedule or the open run, else the one that --prices or --target implies).")
           @Nullable String cost,
       @Option(
               names = "--cost-unit",
@@ -59,7 +60,7 @@ public final class InputsCommand {
     DailyInputs inputs = new DailyInputs();
     inputs.cost = cost;
     curves.applyTo(
-        inputs, CostOptions.parseUnit(unit), Optional.empty(), curve -> curve.alignToDay(day));
+        inputs, CostOptions.parseUnit(unit), Optional.empty(), new CurveAligner.ForDay(day));
     JsonNode stored = options.sendRequest("PATCH", inputs);
     spec.commandLine()
         .getOut()

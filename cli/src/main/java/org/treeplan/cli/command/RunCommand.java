@@ -62,6 +62,12 @@ public final class RunCommand implements Callable<Integer> {
   private @Nullable Boolean fresh;
 
   @Option(
+      names = "--no-limits",
+      description =
+          "Lift the limits that the run would inherit from the amended result or the date's inputs. The grid's limits stay.")
+  private @Nullable Boolean liftsLimits;
+
+  @Option(
       names = "--lead-minutes",
       paramLabel = "N",
       description =
@@ -70,7 +76,10 @@ public final class RunCommand implements Callable<Integer> {
               + ").")
   private @Nullable Integer leadMinutes;
 
-  @Option(names = "--wait", description = "Wait until the run is final, then print its status.")
+  @Option(
+      names = "--wait",
+      description =
+          "Wait until the run is final, then print its status. Exits with 3 if a limit is not met.")
   private boolean waitsUntilFinal;
 
   @Mixin private RunSettingsOptions settings = new RunSettingsOptions();
@@ -87,9 +96,10 @@ public final class RunCommand implements Callable<Integer> {
     body.startAt = startAt == null ? null : parseTime("--start-at", startAt, now);
     body.finalize = finalization;
     body.fresh = fresh;
+    body.noLimits = liftsLimits;
     body.leadMinutes = leadMinutes;
     DeliveryDay day = calendar.createDay(body.date);
-    settings.applyTo(body, null, curve -> curve.alignToDay(day));
+    settings.applyTo(body, null, new CurveAligner.ForDay(day));
 
     RunClient runs = new RunClient(api);
     String id = runs.openRun(body);
@@ -104,6 +114,7 @@ public final class RunCommand implements Callable<Integer> {
         run = runs.getRun(id);
       }
       new RunPrinter(new StatusPrinter(spec.commandLine().getOut())).printRun(run);
+      return RunExitCode.computeExitCode(run);
     }
     return ExitCode.OK;
   }

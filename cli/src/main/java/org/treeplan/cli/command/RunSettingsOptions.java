@@ -1,12 +1,10 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.node.ledgerapi.RunOptions;
-import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Mixin;
@@ -65,14 +63,10 @@ public final class RunSettingsOptions {
       description = "Seed for cohorts and tree roles (default: random).")
   private @Nullable Long seed;
 
-  /**
-   * Sets {@code options}; {@code planUnitWatts} is null if the command reads no plan files. {@code
-   * alignCurve} returns the values of a price, target or limit file for the slots of the run.
-   */
-  public void applyTo(
-      RunOptions options, @Nullable Double planUnitWatts, Function<Curve, double[]> alignCurve)
+  /** Sets {@code options}; {@code planUnitWatts} is null if the command reads no plan files. */
+  public void applyTo(RunOptions options, @Nullable Double planUnitWatts, CurveAligner aligner)
       throws IOException {
-    costOptions.applyTo(options, planUnitWatts, alignCurve);
+    costOptions.applyTo(options, planUnitWatts, aligner);
     options.lookaheadHours = lookaheadHours;
     options.fanout = fanout;
     options.cohortSize = cohortSize;

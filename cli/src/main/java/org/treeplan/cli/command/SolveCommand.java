@@ -26,13 +26,12 @@ public final class SolveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ExitCleanup cleanup = new ExitCleanup()) {
-      solveOptions.solveFiles(
+      return solveOptions.solveFiles(
           planOptions.getDirectory(),
           planOptions.getWattsPerUnit(),
           planOptions.isUnitless(),
           outputDirectory,
           cleanup);
     }
-    return 0;
   }
 }

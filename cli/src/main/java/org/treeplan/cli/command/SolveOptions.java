@@ -76,8 +76,11 @@ final class SolveOptions {
           "Afterwards, write class archives beside treeplan.jar, which speed up later local clusters.")
   private boolean archivesClasses;
 
-  /** Solves the plan files on a new cluster, which {@code cleanup} stops, and prints the result. */
-  void solveFiles(
+  /**
+   * Solves the plan files on a new cluster, which {@code cleanup} stops, prints the result and
+   * returns the exit status.
+   */
+  int solveFiles(
       Path planDirectory,
       double wattsPerUnit,
       boolean isUnitless,
@@ -141,6 +144,7 @@ final class SolveOptions {
       System.out.print(ResultSummary.describeCost(result, search.objective()));
     }
     cluster.archiveClasses();
+    return RunExitCode.computeExitCode(result.run());
   }
 
   private static void validateGrid(GridBody grid, PlanDirectory plans) {

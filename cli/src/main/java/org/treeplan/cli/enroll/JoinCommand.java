@@ -19,6 +19,7 @@ import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.series.Curve;
+import org.treeplan.node.series.CurveSelection;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
 import org.treeplan.node.series.Notation;
@@ -171,7 +172,7 @@ final class JoinCommand implements Callable<Integer> {
                 Curve.parseWatts(
                         text,
                         Notation.UNSPECIFIED,
-                        Optional.empty(),
+                        CurveSelection.ALL,
                         Optional.empty(),
                         Optional.of(SeriesUnit.parse("kW")),
                         Resampling.MEAN)

@@ -12,6 +12,7 @@ import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
+import org.treeplan.node.series.InputErrors;
 
 /** The cost function and the per-slot values of a run, as JSON. A null field is not set. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -51,14 +52,13 @@ public class DailyInputs {
    * another kind of curve drops the cost.
    */
   void applyOverrides(DailyInputs overrides) {
-    if (overrides.prices != null
-        || overrides.targetWatts != null
-        || (overrides.cost != null && !overrides.cost.equals(selectCost()))) {
-      boolean keepsCost =
-          overrides.cost == null && overrides.targetWatts != null && targetWatts != null;
-      cost = keepsCost ? cost : overrides.cost;
+    if (overrides.hasCurve() || (overrides.cost != null && !overrides.cost.equals(selectCost()))) {
+      cost = hasSameCurveKind(overrides) ? cost : null;
       prices = overrides.prices;
       targetWatts = overrides.targetWatts;
+    }
+    if (overrides.cost != null) {
+      cost = overrides.cost;
     }
     if (overrides.lowerLimitWatts != null) {
       lowerLimitWatts = overrides.lowerLimitWatts;
@@ -68,8 +68,28 @@ public class DailyInputs {
     }
   }
 
+  /** Refuses {@code overrides} that would change this cost without naming another. */
+  void requireNamedCostChange(DailyInputs overrides) {
+    if (overrides.cost == null && overrides.hasCurve() && !hasSameCurveKind(overrides)) {
+      throw InputErrors.createError(
+          "the cost in force is \"%s\", which takes no %s; to replace it, add --cost %s (the field cost)"
+              .formatted(
+                  selectCost(),
+                  overrides.prices == null ? "target" : "prices",
+                  overrides.selectCost()));
+    }
+  }
+
+  /** Returns whether a cost is named, or implied by a curve. */
+  boolean hasCost() {
+    return cost != null || hasCurve();
+  }
+
   /** Completes these inputs from {@code defaults}, which it modifies. */
   void applyDefaults(DailyInputs defaults) {
+    if (defaults.hasCost()) {
+      defaults.requireNamedCostChange(this);
+    }
     defaults.applyOverrides(this);
     applyOverrides(defaults);
   }
@@ -101,6 +121,15 @@ public class DailyInputs {
         new Limits(
             requireNonNullElse(lowerLimitWatts, absent),
             requireNonNullElse(upperLimitWatts, absent)));
+  }
+
+  private boolean hasCurve() {
+    return prices != null || targetWatts != null;
+  }
+
+  private boolean hasSameCurveKind(DailyInputs other) {
+    return (prices == null) == (other.prices == null)
+        && (targetWatts == null) == (other.targetWatts == null);
   }
 
   /** Returns {@code cost}, or else the cost that the curve implies. */

@@ -10,6 +10,7 @@ import java.time.ZonedDateTime;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.http.Json;
 
 /**
  * The local times at which the run for each delivery day takes place on the day before it. A time
@@ -49,6 +50,13 @@ public record DailySchedule(
           "open_at, start_at and cutoff are %s, %s and %s, expected three ascending times of day"
               .formatted(openAt, startAt, cutoff));
     }
+  }
+
+  /** Returns a copy of the options. */
+  OpenRunBody createBody() {
+    return options == null
+        ? new OpenRunBody()
+        : Json.MAPPER.convertValue(options, OpenRunBody.class);
   }
 
   /** Returns the first occurrence whose cutoff is after {@code now}. */

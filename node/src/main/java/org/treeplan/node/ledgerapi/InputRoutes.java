@@ -5,9 +5,12 @@ import io.javalin.http.Context;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.cost.Weights;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Requests;
@@ -15,6 +18,7 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.ApiCredential.Role;
+import org.treeplan.protocol.run.Lookahead;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -79,15 +83,15 @@ record InputRoutes(
   private Command.Reconfigure createUpdate(LedgerState state, LocalDate date, DailyInputs change) {
     List<RunRequest> joining = listJoiningRuns(state, date);
     DailyInputs inputs = StoredSettings.getInputs(state, date);
+    Optional<DailySchedule> schedule = scheduler.findSchedule(state, date);
+    if (schedule.isPresent() || inputs.hasCost()) {
+      DailyInputs inForce = schedule.map(DailySchedule::createBody).orElseGet(OpenRunBody::new);
+      inForce.applyOverrides(inputs);
+      inForce.requireNamedCostChange(change);
+    }
     inputs.applyOverrides(change);
-    scheduler
-        .findSchedule(state, date)
-        .ifPresentOrElse(
-            schedule -> scheduler.createRequest(schedule, date, inputs),
-            () ->
-                inputs
-                    .createObjective(Weights.NONE)
-                    .validate(RunRequests.createDay(date, cluster).getSlotCount()));
+    schedule.ifPresentOrElse(
+        daily -> scheduler.createRequest(daily, date, inputs), () -> validateInputs(date, inputs));
     Stream<Command.PutSetting> expired =
         StoredSettings.streamInputDates(state)
             .filter(getToday()::isAfter)
@@ -99,6 +103,14 @@ record InputRoutes(
             .flatMap(
                 request -> RunRequests.reviseRequest(request, change, clock.instant()).stream())
             .toList());
+  }
+
+  private void validateInputs(LocalDate date, DailyInputs inputs) {
+    DeliveryDay day = RunRequests.createDay(date, cluster);
+    Lookahead.cropToDay(
+            Horizon.ofHours(day, Horizon.DEFAULT_LOOKAHEAD_HOURS),
+            inputs.createObjective(Weights.NONE))
+        .validate(day.getSlotCount());
   }
 
   private Command.Reconfigure createRemoval(LedgerState state, LocalDate date) {

@@ -28,6 +28,9 @@ public final class OpenRunBody extends RunOptions {
   /** Whether to ignore the date's result and its elapsed slots. */
   public @Nullable Boolean fresh;
 
+  /** Whether to drop the limits that the amended result or the date's inputs would supply. */
+  public @Nullable Boolean noLimits;
+
   /** Slots that begin less than this long after the cutoff are frozen. */
   public @Nullable Integer leadMinutes;
 }

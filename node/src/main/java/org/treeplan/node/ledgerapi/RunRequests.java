@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -65,6 +66,7 @@ final class RunRequests {
   static Optional<RunRequest> reviseRequest(RunRequest request, DailyInputs change, Instant now) {
     Objective previous = request.withLookaheadIncluded(true).search().objective();
     DailyInputs inputs = DailyInputs.of(previous);
+    inputs.requireNamedCostChange(change);
     inputs.applyOverrides(change);
     Objective objective =
         inputs.createObjective(previous.weights()).withFrozenSlotCount(previous.frozenSlotCount());
@@ -82,6 +84,22 @@ final class RunRequests {
     return Json.format(revisedInputs).equals(Json.format(DailyInputs.of(previous)))
         ? Optional.empty()
         : Optional.of(revised);
+  }
+
+  /** Returns the result that {@code body} amends, if a run can inherit its settings. */
+  static Optional<RunRequest> findAmendedRequest(
+      LedgerState state, OpenRunBody body, ClusterConfig cluster, Instant now) {
+    if (body.date == null || isFresh(body, cluster, now)) {
+      return Optional.empty();
+    }
+    return state.listResults(List.of(body.date.toString())).stream()
+        .map(RunStatus::request)
+        .filter(base -> !base.search().isClassic())
+        .filter(
+            base ->
+                base.getDaySlotCount()
+                    == countSlots(body, createDay(LocalDate.parse(base.date()), cluster)))
+        .findAny();
   }
 
   /** Returns the run that the request with {@code nonce} has opened. */
@@ -126,7 +144,7 @@ final class RunRequests {
               + " days");
     }
     DeliveryDay day = createDay(body.date, cluster);
-    int slotCount = Objects.requireNonNullElse(body.slotCount, day.getSlotCount());
+    int slotCount = countSlots(body, day);
     boolean followsCalendar = slotCount == day.getSlotCount();
     SearchSettings search = body.createSearchSettings();
     if (!followsCalendar) {
@@ -156,21 +174,27 @@ final class RunRequests {
             search);
     return applyAmendment(
         body,
-        LocalDate.ofInstant(now, cluster.timeZone()),
+        isFresh(body, cluster, now),
         followsCalendar
             ? request.withLookahead(horizon.lookaheadSlotCount(), search.objective())
             : request);
   }
 
-  private static RunRequest applyAmendment(OpenRunBody body, LocalDate today, RunRequest request) {
+  private static int countSlots(OpenRunBody body, DeliveryDay day) {
+    return Objects.requireNonNullElse(body.slotCount, day.getSlotCount());
+  }
+
+  /** No home follows a day that has ended, or the result of a classic run. */
+  private static boolean isFresh(OpenRunBody body, ClusterConfig cluster, Instant now) {
+    return Boolean.TRUE.equals(body.fresh)
+        || Boolean.TRUE.equals(body.classic)
+        || Objects.requireNonNull(body.date).isBefore(LocalDate.ofInstant(now, cluster.timeZone()));
+  }
+
+  private static RunRequest applyAmendment(OpenRunBody body, boolean isFresh, RunRequest request) {
     int leadMinutes =
         Objects.requireNonNullElse(body.leadMinutes, OpenRunBody.DEFAULT_LEAD_MINUTES);
     Arguments.requireRange("lead_minutes", leadMinutes, 0, SECONDS_PER_DAY / 60);
-    // No home follows a day that has ended, or the result of a classic run.
-    boolean isFresh =
-        Boolean.TRUE.equals(body.fresh)
-            || request.search().isClassic()
-            || LocalDate.parse(request.date()).isBefore(today);
     return isFresh
         ? request
         : request

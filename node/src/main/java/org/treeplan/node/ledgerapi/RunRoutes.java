@@ -82,23 +82,18 @@ final class RunRoutes {
    */
   private RunRequest createRequest(LedgerState state, OpenRunBody body, long nonce) {
     OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
-    if (body.date != null) {
+    Instant now = clock.instant();
+    Optional<RunRequest> base = RunRequests.findAmendedRequest(state, body, cluster, now);
+    if (base.isPresent()) {
+      completed.inheritSettings(base.get());
+    } else if (body.date != null) {
       completed.applyDefaults(StoredSettings.getInputs(state, body.date));
     }
-    Instant now = clock.instant();
-    RunRequest request = RunRequests.createRequest(completed, nonce, cluster, now);
-    return state.listResults(List.of(request.date())).stream()
-        .map(RunStatus::request)
-        .filter(base -> request.amendment().isPresent() && !base.search().isClassic())
-        .filter(base -> base.getDaySlotCount() == request.getDaySlotCount())
-        .findAny()
-        .map(
-            base -> {
-              OpenRunBody amending = Json.MAPPER.convertValue(body, OpenRunBody.class);
-              amending.inheritSettings(base);
-              return RunRequests.createRequest(amending, nonce, cluster, now);
-            })
-        .orElse(request);
+    if (Boolean.TRUE.equals(body.noLimits)) {
+      completed.lowerLimitWatts = body.lowerLimitWatts;
+      completed.upperLimitWatts = body.upperLimitWatts;
+    }
+    return RunRequests.createRequest(completed, nonce, cluster, now);
   }
 
   private void listRuns(Context context) {

@@ -6,12 +6,10 @@ import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.http.Json;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -103,9 +101,7 @@ final class RunScheduler {
     DeliveryDay day = RunRequests.createDay(date, cluster);
     DailySchedule.Occurrence occurrence =
         schedule.createOccurrence(date.minusDays(1), cluster.timeZone());
-    OpenRunBody body =
-        Json.MAPPER.convertValue(
-            Objects.requireNonNullElseGet(schedule.options(), RunOptions::new), OpenRunBody.class);
+    OpenRunBody body = schedule.createBody();
     if (body.slotCount == null || body.slotCount == day.getWallClockSlotCount()) {
       body.slotCount = day.getSlotCount();
       body.alignToDay(day);
@@ -140,7 +136,11 @@ final class RunScheduler {
             date ->
                 InputErrors.parseAt(
                     "with the inputs of " + date,
-                    () -> createRequest(schedule, date, StoredSettings.getInputs(state, date))));
+                    () -> {
+                      DailyInputs inputs = StoredSettings.getInputs(state, date);
+                      schedule.createBody().requireNamedCostChange(inputs);
+                      return createRequest(schedule, date, inputs);
+                    }));
     Command.PutSetting setting = StoredSettings.encodeSchedule(schedule);
     boolean changesOpenRun =
         !state.findSetting(setting.key()).equals(Optional.of(setting.value()))

@@ -2,22 +2,16 @@ package org.treeplan.node.plans;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.Column.Quantity;
 import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.FlowDirection;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.SeriesTable;
 
 /** Decides which columns of a spreadsheet are plans. A home cannot follow any other column. */
 final class PlanColumns {
-  private static final Pattern IMPORT_NAME =
-      Pattern.compile(
-          "(?i)((grid|energy)[ _])?(import|consumption|(netz)?bezug|verbrauch|levering|afname|verbruik)(\\P{L}.*)?");
-  private static final Pattern EXPORT_NAME =
-      Pattern.compile(
-          "(?i)((grid|energy)[ _])?(export|production|feed.?in|(netz)?einspeisung|teruglevering|injecti(e|on))(\\P{L}.*)?");
-
   private PlanColumns() {}
 
   static List<Column> selectColumns(SeriesTable table) {
@@ -26,9 +20,9 @@ final class PlanColumns {
     List<Column> plans =
         table.columns().stream().filter(column -> isPlan(column, table.rows(), hasUnits)).toList();
     Optional<Column> component =
-        findColumn(plans, IMPORT_NAME)
-            .flatMap(unused -> findColumn(plans, EXPORT_NAME))
-            .or(() -> findColumn(plans, CsvRow.SUM_LABEL));
+        findColumn(plans, FlowDirection.IMPORT::isNamedBy)
+            .flatMap(unused -> findColumn(plans, FlowDirection.EXPORT::isNamedBy))
+            .or(() -> findColumn(plans, CsvRow.SUM_LABEL.asMatchPredicate()));
     if (plans.size() > 1 && component.isPresent()) {
       throw InputErrors.createError(
           "the column "
@@ -60,7 +54,7 @@ final class PlanColumns {
     return true;
   }
 
-  private static Optional<Column> findColumn(List<Column> columns, Pattern name) {
-    return columns.stream().filter(column -> name.matcher(column.getName()).matches()).findFirst();
+  private static Optional<Column> findColumn(List<Column> columns, Predicate<String> isName) {
+    return columns.stream().filter(column -> isName.test(column.getName())).findFirst();
   }
 }

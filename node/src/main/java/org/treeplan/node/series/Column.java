@@ -49,8 +49,13 @@ public record Column(int index, String header) {
           "(?i)(?<!\\d ?)(?:\\p{Sc}|%s%s%s)(?! ?\\d|.*[ _][km]?w$)"
               .formatted(WORD_START, CURRENCY, WORD_END));
 
+  /** Any amount per energy is a price, whatever its currency, unless it is an emission. */
   private static final Pattern PER_ENERGY =
-      Pattern.compile("(?i)(?:(?:\\bk?g|co2\\w{0,2}|\\b[cp]) ?/ ?|(?:per|pro)[ _])[km]wh");
+      Pattern.compile(
+          "(?i)(?:[(\\[][^)\\]]*/ ?|\\b(?:k?g|co2\\w{0,2}|[cp]) ?/ ?|(?:per|pro)[ _])[km]wh");
+
+  private static final Pattern EMISSION =
+      Pattern.compile("(?i)co2|carbon|emissi|(?<!\\p{L})(?:k?g|t|lbs?)(?: ?/|[ _]p)");
   private static final Pattern OTHER_UNIT =
       Pattern.compile("(?i)[(\\[](?:%|°[cf]?|hz|m3|w/m2|[km]?varh?)[)\\]]");
   private static final Pattern PRICE_HEADER =
@@ -60,7 +65,7 @@ public record Column(int index, String header) {
       Pattern.compile("(?i)slot|index|#|nr\\.?|hour|uur|stunde|period|position|isp|ptu");
   private static final Pattern OTHER_HEADER =
       Pattern.compile(
-          "(?i)notes?|comments?|remarks?|opmerking(en)?|bemerkung(en)?|status|quality|ean(.?code)?|meter.?(id|nr)|"
+          "(?i)notes?|comments?|remarks?|reasons?|descriptions?|opmerking(en)?|bemerkung(en)?|status|quality|ean(.?code)?|meter.?(id|nr)|"
               + OTHER_NAME);
   private static final Pattern OTHER_WORD =
       Pattern.compile(
@@ -113,10 +118,10 @@ public record Column(int index, String header) {
     if (PRICE_UNIT.matcher(text).find() || PRICE_HEADER.matcher(text).matches()) {
       return Quantity.PRICE;
     }
-    if (PER_ENERGY.matcher(text).find()
-        || OTHER_UNIT.matcher(text).find()
-        || OTHER_HEADER.matcher(text).matches()
-        || isIndex()) {
+    if (PER_ENERGY.matcher(text).find()) {
+      return EMISSION.matcher(text).find() ? Quantity.OTHER : Quantity.PRICE;
+    }
+    if (OTHER_UNIT.matcher(text).find() || OTHER_HEADER.matcher(text).matches() || isIndex()) {
       return Quantity.OTHER;
     }
     return matchUnit(text).isPresent() ? Quantity.POWER : Quantity.UNSPECIFIED;
@@ -149,6 +154,15 @@ public record Column(int index, String header) {
   public boolean hasNumber(List<CsvRow> rows) {
     return rows.stream()
         .anyMatch(row -> DecimalSeparator.isNumberInAnyNotation(row.getCell(index)));
+  }
+
+  /** Returns the distinct cells of this column in {@code rows}. */
+  List<String> listValues(List<CsvRow> rows) {
+    return rows.stream().map(row -> row.getCell(index)).distinct().toList();
+  }
+
+  static String quoteHeaders(List<Column> columns) {
+    return InputErrors.quoteItems(columns.stream().map(Column::header).toList());
   }
 
   /** Returns the header without its unit. */

@@ -11,6 +11,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Prices, a target or a limit from a file, for any day that the file applies to. A file with dates
@@ -24,18 +26,24 @@ public final class Curve {
 
   private final SeriesTable table;
   private final CurveColumn column;
+  private final UnreadColumns unreadColumns;
   private final Resampling resampling;
 
-  private Curve(SeriesTable table, CurveColumn column, Resampling resampling) {
+  private Curve(
+      SeriesTable table, CurveSelection selection, CurveColumn column, Resampling resampling) {
     this.table = table;
     this.column = column;
     this.resampling = resampling;
+    unreadColumns = UnreadColumns.find(table, column.column(), selection);
+    if (resampling.isLimit()) {
+      unreadColumns.refuseRowLabels();
+    }
   }
 
-  /** Parses prices, which keep the file's unit. {@code columnName} selects among several. */
-  public static Curve parsePrices(String text, Notation notation, Optional<String> columnName) {
-    SeriesTable table = parseTable(text, notation);
-    return new Curve(table, CurveColumn.selectPrices(table, columnName), Resampling.MEAN);
+  /** Parses prices, which keep the file's unit. */
+  public static Curve parsePrices(String text, Notation notation, CurveSelection selection) {
+    SeriesTable table = selection.filterRows(parseTable(text, notation));
+    return new Curve(table, selection, CurveColumn.selectPrices(table, selection), Resampling.MEAN);
   }
 
   /**
@@ -45,13 +53,21 @@ public final class Curve {
   public static Curve parseWatts(
       String text,
       Notation notation,
-      Optional<String> columnName,
+      CurveSelection selection,
       Optional<SeriesUnit> requestedUnit,
       Optional<SeriesUnit> defaultUnit,
       Resampling resampling) {
-    SeriesTable table = parseTable(text, notation);
+    SeriesTable table = selection.filterRows(parseTable(text, notation));
     return new Curve(
-        table, CurveColumn.selectPower(table, columnName, requestedUnit, defaultUnit), resampling);
+        table,
+        selection,
+        CurveColumn.selectPower(table, selection, requestedUnit, defaultUnit, resampling),
+        resampling);
+  }
+
+  /** Names the columns that have content but are not applied, if there are any. */
+  public Optional<String> describeUnreadColumns() {
+    return unreadColumns.describeColumns();
   }
 
   /**
@@ -61,6 +77,43 @@ public final class Curve {
   public List<LocalDate> listDates(DeliveryDay expectedDay) {
     ZoneId zone = expectedDay.timeZone();
     return hasDates() ? table.createTimeline(expectedDay.date(), zone).listDates(zone) : List.of();
+  }
+
+  /**
+   * Returns the result of {@link #alignToDay}, unless dated rows continue past midnight. Then it
+   * has one value per slot of the day's longest horizon, where prices and targets repeat by local
+   * time after their last row.
+   */
+  public double[] alignToHorizon(DeliveryDay day) {
+    double[] dayValues = alignToDay(day);
+    if (!hasDates()) {
+      return dayValues;
+    }
+    Timeline timeline = table.createTimeline(day);
+    if (!resampling.isLimit()) {
+      timeline =
+          timeline.selectContiguousSteps(
+              day, row -> column.column().hasNumber(table.rows().subList(row, row + 1)));
+    }
+    long lookaheadSeconds =
+        Duration.between(new Horizon(day, 0).getEnd(), timeline.getEnd()).toSeconds();
+    if (lookaheadSeconds < (resampling.isLimit() ? 1 : day.slotSeconds())) {
+      return dayValues;
+    }
+    Horizon longest = Horizon.ofHours(day, Horizon.MAX_LOOKAHEAD_HOURS);
+    Horizon stated =
+        resampling.isLimit()
+            ? longest
+            : Horizon.ofSeconds(day, Math.min(lookaheadSeconds, SECONDS_PER_DAY));
+    double[] values =
+        timeline.resampleValues(
+            stated,
+            resampling,
+            (row, stepSeconds) -> readValue(table.rows().get(row), stepSeconds));
+    int[] daySlots = longest.mapToDaySlots();
+    return IntStream.range(0, daySlots.length)
+        .mapToDouble(slot -> values[slot < values.length ? slot : daySlots[slot]])
+        .toArray();
   }
 
   /** Returns one value per slot of {@code day}. */
@@ -176,16 +229,20 @@ public final class Curve {
     long daySeconds = DeliveryDay.computeDaySeconds(day.date(), day.timeZone());
     boolean isTimed = !table.periods().isEmpty();
     List<CsvRow> rows = isTimed ? table.rows() : selectRows(daySeconds, day.getSlotCount());
-    Timeline timeline =
-        isTimed
-            ? timestamps.get()
-            : Timeline.divideEvenly(day.getStart(), Duration.ofSeconds(daySeconds), rows.size());
-    return timeline.resampleValues(
-        day, resampling, (row, stepSeconds) -> readValue(rows.get(row), stepSeconds));
+    try {
+      Timeline timeline =
+          isTimed
+              ? timestamps.get()
+              : Timeline.divideEvenly(day.getStart(), Duration.ofSeconds(daySeconds), rows.size());
+      return timeline.resampleValues(
+          day, resampling, (row, stepSeconds) -> readValue(rows.get(row), stepSeconds));
+    } catch (RefusedException e) {
+      throw unreadColumns.explainDuplicates(e);
+    }
   }
 
   private double readValue(CsvRow row, double stepSeconds) {
-    return resampling.allowsMissingValues() && column.isBlank(row)
+    return resampling.isLimit() && column.isBlank(row)
         ? resampling.getIdentity()
         : column.readValue(row, stepSeconds);
   }
@@ -217,7 +274,7 @@ public final class Curve {
     boolean canDropBlanks =
         filledRows.size() == slotCount
             || filledRows.size() == rows.size() - 1
-            || (hasOnlyTrailingBlanks && !resampling.allowsMissingValues());
+            || (hasOnlyTrailingBlanks && !resampling.isLimit());
     return Stream.of(rows, canDropBlanks ? filledRows : rows)
         .filter(
             candidate ->

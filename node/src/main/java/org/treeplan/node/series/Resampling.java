@@ -19,7 +19,8 @@ public enum Resampling {
     return identity;
   }
 
-  boolean allowsMissingValues() {
+  /** Returns whether a period may have no value, or several of which the strictest applies. */
+  boolean isLimit() {
     return this != MEAN;
   }
 

@@ -4,8 +4,10 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.series.TimeColumns.Period;
@@ -85,6 +87,29 @@ public record SeriesTable(
               + "; state the zone with the parameter time_zone or the option --curve-time-zone");
     }
     return timeline;
+  }
+
+  SeriesTable filterRows(Predicate<CsvRow> isSelected) {
+    return new SeriesTable(
+        delimiter,
+        notation,
+        title,
+        columns,
+        rows.stream().filter(isSelected).toList(),
+        periods.stream().filter(period -> isSelected.test(period.row())).toList(),
+        costRow);
+  }
+
+  /** Returns whether two rows with the same timestamps differ in {@code column}. */
+  boolean separatesDuplicates(Column column) {
+    return periods.stream()
+        .collect(
+            Collectors.groupingBy(
+                period -> List.of(period.start(), period.end()),
+                Collectors.mapping(Period::row, Collectors.toList())))
+        .values()
+        .stream()
+        .anyMatch(duplicates -> column.listValues(duplicates).size() > 1);
   }
 
   Timeline createTimeline(LocalDate date, ZoneId defaultZone) {

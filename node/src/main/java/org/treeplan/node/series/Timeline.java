@@ -31,7 +31,7 @@ public final class Timeline {
     }
   }
 
-  /** Ascending and disjoint. */
+  /** By ascending start. Only steps with explicit ends can overlap, and only limits accept that. */
   private final List<Step> steps;
 
   /** If false, the steps are consecutive and have one length, which was inferred. */
@@ -66,7 +66,9 @@ public final class Timeline {
       throw InputErrors.createError(
           "found " + points.size() + " rows, expected one per step of the day");
     }
-    List<Step> sorted = fromSteps(points).steps;
+    Timeline timeline = fromSteps(points);
+    timeline.checkDisjoint();
+    List<Step> sorted = timeline.steps;
     Duration length =
         IntStream.range(1, sorted.size())
             .mapToObj(row -> Duration.between(sorted.get(row - 1).start, sorted.get(row).start))
@@ -83,22 +85,24 @@ public final class Timeline {
     return new Timeline(steps, false);
   }
 
-  /** Takes steps of any length, in any order, and refuses overlaps. */
+  /** Takes steps of any length, in any order. */
   static Timeline fromSteps(List<Step> steps) {
     if (steps.isEmpty()) {
       throw InputErrors.createError("found no rows with values");
     }
-    List<Step> sorted = steps.stream().sorted(Comparator.comparing(Step::start)).toList();
-    for (int index = 1; index < sorted.size(); index++) {
-      Instant start = sorted.get(index).start;
-      if (start.equals(sorted.get(index - 1).start)) {
+    return new Timeline(steps.stream().sorted(Comparator.comparing(Step::start)).toList(), true);
+  }
+
+  private void checkDisjoint() {
+    for (int index = 1; index < steps.size(); index++) {
+      Instant start = steps.get(index).start;
+      if (start.equals(steps.get(index - 1).start)) {
         throw InputErrors.createError("duplicate timestamp " + start);
       }
-      if (start.isBefore(sorted.get(index - 1).end)) {
+      if (start.isBefore(steps.get(index - 1).end)) {
         throw InputErrors.createError("two rows overlap at " + start);
       }
     }
-    return new Timeline(sorted, true);
   }
 
   /** For timestamps that mark the end of their step. */
@@ -145,6 +149,8 @@ public final class Timeline {
     DeliveryDay day = horizon.day();
     if (!hasExplicitEnds) {
       checkInferredSteps(day);
+    } else if (!resampling.isLimit()) {
+      checkDisjoint();
     }
     long dayStart = day.getStart().getEpochSecond();
     long slotSeconds = day.slotSeconds();
@@ -158,7 +164,7 @@ public final class Timeline {
       if (start >= end) {
         continue;
       }
-      if (start > coveredUntil && !resampling.allowsMissingValues()) {
+      if (start > coveredUntil && !resampling.isLimit()) {
         break;
       }
       double value = reader.readValue(step.rowIndex, (double) step.getLength().toSeconds());
@@ -169,7 +175,7 @@ public final class Timeline {
       }
       coveredUntil = end;
     }
-    if (resampling.allowsMissingValues() ? coveredUntil == 0 : coveredUntil < horizonSeconds) {
+    if (resampling.isLimit() ? coveredUntil == 0 : coveredUntil < horizonSeconds) {
       Instant gap = day.getStart().plusSeconds(coveredUntil);
       throw createMismatchError(
           "leave a gap at " + OffsetDateTime.ofInstant(gap, day.timeZone()), day);
@@ -258,7 +264,7 @@ public final class Timeline {
   }
 
   public Instant getEnd() {
-    return steps.get(steps.size() - 1).end;
+    return steps.stream().map(Step::end).max(Comparator.naturalOrder()).orElseThrow();
   }
 
   private static long computeDaySeconds(DeliveryDay day) {

@@ -14,9 +14,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunRequest;
 
 /** Which prices, targets and limits a run gets from the schedule and from its date. */
 class DailyInputsTest {
@@ -26,6 +28,8 @@ class DailyInputsTest {
 
   /** No home joins, so round 0 is committed only then. */
   private static final String CUTOFF = "2027-01-11T15:00:00+01:00";
+
+  private static final String LATER_CUTOFF = "2027-01-11T16:00:00+01:00";
 
   @AutoClose private final TestReplica replica = new TestReplica();
 
@@ -72,7 +76,7 @@ class DailyInputsTest {
             "/v1/runs",
             "{'date': '2027-01-12', 'cutoff': '%s', 'upper_limit_watts': %s}"
                 .formatted(CUTOFF, Arrays.toString(limit))));
-    readSuccess(patchInputs("prices", 2));
+    readSuccess(patchPrices(2));
     replica.restartFromSnapshot();
     assertThat(getHorizonObjective().limits().upperWatts()).isEqualTo(limit);
     assertThat(replica.getObjective(RUN_ID).limits().upperWatts()).hasSize(96);
@@ -112,7 +116,7 @@ class DailyInputsTest {
     readSuccess(patchInputs("upper_limit_watts", 7));
     replica.restartFromSnapshot();
     replica.advanceClock(OPEN_AT);
-    readSuccess(patchInputs("prices", 2));
+    readSuccess(patchPrices(2));
     replica.restartFromSnapshot();
     replica.advanceClock("2027-01-12T12:00:00+01:00");
 
@@ -127,7 +131,7 @@ class DailyInputsTest {
 
   @Test
   void givesAManualRunTheInputsThatItDoesNotSet() {
-    readSuccess(patchInputs("prices", 2));
+    readSuccess(patchPrices(2));
     readSuccess(patchInputs("upper_limit_watts", 7));
     String body =
         "{'date': '2027-01-12', 'cutoff': '%s', %s}"
@@ -157,7 +161,7 @@ class DailyInputsTest {
   void appliesInputsThatRaceWithTheOpening() {
     readSuccess(putSchedule(""));
     replica.beforeNextAppend.set(() -> replica.advanceClock(OPEN_AT));
-    readSuccess(patchInputs("prices", 2));
+    readSuccess(patchPrices(2));
     assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2_000_000);
   }
 
@@ -166,8 +170,8 @@ class DailyInputsTest {
     readSuccess(putSchedule(""));
     replica.advanceClock(OPEN_AT);
     replica.beforeNextAppend.set(() -> replica.advanceClock(CUTOFF));
-    assertProblem(patchInputs("prices", 2), 409, "has started");
-    assertProblem(patchInputs("prices", 2), 409, RUN_ID + " has started");
+    assertProblem(patchPrices(2), 409, "has started");
+    assertProblem(patchPrices(2), 409, RUN_ID + " has started");
     assertThat(replica.getJson(PATH)).isEmpty();
     assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("peak");
   }
@@ -185,6 +189,83 @@ class DailyInputsTest {
         403,
         "read-only");
     assertThat(replica.getJson(PATH).at("/upper_limit_watts/0").asInt()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'cost': 'peak'", "'cost': 'variance'"})
+  void changesTheSchedulesCostOnlyIfAnotherIsNamed(String options) {
+    readSuccess(putSchedule(options));
+    assertProblem(patchInputs("prices", 2), 400, "add --cost price");
+    assertProblem(patchInputs("target_watts", 2), 400, "add --cost target");
+    assertThat(replica.getJson(PATH)).isEmpty();
+
+    readSuccess(patchPrices(2));
+    readSuccess(patchInputs("prices", 3));
+    readSuccess(putSchedule(options));
+    replica.advanceClock(OPEN_AT);
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(3_000_000);
+  }
+
+  @Test
+  void replacesTheSchedulesPricesByANamedPeak() {
+    readSuccess(putSchedule(formatCurve("prices", 1)));
+    readSuccess(replica.sendRequest("PATCH", PATH, "{'cost': 'peak'}"));
+    replica.advanceClock(OPEN_AT);
+    assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("peak");
+  }
+
+  @Test
+  void refusesAScheduleWhoseCostEarlierInputsWouldChange() {
+    readSuccess(patchInputs("prices", 2));
+    assertProblem(putSchedule(""), 400, "inputs of 2027-01-12: the cost in force is");
+    readSuccess(replica.sendRequest("PATCH", PATH, "{'cost': 'price'}"));
+    readSuccess(putSchedule(""));
+  }
+
+  @Test
+  void keepsTheCostOfAnOpenOrAmendedRun() {
+    readSuccess(openRun(CUTOFF, "'fresh': false"));
+    assertProblem(patchInputs("prices", 2), 400, "add --cost price");
+    replica.advanceClock(CUTOFF);
+    assertProblem(openRun(LATER_CUTOFF, formatCurve("prices", 2)), 400, "add --cost price");
+    readSuccess(openRun(LATER_CUTOFF, "'cost': 'price', " + formatCurve("prices", 2)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 12, 24})
+  void cropsInputsOfTheLongestHorizonToTheRuns(int lookaheadHours) {
+    long[] limit = LongStream.range(0, 192).toArray();
+    readSuccess(
+        replica.sendRequest(
+            "PATCH", PATH, "{'upper_limit_watts': " + Arrays.toString(limit) + "}"));
+    readSuccess(openRun(CUTOFF, "'lookahead_hours': " + lookaheadHours));
+    assertThat(getHorizonObjective().limits().upperWatts())
+        .isEqualTo(Arrays.copyOf(limit, 96 + 4 * lookaheadHours));
+  }
+
+  @Test
+  void liftsTheInheritedLimitsButKeepsTheAmendmentsOwn() {
+    readSuccess(patchInputs("upper_limit_watts", 7));
+    readSuccess(openRun(CUTOFF, formatCurve("prices", 2)));
+    replica.advanceClock(CUTOFF);
+    readSuccess(openRun(LATER_CUTOFF, "'no_limits': true, " + formatCurve("lower_limit_watts", 9)));
+
+    RunRequest amendment = replica.getRequest("2027-01-12-2");
+    Objective objective = amendment.search().objective();
+    assertThat(amendment.findBase()).isPresent();
+    assertThat(objective.curve()).containsOnly(2_000_000);
+    assertThat(objective.limits().upperWatts()).isEmpty();
+    assertThat(objective.limits().lowerWatts()).containsOnly(9);
+  }
+
+  private HttpResponse<String> openRun(String cutoff, String fields) {
+    return replica.sendRequest(
+        "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '%s', %s}".formatted(cutoff, fields));
+  }
+
+  private HttpResponse<String> patchPrices(int price) {
+    return replica.sendRequest(
+        "PATCH", PATH, "{'cost': 'price', " + formatCurve("prices", price) + "}");
   }
 
   private HttpResponse<String> patchInputs(String field, int value) {

@@ -14,6 +14,7 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -167,7 +168,7 @@ class CurveTest {
     assertThatThrownBy(() -> parsePrices(text).alignToSlots(96))
         .hasMessageContaining("expected one day");
     var utc = new Notation(Optional.of(ZoneId.of("UTC")), Optional.empty());
-    assertThat(Curve.parsePrices(text, utc, Optional.empty()).alignToDay(WINTER))
+    assertThat(Curve.parsePrices(text, utc, CurveSelection.ALL).alignToDay(WINTER))
         .startsWith(1, 1, 1, 1, 80.1);
   }
 
@@ -176,7 +177,9 @@ class CurveTest {
     String text = "time,Belgien [€/MWh],Niederlande [€/MWh]\n" + TIMED.replace(",", ",1,");
     assertThatThrownBy(() -> parsePrices(text)).hasMessageContaining("found 2 price columns");
     assertThat(
-            Curve.parsePrices(text, Notation.UNSPECIFIED, Optional.of("nieder")).alignToDay(WINTER))
+            Curve.parsePrices(
+                    text, Notation.UNSPECIFIED, new CurveSelection(Optional.of("nieder"), Map.of()))
+                .alignToDay(WINTER))
         .containsExactly(PRICES);
   }
 
@@ -250,14 +253,14 @@ class CurveTest {
   }
 
   private static Curve parsePrices(String text) {
-    return Curve.parsePrices(text, Notation.UNSPECIFIED, Optional.empty());
+    return Curve.parsePrices(text, Notation.UNSPECIFIED, CurveSelection.ALL);
   }
 
   private static Curve parseLimit(String text, Notation notation, Resampling resampling) {
     return Curve.parseWatts(
         text,
         notation,
-        Optional.empty(),
+        CurveSelection.ALL,
         Optional.empty(),
         Optional.of(SeriesUnit.parse("kW")),
         resampling);

@@ -16,8 +16,8 @@ import org.treeplan.core.cost.Objective;
  */
 public record Lookahead(int slotCount, long[] curve, Limits limits) {
   /**
-   * Takes the lookahead's part of {@code objective}, whose curves each cover either the day or
-   * {@code horizon}. A curve that covers only the day repeats by local time.
+   * Takes the lookahead's part of {@code objective}, whose curves each cover the day, {@code
+   * horizon} or the longest horizon. A curve that covers only the day repeats by local time.
    */
   static Lookahead create(Horizon horizon, Objective objective) {
     int[] daySlots = horizon.mapToDaySlots();
@@ -34,12 +34,13 @@ public record Lookahead(int slotCount, long[] curve, Limits limits) {
     return new Lookahead(horizon.lookaheadSlotCount(), part.curve(), part.limits());
   }
 
-  /** Crops the curves of {@code objective} that cover {@code horizon} to the delivery day. */
-  static Objective cropToDay(Horizon horizon, Objective objective) {
+  /** Crops the curves that cover {@code horizon} or the day's longest horizon to the day. */
+  public static Objective cropToDay(Horizon horizon, Objective objective) {
+    int maxSlotCount = Horizon.ofHours(horizon.day(), Horizon.MAX_LOOKAHEAD_HOURS).getSlotCount();
     return mapCurves(
             objective,
             values ->
-                values.length == horizon.getSlotCount()
+                values.length == horizon.getSlotCount() || values.length == maxSlotCount
                     ? Arrays.copyOf(values, horizon.day().getSlotCount())
                     : values)
         .withFrozenSlotCount(objective.frozenSlotCount());

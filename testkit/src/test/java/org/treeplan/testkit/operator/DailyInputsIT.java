@@ -64,9 +64,10 @@ class DailyInputsIT {
       Polling.waitUntil("the run has a root", () -> runs.getRun(id).tree().epoch() > 0);
       assertThat(
               cluster
-                  .runCommand("inputs set --date " + day.date(), "--prices=" + priceFile)
+                  .runCommand(
+                      "inputs set --cost price --date " + day.date(), "--prices=" + priceFile)
                   .output())
-          .contains("[prices]");
+          .contains("[cost, prices]");
       submitPlans(hosts, 0);
       Polling.waitUntil("the run is final", () -> runs.getRun(id).isFinal());
 
