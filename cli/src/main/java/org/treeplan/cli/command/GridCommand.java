@@ -33,7 +33,7 @@ public final class GridCommand {
           @Nullable DecimalSeparator decimal,
       @Mixin ClientOptions client)
       throws IOException, InterruptedException {
-    GridBody body = GridFiles.readGrid(directory, decimal);
+    GridBody body = GridFiles.readGrid(directory, decimal, spec.commandLine().getErr());
     GridView grid = sendRequest(client.createClient(), "PUT", body);
     spec.commandLine().getOut().append(GridText.describeGrid(grid)).flush();
   }

@@ -104,9 +104,7 @@ record RunPrinter(StatusPrinter printer) {
     if (!run.lowerLimitWatts().isEmpty() || !run.upperLimitWatts().isEmpty()) {
       printer.printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
     }
-    if (!run.nodes().isEmpty()) {
-      printer.printRow("Node limits", GridText.summarizeLimits(run.nodes()));
-    }
+    GridText.summarizeLimits(run).ifPresent(summary -> printer.printRow("Node limits", summary));
   }
 
   private void printTime(String label, OffsetDateTime time) {

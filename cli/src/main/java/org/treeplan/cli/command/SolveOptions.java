@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
 
 /** The options and steps that {@code solve} and {@code demo} share. */
 final class SolveOptions {
+
   @Mixin private LocalClusterOptions clusterOptions = new LocalClusterOptions();
   @Mixin private RunSettingsOptions runOptions = new RunSettingsOptions();
 

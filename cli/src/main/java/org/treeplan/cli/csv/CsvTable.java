@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.treeplan.node.http.CsvText;
+import org.treeplan.node.series.Column;
 import org.treeplan.node.series.CsvDocument;
 import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
@@ -59,6 +60,15 @@ public record CsvTable(CsvRow header, List<CsvRow> rows, char delimiter, String 
           "the header is " + header.cells() + ", expected " + expectedColumns);
     }
     return columns[0];
+  }
+
+  /** Returns the columns with content, except those at {@code readIndexes}. */
+  public List<Column> listOtherColumns(Integer... readIndexes) {
+    return IntStream.range(0, header.cells().size())
+        .filter(index -> !List.of(readIndexes).contains(index))
+        .mapToObj(index -> new Column(index, header.getCell(index)))
+        .filter(column -> column.hasContent(rows))
+        .toList();
   }
 
   /** Passes each row to {@code reader}, and adds the line to its refusal. */

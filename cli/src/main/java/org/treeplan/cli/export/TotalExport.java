@@ -1,5 +1,6 @@
 package org.treeplan.cli.export;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -20,6 +21,7 @@ import org.treeplan.node.series.InputErrors;
  * The total of a final run or of one node, with the local start and end of each slot. Also the JSON
  * export.
  *
+ * @param nodeNumber from 1 among the run's nodes, or 0 for all homes
  * @param standardProfileCount null for a node
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -27,6 +29,7 @@ public record TotalExport(
     String run,
     int round,
     @Nullable String nodeId,
+    @JsonIgnore int nodeNumber,
     LocalDate date,
     ZoneId timeZone,
     int slotSeconds,
@@ -68,6 +71,7 @@ public record TotalExport(
         run.id(),
         round.round(),
         nodeId,
+        node + 1,
         run.date(),
         run.timeZone(),
         run.slotSeconds(),

@@ -4,10 +4,12 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.UUID;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * Formats a total as an unsigned D-Prognosis of Shapeshifter UFTP 3.1. Values that the schema
@@ -70,8 +72,19 @@ public record UftpPrognosis(String senderDomain, String recipientDomain, String 
     xml.writeAttribute("TimeZone", total.timeZone().getId());
     xml.writeAttribute("Period", total.date().toString());
     xml.writeAttribute("CongestionPoint", congestionPoint);
-    // A run id ends with the run's sequence number for its date, which rises with each repeat run.
-    xml.writeAttribute("Revision", total.run().substring(total.run().lastIndexOf('-') + 1));
+    xml.writeAttribute("Revision", formatRevision(total));
+  }
+
+  /**
+   * The schema requires a number that rises with each revision and is unique for the sender, across
+   * periods and congestion points. Its 15 digits are exact in a double.
+   */
+  private static String formatRevision(TotalExport total) {
+    int runNumber = Integer.parseInt(total.run().substring(total.run().lastIndexOf('-') + 1));
+    Arguments.requireRange("the run's number for its date", runNumber, 1, 999);
+    Arguments.requireRange("the node's number", total.nodeNumber(), 0, 9999);
+    return String.format(
+        Locale.ROOT, "%1$tY%1$tm%1$td%2$03d%3$04d", total.date(), runNumber, total.nodeNumber());
   }
 
   private static void requireMatch(String name, String value, String pattern, String expected) {

@@ -1,6 +1,8 @@
 package org.treeplan.cli.grid;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,12 +10,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.csv.CsvTable;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.node.ledgerapi.GridBody;
+import org.treeplan.node.series.Column;
 import org.treeplan.node.series.CsvRow;
 import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
@@ -32,18 +35,33 @@ public final class GridFiles {
   private final Map<String, GridBody.Node> nodes = new LinkedHashMap<>();
   private final Set<String> agentIds = new HashSet<>();
 
-  private GridFiles() {}
+  private final PrintWriter errorOutput;
 
-  /** Reads the grid in {@code directory}. Without {@code decimal}, the separator is inferred. */
+  private GridFiles(PrintWriter errorOutput) {
+    this.errorOutput = errorOutput;
+  }
+
+  /** Reads the grid in {@code directory}, and names the ignored columns on standard error. */
   public static GridBody readGrid(Path directory, @Nullable DecimalSeparator decimal)
       throws IOException {
-    GridFiles files = new GridFiles();
-    readTables(
+    return readGrid(
+        directory, decimal, new PrintWriter(System.err, true, Charset.defaultCharset()));
+  }
+
+  /**
+   * Reads the grid in {@code directory}. Without {@code decimal}, the separator is inferred. {@code
+   * errorOutput} gets the names of the columns that are ignored.
+   */
+  public static GridBody readGrid(
+      Path directory, @Nullable DecimalSeparator decimal, PrintWriter errorOutput)
+      throws IOException {
+    GridFiles files = new GridFiles(errorOutput);
+    files.readTables(
         directory.resolve("grid.csv"),
         NODE_ID,
         "the columns node_id, parent_id, import_limit_kw and export_limit_kw",
         table -> files.addNodes(table, decimal));
-    readTables(
+    files.readTables(
         directory.resolve("homes.csv"),
         CsvTable.AGENT_ID,
         "the columns agent_id and node_id",
@@ -58,26 +76,34 @@ public final class GridFiles {
         && nodes.values().stream().noneMatch(other -> node.nodeId().equals(other.parentId()));
   }
 
-  private static void readTables(
-      Path file, Pattern keyColumn, String expectedColumns, Consumer<CsvTable> reader)
+  /** {@code reader} returns the columns that it ignores. */
+  private void readTables(
+      Path file, Pattern keyColumn, String expectedColumns, Function<CsvTable, List<Column>> reader)
       throws IOException {
     String text = InputText.readFile(file);
     try {
       List<CsvTable> tables = CsvTable.parseTables(text, keyColumn, expectedColumns);
-      tables.forEach(reader);
+      List<Column> ignored = tables.stream().map(reader).flatMap(List::stream).distinct().toList();
       if (tables.stream().allMatch(table -> table.rows().isEmpty())) {
         throw InputErrors.createError("found no rows below the header");
+      }
+      if (!ignored.isEmpty()) {
+        errorOutput.printf(
+            "treeplan: %s: ignored the columns %s%n", file, Column.quoteHeaders(ignored));
       }
     } catch (RefusedException e) {
       throw InputErrors.addLocation(file.toString(), e);
     }
   }
 
-  private void addNodes(CsvTable table, @Nullable DecimalSeparator decimal) {
+  private List<Column> addNodes(CsvTable table, @Nullable DecimalSeparator decimal) {
     int idColumn = table.getColumn(NODE_ID);
     int parentColumn = table.getColumn(PARENT_ID);
     int importColumn = table.getColumn(IMPORT_LIMIT);
     int exportColumn = table.getColumn(EXPORT_LIMIT);
+    List<Column> others =
+        table.listOtherColumns(idColumn, parentColumn, importColumn, exportColumn);
+    refusePeriods(others, table.rows());
     DecimalSeparator separator =
         decimal == null ? table.inferSeparator(importColumn, exportColumn) : decimal;
     table.readRows(
@@ -94,9 +120,19 @@ public final class GridFiles {
             throw InputErrors.createError("node_id '" + node.nodeId() + "' occurs twice");
           }
         });
+    return others;
   }
 
-  private void addHomes(CsvTable table) {
+  private static void refusePeriods(List<Column> columns, List<CsvRow> rows) {
+    List<Column> periods = columns.stream().filter(column -> column.statesPeriod(rows)).toList();
+    if (!periods.isEmpty()) {
+      throw InputErrors.createError(
+          "the columns %s state a period, but a node's limits hold at all times; remove them, or limit the total of all homes with 'treeplan inputs set'"
+              .formatted(Column.quoteHeaders(periods)));
+    }
+  }
+
+  private List<Column> addHomes(CsvTable table) {
     int agentColumn = table.getColumn(CsvTable.AGENT_ID);
     int nodeColumn = table.getColumn(NODE_ID);
     table.readRows(
@@ -112,6 +148,7 @@ public final class GridFiles {
           }
           node.agentIds().add(agentId);
         });
+    return table.listOtherColumns(agentColumn, nodeColumn);
   }
 
   private static String parseId(String name, String cell) {

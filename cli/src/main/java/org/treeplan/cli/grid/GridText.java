@@ -2,13 +2,15 @@ package org.treeplan.cli.grid;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.treeplan.node.http.CsvText;
 import org.treeplan.node.ledgerapi.GridView;
-import org.treeplan.node.ledgerapi.NodeView;
 import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.series.InputErrors;
 
 /** Formats the grid and a run's nodes as text and as CSV. */
@@ -58,22 +60,32 @@ public final class GridText {
     return text.toString();
   }
 
-  public static String summarizeLimits(List<NodeView> nodes) {
-    long violatedCount = nodes.stream().filter(node -> !node.violations().isEmpty()).count();
-    return (violatedCount == 0 ? "met at " + nodes.size() : "NOT MET at " + violatedCount)
-        + " of "
-        + nodes.size()
-        + " enforced nodes";
+  /** Returns how many node limits are met and which are not checked, or empty without a grid. */
+  public static Optional<String> summarizeLimits(RunView run) {
+    List<String> parts = new ArrayList<>();
+    int nodeCount = run.nodes().size();
+    if (nodeCount > 0) {
+      long violatedCount =
+          run.nodes().stream().filter(node -> !node.violations().isEmpty()).count();
+      parts.add(
+          (violatedCount == 0 ? "met at " + nodeCount : "NOT MET at " + violatedCount)
+              + " of "
+              + nodeCount
+              + " enforced nodes");
+    }
+    if (!run.uncheckedNodeIds().isEmpty()) {
+      parts.add("NOT CHECKED at " + InputErrors.quoteItems(run.uncheckedNodeIds()));
+    }
+    return parts.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", parts));
   }
 
-  /** Returns the summary and one line per unmet limit, or nothing without enforced nodes. */
-  public static String describeLimits(List<NodeView> nodes) {
-    return nodes.isEmpty()
-        ? ""
-        : nodes.stream()
+  /** Returns the summary and one line per unmet limit, or nothing without a grid. */
+  public static String describeLimits(RunView run) {
+    return summarizeLimits(run).map(summary -> "Node limits: " + summary + "\n").orElse("")
+        + run.nodes().stream()
             .flatMap(node -> node.describeViolations((start, end) -> "").stream())
             .map(sentence -> sentence + "\n")
-            .collect(Collectors.joining("", "Node limits: " + summarizeLimits(nodes) + "\n", ""));
+            .collect(Collectors.joining());
   }
 
   private static String describeNodes(GridView grid, GridView.Status status, String cause) {

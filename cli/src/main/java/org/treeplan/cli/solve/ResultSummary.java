@@ -38,7 +38,7 @@ public final class ResultSummary {
                 round.agentCount(),
                 result.run().cost(),
                 round.iteration())
-        + GridText.describeLimits(result.run().nodes());
+        + GridText.describeLimits(result.run());
   }
 
   /** Returns the unweighted global cost, the local cost, and the limits that are not met. */

@@ -68,7 +68,7 @@ class TotalExportTest {
     assertThat(
             Stream.of("Period", "Revision", "ISP-Duration", "CongestionPoint")
                 .map(message::getAttribute))
-        .containsExactly(date, "3", "PT15M", address);
+        .containsExactly(date, date.replace("-", "") + "0030000", "PT15M", address);
     var periods = message.getElementsByTagName("ISP");
     assertThat(periods.getLength()).isEqualTo(slotCount);
     for (int slot = 0; slot < slotCount; slot++) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +21,7 @@ class GridFilesTest {
   private static final String HOMES_HEADER = "agent_id,node_id\n";
 
   @TempDir Path directory;
+  private final StringWriter errorOutput = new StringWriter();
 
   @Test
   void readsASpreadsheetExport() throws IOException {
@@ -26,19 +29,34 @@ class GridFilesTest {
         "\uFEFFNet 2027;;;\r\n\r\nParent ID;Node ID;Export limit (kW);Import limit (kW)\r\ns;f;0;1.250,5\r\n;s;2000;3000\r\n;Totaal;2000;4250,5\r\n;;;\r\n",
         "node_id\tagent_id\tstreet\nf\t'007\tA\ns\t=\"871234567890123456\"\tB\n");
 
-    assertThat(GridFiles.readGrid(directory, null).nodes())
+    assertThat(readGrid(null).nodes())
         .containsExactly(
             new GridBody.Node("f", "s", 1_250_500, 0, List.of("007")),
             new GridBody.Node("s", null, 3_000_000, 2_000_000, List.of("871234567890123456")));
+    assertThat(errorOutput.toString().strip())
+        .endsWith("homes.csv: ignored the columns \"street\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"from,to|19:00,21:00", "window|19:00-21:00", "season|winter"})
+  void refusesLimitsForAPeriod(String headers, String cells) throws IOException {
+    writeFiles(
+        GRID_HEADER.strip() + "," + headers + "\nfeeder_1,,90,100," + cells,
+        HOMES_HEADER + "0,feeder_1");
+
+    assertThatThrownBy(() -> readGrid(null))
+        .hasMessageContaining(
+            "the columns \"" + headers.replace(",", "\", \"") + "\" state a period");
   }
 
   @Test
   void requiresTheSeparatorOfAmbiguousLimits() throws IOException {
     writeFiles(GRID_HEADER.replace(',', ';') + "f;;1.250;0\n", HOMES_HEADER + "0,f");
 
-    assertThatThrownBy(() -> GridFiles.readGrid(directory, null)).hasMessageContaining("--decimal");
-    assertThat(
-            GridFiles.readGrid(directory, DecimalSeparator.COMMA).nodes().get(0).importLimitWatts())
+    assertThatThrownBy(() -> readGrid(null)).hasMessageContaining("--decimal");
+    assertThat(readGrid(DecimalSeparator.COMMA).nodes().get(0).importLimitWatts())
         .isEqualTo(1_250_000);
   }
 
@@ -46,7 +64,7 @@ class GridFilesTest {
   void refusesLimitsInAnotherUnit() throws IOException {
     writeFiles(GRID_HEADER.replace("kw", "mw") + "f,,1,1", HOMES_HEADER + "0,f");
 
-    assertThatThrownBy(() -> GridFiles.readGrid(directory, null))
+    assertThatThrownBy(() -> readGrid(null))
         .hasMessageContainingAll("import_limit_mw", "import_limit_kw");
   }
 
@@ -70,7 +88,11 @@ class GridFilesTest {
   void namesTheInvalidLine(String nodes, String homes, String expected) throws IOException {
     writeFiles(GRID_HEADER + nodes.replace(' ', '\n'), HOMES_HEADER + homes.replace(' ', '\n'));
 
-    assertThatThrownBy(() -> GridFiles.readGrid(directory, null)).hasMessageContaining(expected);
+    assertThatThrownBy(() -> readGrid(null)).hasMessageContaining(expected);
+  }
+
+  private GridBody readGrid(DecimalSeparator decimal) throws IOException {
+    return GridFiles.readGrid(directory, decimal, new PrintWriter(errorOutput));
   }
 
   private void writeFiles(String grid, String homes) throws IOException {

@@ -60,7 +60,8 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
   }
 
   private Command.Reconfigure createUpdate(LedgerState state, GridDefinition grid) {
-    if (grid.nodes().equals(state.getGrid().nodes())) {
+    if (grid.equals(state.getGrid())
+        || (grid.nodes().isEmpty() && state.getGrid().nodes().isEmpty())) {
       return new Command.Reconfigure(state.getRevision(), List.of(), List.of());
     }
     return new Command.Reconfigure(

@@ -6,7 +6,7 @@ import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 
-/** Finds the node limits that a run does not meet or does not enforce. */
+/** Finds the node limits that a run does not meet . */
 final class GridWarnings {
   private static final String NOT_MET = "node_limit_not_met";
 
@@ -29,19 +29,6 @@ final class GridWarnings {
         node.describeViolations((start, end) -> SlotRanges.describePeriod(request, start, end))
             .forEach(message -> warnings.add(new Warning(NOT_MET, message, nextStep, null)));
       }
-    }
-    if (!run.runGrid().omittedNodeIds().isEmpty()) {
-      warnings.add(
-          new Warning(
-              "node_not_enforced",
-              "Limits are not enforced at %s, because %sthe totals would reveal a small group of homes."
-                  .formatted(
-                      InputErrors.quoteItems(run.runGrid().omittedNodeIds()),
-                      request.findBase().isPresent()
-                          ? "the amended result lacks the node, or "
-                          : ""),
-              "For later days, connect every home to a node that is large enough; see 'treeplan grid show'.",
-              null));
     }
     return warnings;
   }

@@ -30,6 +30,7 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param replacedBy the later, final run that stands for this date
  * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention
  * @param omittedNodeIds nodes that have enough homes, but are not enforced
+ * @param uncheckedNodeIds those, and the nodes that are too small
  */
 public record RunView(
     String id,
@@ -68,7 +69,8 @@ public record RunView(
     Map<String, Integer> statusCounts,
     List<Warning> warnings,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeView> nodes,
-    List<String> omittedNodeIds) {
+    List<String> omittedNodeIds,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> uncheckedNodeIds) {
   /** The response of {@code GET /v1/runs} and {@code GET /v1/current-runs}. */
   public record Listing(List<RunView> runs) {}
 

@@ -146,7 +146,8 @@ final class RunViews {
         countStatuses(attendance),
         RunWarnings.listWarnings(run, attendance, replacement, violations, nodes),
         nodes,
-        run.runGrid().omittedNodeIds());
+        run.runGrid().omittedNodeIds(),
+        run.runGrid().listUncheckedNodeIds());
   }
 
   private static LoadChange computeChange(RunStatus base, Round round) {

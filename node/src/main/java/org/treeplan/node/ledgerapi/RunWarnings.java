@@ -50,6 +50,7 @@ final class RunWarnings {
     finder.checkResult();
     finder.warnings.addAll(GridWarnings.listWarnings(run, nodes));
     finder.checkLimits(violations);
+    finder.warnings.addAll(UncheckedLimits.listWarnings(run));
     finder.checkDevices();
     finder.checkParticipation();
     return finder.warnings;

@@ -39,8 +39,7 @@ final class PlanColumns {
     }
     if (column.header().isEmpty()) {
       // An unnamed first column is the index of a data frame.
-      return column.index() > 0
-          && rows.stream().anyMatch(row -> !row.getCell(column.index()).isEmpty());
+      return column.index() > 0 && column.hasContent(rows);
     }
     if (tableHasUnits && !column.hasNumber(rows)) {
       return false;

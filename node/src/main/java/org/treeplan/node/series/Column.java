@@ -63,6 +63,9 @@ public record Column(int index, String header) {
           "(?i)" + PRICE_NAME + "(?:" + CURRENCY + "|(?: ?/ ?|[ _]p(?:er|ro)[ _])[km]wh)?");
   private static final Pattern INDEX_HEADER =
       Pattern.compile("(?i)slot|index|#|nr\\.?|hour|uur|stunde|period|position|isp|ptu");
+  private static final Pattern PERIOD_WORD =
+      Pattern.compile(
+          "(?i)(?<!\\p{L})(hours?|slots?|(week)?days?|months?|seasons?|summer|winter|period)(?!\\p{L})");
   private static final Pattern OTHER_HEADER =
       Pattern.compile(
           "(?i)notes?|comments?|remarks?|reasons?|descriptions?|opmerking(en)?|bemerkung(en)?|status|quality|ean(.?code)?|meter.?(id|nr)|"
@@ -132,6 +135,18 @@ public record Column(int index, String header) {
     return OTHER_WORD.matcher(header).find();
   }
 
+  /** Returns whether the header or a cell in {@code rows} names a time, a date or a season. */
+  public boolean statesPeriod(List<CsvRow> rows) {
+    return PERIOD_WORD.matcher(header).find()
+        || TimeColumns.isTimeHeader(header)
+        || listValues(rows).stream()
+            .anyMatch(cell -> TimeColumns.isTime(cell) || TimeColumns.isDate(cell));
+  }
+
+  public boolean hasContent(List<CsvRow> rows) {
+    return rows.stream().anyMatch(row -> !row.getCell(index).isEmpty());
+  }
+
   boolean isIndex() {
     return INDEX_HEADER.matcher(header).matches();
   }
@@ -161,7 +176,7 @@ public record Column(int index, String header) {
     return rows.stream().map(row -> row.getCell(index)).distinct().toList();
   }
 
-  static String quoteHeaders(List<Column> columns) {
+  public static String quoteHeaders(List<Column> columns) {
     return InputErrors.quoteItems(columns.stream().map(Column::header).toList());
   }
 

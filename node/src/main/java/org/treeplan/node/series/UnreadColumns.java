@@ -13,7 +13,7 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
         table.columns().stream()
             .filter(column -> !column.equals(valueColumn) && !selection.isFilter(column))
             .filter(column -> !column.isIndex() && !column.isUnnamedIndex(table.rows()))
-            .filter(column -> !column.listValues(table.rows()).equals(List.of("")))
+            .filter(column -> column.hasContent(table.rows()))
             .toList());
   }
 

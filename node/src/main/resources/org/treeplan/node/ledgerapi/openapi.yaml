@@ -621,9 +621,9 @@ components:
   schemas:
     Inputs:
       type: object
-      description: Each array has one value per slot of the date.
+      description: Each array has one value per slot of the date, of the run's horizon, or of the date and 24 more hours.
       properties:
-        cost: {type: string, description: "By default, the cost that the prices or the target imply."}
+        cost: {type: string, description: "Required for prices or a target that the cost in force does not take."}
         target_watts: {$ref: "#/components/schemas/Watts"}
         prices: {type: array, items: {type: number}}
         lower_limit_watts: {$ref: "#/components/schemas/Watts"}
@@ -698,6 +698,10 @@ components:
             Plans the whole day from the default plans, including elapsed slots. Otherwise the run, whose cost, curves,
             weights, limits and lookahead then default to those of the earlier run, amends the
             date's result, if it has one. Classic runs and runs for past dates are always fresh.
+        no_limits:
+          type: boolean
+          default: false
+          description: Lifts the limits of the amended result or the date's inputs. Those in this body and the grid's stay.
         lead_minutes:
           type: integer
           minimum: 0
@@ -808,6 +812,7 @@ components:
                     slot: {type: integer}
                     shortfall_watts: {type: integer, format: int64, description: "Positive above the import limit, negative beyond the export limit."}
         omitted_node_ids: {type: array, items: {type: string}, description: "Nodes that have enough homes, but are not enforced."}
+        unchecked_node_ids: {type: array, items: {type: string}, description: "Those, and the nodes that are too small."}
         burden_weight: {type: number}
         settings: {$ref: "#/components/schemas/RunOptions"}
         tree: {$ref: "#/components/schemas/Tree"}
@@ -853,7 +858,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, examples: [offline, limits_not_met, node_limit_not_met, node_not_enforced, replica_blocks_recovery]}
+        code: {type: string, examples: [offline, limits_not_met, node_limit_not_met, node_not_enforced, limits_not_checked, replica_blocks_recovery]}
         message: {type: string}
         next_step: {type: string}
         agent_status: {type: [string, "null"], description: The status of the homes that it concerns.}

@@ -182,7 +182,8 @@ class DailyInputsTest {
     assertProblem(putSchedule(formatCurve("lower_limit_watts", 8)), 400, "inputs of 2027-01-12");
     readSuccess(putSchedule(formatCurve("lower_limit_watts", 3)));
     assertProblem(patchInputs("upper_limit_watts", 2), 400, "exceeds the upper limit");
-    assertProblem(replica.sendRequest("PATCH", PATH, "{'prices': [1]}"), 400, "expected 96");
+    assertProblem(
+        replica.sendRequest("PATCH", PATH, "{'cost': 'price', 'prices': [1]}"), 400, "expected 96");
     assertProblem(replica.sendRequest("PATCH", "/v1/inputs/2027-01-10", "{}"), 400, "date is");
     assertProblem(
         replica.server.sendRequest("PATCH", PATH, TestReplica.READER_TOKEN, "{}"),
@@ -241,6 +242,20 @@ class DailyInputsTest {
     readSuccess(openRun(CUTOFF, "'lookahead_hours': " + lookaheadHours));
     assertThat(getHorizonObjective().limits().upperWatts())
         .isEqualTo(Arrays.copyOf(limit, 96 + 4 * lookaheadHours));
+  }
+
+  @Test
+  void namesTheLimitsOfALookaheadThatItExcludes() {
+    long[] limit =
+        LongStream.range(0, 192)
+            .map(slot -> slot >= 88 && slot < 104 ? 1_000_000 : Objective.MAX_CURVE_VALUE)
+            .toArray();
+    readSuccess(openRun(CUTOFF, "'upper_limit_watts': " + Arrays.toString(limit)));
+    replica.advanceClock(CUTOFF);
+    assertThat(replica.getJson("/v1/runs/" + RUN_ID).findValuesAsText("message"))
+        .anyMatch(
+            message ->
+                message.contains("not checked in slots 96-103 (00:00-02:00 on the next day)"));
   }
 
   @Test

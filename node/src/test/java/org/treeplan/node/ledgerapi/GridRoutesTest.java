@@ -7,8 +7,10 @@ import static org.treeplan.node.http.TestServer.readSuccess;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +82,36 @@ class GridRoutesTest {
     assertThat(grid.get("unassigned_count").asInt()).isEqualTo(200);
     assertThat(replica.getJson(RUN_PATH).at("/warnings/0/message").asText())
         .contains("not enforced at \"b\"");
+    assertThat(replica.getJson(RUN_PATH).at("/warnings/1/message").asText())
+        .contains("not checked at \"c\"");
+    assertThat(replica.getJson(RUN_PATH).get("unchecked_node_ids")).hasToString("[\"b\",\"c\"]");
+  }
+
+  @Test
+  void enforcesANewNodeThatHoldsEveryHomeInAnAmendment() {
+    GridBody.Node feeder = createNode("feeder", null, HIGH_LIMIT_WATTS, 0, 1000);
+    readSuccess(putGrid(feeder));
+    openRun();
+    replica.advanceClock(CUTOFF);
+    GridBody.Node substation = createNode("substation", null, 1, 1000, 3000);
+    IntStream.range(0, TestReplica.HOST_COUNT * TestReplica.AGENTS_PER_HOST)
+        .mapToObj(
+            agent ->
+                "host-"
+                    + agent / TestReplica.AGENTS_PER_HOST
+                    + "-"
+                    + agent % TestReplica.AGENTS_PER_HOST)
+        .forEach(substation.agentIds()::add);
+    readSuccess(putGrid(substation, createNode("feeder", "substation", HIGH_LIMIT_WATTS, 0, 1000)));
+    String cutoff = "2027-01-11T16:00:00+01:00";
+    openRun(cutoff);
+    replica.advanceClock(cutoff);
+
+    JsonNode round = replica.getJson("/v1/runs/2027-01-12-2/rounds/latest");
+    assertThat(round.findValuesAsText("node_id")).containsExactly("substation", "feeder");
+    assertThat(round.at("/nodes/0/total_watts")).isEqualTo(round.get("total_watts"));
+    assertThat(round.at("/nodes/1"))
+        .isEqualTo(replica.getJson(RUN_PATH + "/rounds/latest").at("/nodes/0"));
   }
 
   @Test
@@ -111,9 +143,13 @@ class GridRoutesTest {
   }
 
   private void openRun() {
+    openRun(CUTOFF);
+  }
+
+  private void openRun(String cutoff) {
     readSuccess(
         replica.sendRequest(
-            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '%s'}".formatted(CUTOFF)));
+            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '%s'}".formatted(cutoff)));
   }
 
   private HttpResponse<String> putGrid(GridBody.Node... nodes) {
@@ -127,6 +163,8 @@ class GridRoutesTest {
         parentId,
         limitWatts,
         0,
-        IntStream.range(firstAgent, endAgent).mapToObj(String::valueOf).toList());
+        IntStream.range(firstAgent, endAgent)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.toCollection(ArrayList::new)));
   }
 }

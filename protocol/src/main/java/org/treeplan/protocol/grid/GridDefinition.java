@@ -8,10 +8,13 @@ import org.treeplan.core.grid.Grid;
  *
  * @param nodes each parent precedes its children
  * @param minHomeCount the smallest group of homes whose total may follow from published totals
+ * @param enforcesPublishedNodes whether a node of any size is enforced if its total follows from
+ *     the published ones. False in grids that earlier releases stored, whose logged runs must
+ *     replay with the same zones
  */
-public record GridDefinition(List<Entry> nodes, int minHomeCount) {
+public record GridDefinition(List<Entry> nodes, int minHomeCount, boolean enforcesPublishedNodes) {
   public static final int MIN_HOME_COUNT = 1_000;
-  public static final GridDefinition NONE = new GridDefinition(List.of(), 0);
+  public static final GridDefinition NONE = new GridDefinition(List.of(), 0, false);
 
   /**
    * A node and the agents that are connected directly to it. They are named by id, because an
@@ -22,6 +25,10 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount) {
   public GridDefinition {
     // Validates the parent indexes and the limits, so that no stored grid can fail to open a run.
     var unused = new Grid(nodes.stream().map(Entry::node).toList(), List.of());
+  }
+
+  public GridDefinition(List<Entry> nodes, int minHomeCount) {
+    this(nodes, minHomeCount, true);
   }
 
   public List<Grid.Node> listNodes() {

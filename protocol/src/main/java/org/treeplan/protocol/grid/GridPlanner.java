@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ public final class GridPlanner {
   private final List<Grid.Node> nodes;
   private final RosterPolicy policy;
   private final int minHomeCount;
+  private final boolean enforcesPublishedNodes;
 
   /** For each roster index, an index into {@link #nodes}, or {@code NO_NODE}. */
   private final int[] agentNodes;
@@ -33,6 +35,7 @@ public final class GridPlanner {
       GridDefinition definition, RosterPolicy policy, IntFunction<String> agentIdsByNumber) {
     this.policy = policy;
     nodes = definition.listNodes();
+    enforcesPublishedNodes = definition.enforcesPublishedNodes();
     // Sums are opened within a zone, so a zone must be able to provide min_movers.
     minHomeCount = Math.max(definition.minHomeCount(), 2 * policy.settings().minMovers());
     Map<String, Integer> nodesByAgentId = new HashMap<>();
@@ -65,7 +68,8 @@ public final class GridPlanner {
 
   /**
    * Returns the grid of an amendment: the nodes of {@code base}, with their current limits. Only
-   * the totals of its zones are known, so a zone can be merged, but no agent can leave it.
+   * the totals of its zones are known, so a zone can be merged, but no agent can leave it. A new
+   * node is added only if it holds every agent.
    */
   public RunGrid planAmendment(RunSpec base) {
     Map<String, Integer> indexes = indexById(nodes);
@@ -82,15 +86,34 @@ public final class GridPlanner {
         inheritedNodes[agent] = base.getGrid().zoneNodes().get(base.getZone(baseIndex));
       }
     }
+    List<Grid.Node> tree = new ArrayList<>();
+    for (Grid.Node node : listNewTopNodes(base)) {
+      tree.add(copyWithParent(node, tree.size() - 1));
+    }
+    // Adding this to NO_NODE gives the lowest new node.
+    int shift = tree.size();
+    inherited.forEach(node -> tree.add(copyWithParent(node, node.parentIndex() + shift)));
+    int[] leaves = Arrays.stream(inheritedNodes).map(node -> node + shift).toArray();
     return createGrid(
-        inherited,
-        inheritedNodes,
-        selectNodes(
-            inherited, inheritedNodes, node -> indexes.containsKey(inherited.get(node).id())));
+        tree, leaves, selectNodes(tree, leaves, node -> indexes.containsKey(tree.get(node).id())));
+  }
+
+  /** Returns the nodes that hold every agent and that {@code base} lacks, from the top down. */
+  private List<Grid.Node> listNewTopNodes(RunSpec base) {
+    Set<String> baseIds = indexById(base.getGrid().nodes()).keySet();
+    return IntStream.range(0, enforcesPublishedNodes ? nodes.size() : 0)
+        .filter(node -> selector.countAgents(node) == agentNodes.length)
+        .mapToObj(nodes::get)
+        .filter(node -> !baseIds.contains(node.id()))
+        .toList();
   }
 
   private NodeSelector selectNodes(List<Grid.Node> tree, int[] leaves, IntPredicate isCandidate) {
-    return new NodeSelector(tree, leaves, policy::hidesOthers, isCandidate, minHomeCount);
+    var selection = new NodeSelector(tree, leaves, policy::hidesOthers, isCandidate, minHomeCount);
+    if (enforcesPublishedNodes) {
+      selection.enforcePublishedNodes(isCandidate);
+    }
+    return selection;
   }
 
   private RunGrid createGrid(List<Grid.Node> tree, int[] leaves, NodeSelector selection) {
@@ -101,7 +124,7 @@ public final class GridPlanner {
             tree, selected.stream().mapToInt(Grid.Node::parentIndex).toArray(), selected);
     int[] lowestNodes = mapToAncestors(tree, leaves, selected);
     int[] zoneNodes = Arrays.stream(lowestNodes).distinct().sorted().toArray();
-    Map<String, Integer> selectedIndexes = indexById(selected);
+    Set<String> selectedIds = indexById(selected).keySet();
     return RunGrid.create(
         new Grid(
             IntStream.range(0, parents.length)
@@ -109,11 +132,16 @@ public final class GridPlanner {
                 .toList(),
             Arrays.stream(zoneNodes).boxed().toList()),
         Arrays.stream(lowestNodes).map(node -> Arrays.binarySearch(zoneNodes, node)).toArray(),
-        IntStream.range(0, nodes.size())
-            .filter(selector::hasEnoughHomes)
-            .mapToObj(node -> nodes.get(node).id())
-            .filter(id -> !selectedIndexes.containsKey(id))
-            .toList());
+        listOtherIds(selectedIds, selector::hasEnoughHomes),
+        listOtherIds(selectedIds, node -> !selector.hasEnoughHomes(node)));
+  }
+
+  private List<String> listOtherIds(Set<String> selectedIds, IntPredicate nodeFilter) {
+    return IntStream.range(0, nodes.size())
+        .filter(nodeFilter)
+        .mapToObj(node -> nodes.get(node).id())
+        .filter(id -> !selectedIds.contains(id))
+        .toList();
   }
 
   /**

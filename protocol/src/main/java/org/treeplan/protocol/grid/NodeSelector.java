@@ -27,6 +27,12 @@ final class NodeSelector {
     /** Those of them that are under no enforced descendant. */
     int zoneHomeCount;
 
+    /** The agents, hiding or not, that are connected directly to this node. */
+    int directAgentCount;
+
+    /** The agents of the subtree, hiding or not. */
+    int agentCount;
+
     boolean hasZone;
 
     Subtree(int index) {
@@ -64,6 +70,8 @@ final class NodeSelector {
     for (int agent = 0; agent < agentNodes.length; agent++) {
       Subtree subtree = getSubtree(agentNodes[agent]);
       subtree.hasZone = true;
+      subtree.directAgentCount++;
+      subtree.agentCount++;
       subtree.homeCount += hidesOthers.test(agent) ? 1 : 0;
       subtree.zoneHomeCount = subtree.homeCount;
     }
@@ -71,6 +79,7 @@ final class NodeSelector {
       Subtree subtree = getSubtree(node);
       Subtree parent = getSubtree(nodes.get(node).parentIndex());
       parent.homeCount += subtree.homeCount;
+      parent.agentCount += subtree.agentCount;
       if (hasEnoughHomes(node) && isCandidate.test(node)) {
         enlargeZone(subtree);
         enforced.set(node);
@@ -82,12 +91,42 @@ final class NodeSelector {
     enlargeZone(getSubtree(Grid.NO_NODE));
   }
 
+  /**
+   * Also enforces each candidate with agents that divides no zone. Its total is a sum of zone
+   * totals, so it reveals nothing more. A node that holds every home is one.
+   */
+  void enforcePublishedNodes(IntPredicate isCandidate) {
+    int rootIndex = nodes.size();
+
+    // The agents of each subtree that are under no enforced descendant.
+    int[] zoneAgentCounts =
+        subtrees.stream().mapToInt(subtree -> subtree.directAgentCount).toArray();
+    for (int node = rootIndex - 1; node >= 0; node--) {
+      int parent = getSubtree(nodes.get(node).parentIndex()).index;
+
+      zoneAgentCounts[parent] += isEnforced(node) ? 0 : zoneAgentCounts[node];
+    }
+    // The size of the zone that those agents are in.
+    int[] zoneSizes = zoneAgentCounts.clone();
+    for (int node = 0; node < rootIndex; node++) {
+      if (!isEnforced(node)) {
+        zoneSizes[node] = zoneSizes[getSubtree(nodes.get(node).parentIndex()).index];
+        boolean dividesZone = zoneAgentCounts[node] > 0 && zoneAgentCounts[node] < zoneSizes[node];
+        enforced.set(node, countAgents(node) > 0 && !dividesZone && isCandidate.test(node));
+      }
+    }
+  }
+
   boolean isEnforced(int node) {
     return enforced.get(node);
   }
 
   boolean hasEnoughHomes(int node) {
     return countHomes(node) >= minHomeCount;
+  }
+
+  int countAgents(int node) {
+    return getSubtree(node).agentCount;
   }
 
   int countHomes(int node) {

@@ -2,6 +2,7 @@ package org.treeplan.protocol.run;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 
 /**
@@ -12,12 +13,20 @@ import org.treeplan.core.grid.Grid;
  *     least significant first. Every host downloads it
  * @param omittedNodeIds nodes that have enough homes, but whose totals would reveal a smaller group
  *     or are not part of the amended result
+ * @param smallNodeIds the other nodes that are not enforced
  */
-public record RunGrid(Grid grid, int[] zoneSizes, BitSet zoneBits, List<String> omittedNodeIds) {
-  public static final RunGrid NONE = new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of());
+public record RunGrid(
+    Grid grid,
+    int[] zoneSizes,
+    BitSet zoneBits,
+    List<String> omittedNodeIds,
+    List<String> smallNodeIds) {
+  public static final RunGrid NONE =
+      new RunGrid(Grid.NONE, new int[0], new BitSet(), List.of(), List.of());
 
   /** Creates a run's grid in which roster index {@code i} is in zone {@code zones[i]}. */
-  public static RunGrid create(Grid grid, int[] zones, List<String> omittedNodeIds) {
+  public static RunGrid create(
+      Grid grid, int[] zones, List<String> omittedNodeIds, List<String> smallNodeIds) {
     int[] sizes = new int[grid.getZoneCount()];
     int bitCount = countZoneBits(grid);
     BitSet bits = new BitSet();
@@ -27,7 +36,8 @@ public record RunGrid(Grid grid, int[] zoneSizes, BitSet zoneBits, List<String> 
         bits.set(index * bitCount + bit, ((zones[index] >> bit) & 1) != 0);
       }
     }
-    return new RunGrid(grid, grid.isEmpty() ? new int[0] : sizes, bits, omittedNodeIds);
+    return new RunGrid(
+        grid, grid.isEmpty() ? new int[0] : sizes, bits, omittedNodeIds, smallNodeIds);
   }
 
   public int getZone(int rosterIndex) {
@@ -50,13 +60,18 @@ public record RunGrid(Grid grid, int[] zoneSizes, BitSet zoneBits, List<String> 
     return counts;
   }
 
+  /** Returns every node of the operator's grid whose limits the run does not check. */
+  public List<String> listUncheckedNodeIds() {
+    return Stream.concat(omittedNodeIds.stream(), smallNodeIds.stream()).toList();
+  }
+
   /** Returns the stored form of one total per zone. */
   public ZoneTotals packTotals(List<long[]> totals) {
     return grid.isEmpty() ? ZoneTotals.NONE : ZoneTotals.of(totals);
   }
 
   RunGrid withoutAgents() {
-    return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds);
+    return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds, smallNodeIds);
   }
 
   private static int countZoneBits(Grid grid) {

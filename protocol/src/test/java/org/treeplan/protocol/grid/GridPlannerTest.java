@@ -38,6 +38,25 @@ class GridPlannerTest {
         .containsExactly("substation", "feeder");
     assertThat(grid.countNodeAgents()).containsExactly(2000, 1000);
     assertThat(grid.omittedNodeIds()).isEmpty();
+    assertThat(grid.smallNodeIds())
+        .containsExactly("transformer_a", "transformer_b", "small_a", "small_b");
+  }
+
+  @Test
+  void enforcesASmallNodeThatHoldsEveryHome() {
+    int feeder = addNode("feeder", NO_NODE, 0, 0);
+    int transformer = addNode("transformer", feeder, 60, 0);
+    addNode("street", transformer, 60, 0);
+    addNode("empty", feeder, 0, 0);
+
+    RunGrid grid = planRun(0);
+
+    assertThat(grid.grid().nodes())
+        .extracting(Grid.Node::id)
+        .containsExactly("feeder", "transformer");
+    assertThat(grid.zoneSizes()).containsExactly(120);
+    assertThat(grid.listUncheckedNodeIds()).containsExactly("street", "empty");
+    assertThat(planRun(0, new GridDefinition(entries, 1000, false)).grid().nodes()).isEmpty();
   }
 
   @Test
@@ -88,6 +107,7 @@ class GridPlannerTest {
       assertThat(Arrays.stream(grid.zoneSizes())).allMatch(size -> size >= 1000);
       List<String> enforced = grid.grid().nodes().stream().map(Grid.Node::id).toList();
       enforcedCount += enforced.size();
+      assertThat(enforced.size() + grid.listUncheckedNodeIds().size()).isEqualTo(entries.size());
       for (int node = 0; node < entries.size(); node++) {
         List<String> expected = listAncestors(node).stream().filter(enforced::contains).toList();
         assertThat(
@@ -125,9 +145,13 @@ class GridPlannerTest {
   }
 
   private RunGrid planRun(int standInCount) {
+    return planRun(standInCount, new GridDefinition(entries, GridDefinition.MIN_HOME_COUNT));
+  }
+
+  private RunGrid planRun(int standInCount, GridDefinition definition) {
     Roster roster = new Roster(List.of(new Roster.Range(0, agentCount, 0, 1)), new BitSet());
     return new GridPlanner(
-            new GridDefinition(entries, GridDefinition.MIN_HOME_COUNT),
+            definition,
             new RosterPolicy(
                 new RosterIndex(roster, standInCount), TreeSettings.create(4, 512, 32, 1)),
             String::valueOf)

@@ -98,7 +98,7 @@ record DayScenarios(FaultCluster cluster, FaultRun run, Random random) {
     List<Long> limits =
         Collections.nCopies(DatedPlans.DAY_SLOT_COUNT, 1200L * cluster.listAgentIds().size());
     executeCommand(
-        "inputs set",
+        "inputs set --cost price",
         "--prices=" + writeFile("prices.csv", prices.stream().map(Object::toString).toList()));
     cluster
         .local()

@@ -64,7 +64,7 @@ record GridScenario(FaultCluster cluster, FaultRun run, Random random) {
               + " enforces "
               + status.nodes().size()
               + " nodes. "
-              + GridText.describeLimits(status.nodes()));
+              + GridText.describeLimits(status));
     }
   }
 }

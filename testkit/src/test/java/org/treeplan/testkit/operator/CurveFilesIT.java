@@ -98,9 +98,12 @@ class CurveFilesIT {
 
   private static RoundView completeRun(String... options) throws Exception {
     var result = cluster.runCommand(RUN, options);
-    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
-    return new RunClient(cluster.ledger)
-        .getLatestRound(result.output().lines().findFirst().orElseThrow());
+    assertThat(result.output()).as(result.errorOutput()).isNotEmpty();
+    RoundView round =
+        new RunClient(cluster.ledger)
+            .getLatestRound(result.output().lines().findFirst().orElseThrow());
+    assertThat(result.exitStatus()).isEqualTo(round.limitViolations().isEmpty() ? 0 : 3);
+    return round;
   }
 
   private static Path writeFile(String header, int rowCount, IntFunction<String> formatRow)

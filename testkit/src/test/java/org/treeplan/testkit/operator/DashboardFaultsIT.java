@@ -69,7 +69,7 @@ class DashboardFaultsIT {
             "run --cutoff PT4M --finalize converged --max-iterations 10 --cost variance --wait --date "
                 + DATE,
             "--upper-limit=" + limits);
-    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    assertThat(result.exitStatus()).as(result.errorOutput()).isEqualTo(3);
     browser.assertText("#state", "final 1 warning");
     browser.assertText("#run-warnings", "The limits are not met in 8 slots");
     assertThat(cluster.readOutput("status"))

@@ -44,7 +44,9 @@ class GridIT {
     setGrid(GRID.computeFeederLimitWatts());
     assertThat(cluster.readOutput(RUN_COMMAND)).contains("met at 3 of 3 enforced nodes");
     setGrid(600_000);
-    assertThat(cluster.readOutput(RUN_COMMAND)).contains("Amends", "NOT MET at 1 of 3", WARNING);
+    var amendment = cluster.runCommand(RUN_COMMAND);
+    assertThat(amendment.exitStatus()).isEqualTo(3);
+    assertThat(amendment.output()).contains("Amends", "NOT MET at 1 of 3", WARNING);
   }
 
   @AfterAll
@@ -89,6 +91,7 @@ class GridIT {
         .content()
         .contains(
             "CongestionPoint=\"ea1.2027-01.example.b:feeder_1\"",
+            "Revision=\"" + OperatorCluster.DATE.replace("-", "") + "0020003\"",
             "Start=\"96\" Power=\"" + expected[95] + "\"");
   }
 

@@ -71,7 +71,7 @@ class OperatorCommandsIT {
             cluster.readOutput(
                 "export --format uftp --sender-domain a.example --recipient-domain b.example --congestion-point ean.871234567890123456 --date "
                     + DATE))
-        .contains("Revision=\"2\"");
+        .contains("Revision=\"" + DATE.replace("-", "") + "0020000\"");
     assertThat(cluster.runCommand("export --run " + DATE + "-3").exitStatus()).isEqualTo(1);
     assertThat(cluster.readOutput("status"))
         .contains("leader", DATE + "-3", "replicas 1, gateways 0, hosts 4");

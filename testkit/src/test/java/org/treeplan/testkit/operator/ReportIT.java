@@ -24,7 +24,7 @@ class ReportIT {
   void showsUnitlessDataAsSolvePrintsIt(@TempDir Path directory) throws Exception {
     try (TestBrowser browser = new TestBrowser()) {
       TestClusters.writeHomes(directory, 200);
-      String output = runSolve(directory, "--scale 1e5 --max-iterations 20");
+      String output = runSolve(directory, "--scale 1e5 --max-iterations 20", 0);
       Matcher printed =
           Pattern.compile("After: +peak ([\\d.]+), proven within (\\S+) ").matcher(output);
       assertThat(printed.find()).as(output).isTrue();
@@ -46,7 +46,7 @@ class ReportIT {
   void comparesAClassicResultWithTheDefaultPlans(@TempDir Path directory) throws Exception {
     try (TestBrowser browser = new TestBrowser()) {
       writeEqualHomes(directory, 100);
-      assertThat(runSolve(directory, "--unit kW --classic --cost variance"))
+      assertThat(runSolve(directory, "--unit kW --classic --cost variance", 0))
           .contains("Before: peak 300.00 kW", "After:  peak 200.00 kW");
 
       browser.page.navigate(directory.resolve("result/report.html").toUri().toString());
@@ -61,7 +61,7 @@ class ReportIT {
     try (TestBrowser browser = new TestBrowser()) {
       writeEqualHomes(directory, 2000);
       new FeederGrid(2000, 4000).writeFiles(directory.resolve("grid"), 900_000);
-      assertThat(runSolve(directory, "--unit kW --grid grid --max-iterations 20"))
+      assertThat(runSolve(directory, "--unit kW --grid grid --max-iterations 20", 3))
           .contains("Node feeder_0 exceeds its import limit of 900,000 W", "in slots 0-1.");
       assertThat(Files.readAllLines(directory.resolve("result/nodes.csv")))
           .hasSize(7)
@@ -87,14 +87,14 @@ class ReportIT {
   }
 
   /** Solves the subdirectory {@code plans} in a new process, and returns its output. */
-  private static String runSolve(Path directory, String options)
+  private static String runSolve(Path directory, String options, int expectedStatus)
       throws IOException, InterruptedException {
     Path logFile = directory.resolve("solve.log");
     List<String> command = JavaCommand.createCliCommand(List.of());
     Collections.addAll(command, ("solve --plans plans --output result " + options).split(" "));
     int exitStatus = TestProcesses.startProcess(command, logFile).waitFor();
     String output = Files.readString(logFile);
-    assertThat(exitStatus).as(output).isZero();
+    assertThat(exitStatus).as(output).isEqualTo(expectedStatus);
     return output;
   }
 }
