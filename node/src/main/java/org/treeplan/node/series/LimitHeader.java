@@ -30,8 +30,9 @@ record LimitHeader(String text) {
     if (!isImport) {
       return isLower != isMinimum;
     }
-    return isMinimum || LOWER.matcher(text).find()
-        ? isLower
-        : !isLower || !MAXIMUM.matcher(text).find();
+    if (isMinimum || LOWER.matcher(text).find()) {
+      return isLower;
+    }
+    return !isLower || !MAXIMUM.matcher(text).find();
   }
 }
