@@ -142,7 +142,7 @@ public final class InstructionReader {
         instruction.source().name().toLowerCase(Locale.ROOT),
         confirmation.map(Confirmation::timeMillis).map(Instant::ofEpochMilli).orElse(null),
         round.map(KnownRound::runId).orElse(null),
-        confirmation.map(Confirmation::round).orElse(null),
+        round.flatMap(known -> known.findRoundNumber(agent.number())).orElse(null),
         round.filter(KnownRound::isFinal).isPresent(),
         round.isPresent() ? HostSelections.formatKind(instruction.countedAs()) : null,
         SelectedPlan.describe(plan, schedule.store()));

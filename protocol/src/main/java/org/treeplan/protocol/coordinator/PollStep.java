@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -18,6 +19,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CohortSum;
+import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
@@ -40,6 +42,7 @@ final class PollStep {
   private final int wave;
   private final Consumer<List<Result>> onFinished;
   private final long startNanos;
+  private final Optional<CommittedTokens> committed;
   private final Map<Integer, List<Party>> holdersByCohort = new HashMap<>();
   private final Map<Integer, Message.RelayPoll> pendingByGateway = new TreeMap<>();
   private final Map<Integer, List<CohortSum>> partsByCohort = new TreeMap<>();
@@ -51,6 +54,7 @@ final class PollStep {
     this.wave = wave;
     this.onFinished = onFinished;
     run = context.run();
+    committed = run.getState().findCommittedTokens(run.spec.key());
     startNanos = context.scheduler().getNanoTime();
   }
 
@@ -159,7 +163,8 @@ final class PollStep {
                     feedback,
                     agents,
                     context.tokens().select(agents),
-                    context.getZoneSignal(cohort)));
+                    context.getZoneSignal(cohort),
+                    committed.map(all -> all.select(agents))));
       }
     }
   }

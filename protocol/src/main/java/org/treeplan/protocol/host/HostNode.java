@@ -123,7 +123,12 @@ public final class HostNode implements HostQueries {
       return;
     }
     if (message instanceof Message.HostPoll poll) {
-      withRun(poll.poll().getRun(), run -> run.receivePoll(poll));
+      withRun(
+          poll.poll().getRun(),
+          run -> {
+            run.receivePoll(poll);
+            synchronizer.recordPoll(run.getPolledTokens());
+          });
     } else if (message instanceof Message.RunList list) {
       receiveRunList(list);
     } else if (message instanceof Message.Forwarded forwarded
@@ -328,8 +333,8 @@ public final class HostNode implements HostQueries {
               uplink,
               environment.plans(),
               identities,
-              secretCheck::hasEnrolledSecret,
-              polled -> synchronizer.recordPoll(key, polled));
+              secretCheck::hasEnrolledSecret);
+
       runs.put(key, run);
       openRuns.put(key, new OpenRun(spec.request(), policy));
       queued.forEach(action -> action.accept(run));

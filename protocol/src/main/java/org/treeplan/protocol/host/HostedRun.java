@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.PlanSet;
@@ -22,6 +21,7 @@ import org.treeplan.protocol.member.MemberPoll;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
+import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
@@ -30,7 +30,6 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.timing.Timeouts;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** A host's agents in one unfinished run. */
@@ -64,8 +63,7 @@ final class HostedRun {
       Uplink uplink,
       PlanSource plans,
       List<AgentIdentity> identities,
-      IntPredicate hasEnrolledSecret,
-      Consumer<Supplier<KnownRound>> onMove) {
+      IntPredicate hasEnrolledSecret) {
     this.run = run;
     this.uplink = uplink;
     pollRequests = new CancellableScheduler(run.scheduler());
@@ -87,11 +85,14 @@ final class HostedRun {
               baseResult));
     }
     polledTokens =
-        new PolledTokens(
-            run.spec(), listed.stream().mapToInt(AgentIdentity::getNumber).toArray(), onMove);
+        new PolledTokens(run.spec(), listed.stream().mapToInt(AgentIdentity::getNumber).toArray());
     warnOfRefusals(listed);
     unpolledAgents.set(0, agents.size());
     schedulePollRequest();
+  }
+
+  PolledTokens getPolledTokens() {
+    return polledTokens;
   }
 
   RunSpec getSpec() {
@@ -135,13 +136,14 @@ final class HostedRun {
       for (int row = 0; row < cohort.agents().length; row++) {
         if (isHosted(cohort.agents()[row])) {
           int offset = cohort.agents()[row] - firstIndex;
-          Token token = cohort.tokens().get(row);
-          polledTokens.recordToken(offset, token);
-          agents.get(offset).receivePoll(memberPoll, token, send);
+          if (cohort.committed().isPresent()) {
+            CommittedTokens committed = cohort.committed().get();
+            polledTokens.recordToken(poll, committed.round(), offset, committed.tokens().get(row));
+          }
+          agents.get(offset).receivePoll(memberPoll, cohort.tokens().get(row), send);
         }
       }
     }
-    polledTokens.recordPoll(poll);
   }
 
   void receiveRequest(int coordinator, Call.RoleRequest request) {

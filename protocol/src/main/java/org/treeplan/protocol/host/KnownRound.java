@@ -15,7 +15,7 @@ import org.treeplan.protocol.token.TokenTable;
 /**
  * What a host has learned about its agents in one run.
  *
- * @param confirmation empty if the tokens are from a poll, and so may never have been committed
+ * @param confirmation empty only for the working tokens that earlier releases stored
  * @param totalWatts the total that determines the prices; empty if it is unknown
  * @param agents ascending agent numbers, one per token
  * @param restoredPlans the backups of agents that have lost the plans that their tokens name
@@ -32,8 +32,17 @@ public record KnownRound(
     TokenTable tokens,
     List<RestoredPlan> restoredPlans,
     long[] initialTotalWatts) {
-  /** The ledger's statement, at {@code timeMillis} on its clock, that the tokens are committed. */
-  public record Confirmation(int round, boolean isFinal, long timeMillis) {}
+  /**
+   * The ledger's statement, at {@code timeMillis} on its clock, that the tokens are committed.
+   *
+   * @param roundsByRow each token's round, or -1 if none is known; empty if all are of {@code
+   *     round}
+   */
+  public record Confirmation(int round, boolean isFinal, long timeMillis, int[] roundsByRow) {
+    public Confirmation(int round, boolean isFinal, long timeMillis) {
+      this(round, isFinal, timeMillis, new int[0]);
+    }
+  }
 
   /**
    * A backup from the ledger.
@@ -45,6 +54,18 @@ public record KnownRound(
 
   public boolean isFinal() {
     return confirmation.filter(Confirmation::isFinal).isPresent();
+  }
+
+  /** Returns the round of the token of {@code agent}, which may have missed the last polls. */
+  public Optional<Integer> findRoundNumber(int agent) {
+    int row = Arrays.binarySearch(agents, agent);
+    return confirmation
+        .map(
+            known ->
+                row < 0 || known.roundsByRow().length == 0
+                    ? known.round()
+                    : known.roundsByRow()[row])
+        .filter(round -> round >= 0);
   }
 
   public Optional<Token> findToken(int agent) {

@@ -1,58 +1,97 @@
 package org.treeplan.protocol.host;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.treeplan.core.optimize.Signal;
-import org.treeplan.protocol.message.IterationKind;
+import java.util.function.Function;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
- * The working tokens of a host's agents in one run. An agent that stops answering stays at its
- * working token, which the next round commits.
+ * The committed tokens that polls have told a host's agents in one run. They cost no query, and are
+ * what the agents follow if the connection is lost during the search.
  */
 final class PolledTokens {
   private final RunSpec spec;
   private final int[] agents;
   private final TokenTable tokens;
-  private final Consumer<Supplier<KnownRound>> onMove;
 
-  /** {@code onMove} is called after each poll that may change the tokens. */
-  PolledTokens(RunSpec spec, int[] agents, Consumer<Supplier<KnownRound>> onMove) {
+  /** By row of {@link #agents}: the round of its token, or -1 before its first poll. */
+  private final int[] rounds;
+
+  private int latestRound = -1;
+  private boolean includesLookahead;
+
+  PolledTokens(RunSpec spec, int[] agents) {
     this.spec = spec;
     this.agents = agents;
-    this.onMove = onMove;
     tokens = TokenTable.create(agents.length);
+    rounds = new int[agents.length];
+    Arrays.fill(rounds, -1);
   }
 
-  void recordToken(int row, Token token) {
-    tokens.set(row, token);
-  }
-
-  /** A roll call changes no token, so it is not reported. */
-  void recordPoll(Poll poll) {
-    if (poll.hasRounds() && poll.kind() != IterationKind.ROLL_CALL) {
-      onMove.accept(() -> createRound(poll));
+  /** Records that {@code token} is committed in {@code round} for the agent at {@code row}. */
+  void recordToken(Poll poll, int round, int row, Token token) {
+    if (round > rounds[row]) {
+      rounds[row] = round;
+      tokens.set(row, token);
+      latestRound = Math.max(latestRound, round);
+      includesLookahead = poll.grant().grant().includesLookahead();
     }
   }
 
-  private KnownRound createRound(Poll poll) {
-    float[] forecast = poll.signal().map(Signal::forecast).orElse(new float[0]);
-    return new KnownRound(
-        spec.key(),
-        spec.id(),
-        spec.openedAtMillis(),
-        spec.request().withLookaheadIncluded(poll.grant().grant().includesLookahead()),
-        Optional.empty(),
-        IntStream.range(0, forecast.length).mapToLong(slot -> (long) forecast[slot]).toArray(),
-        agents,
-        tokens.copy(),
-        List.of(),
-        new long[0]);
+  int getLatestRound() {
+    return latestRound;
+  }
+
+  RunSpec getSpec() {
+    return spec;
+  }
+
+  /**
+   * Returns a function that combines the current tokens with the stored rounds, on any thread. An
+   * agent that has missed the polls since a stored round keeps its token of that round.
+   */
+  Function<KnownRounds, KnownRound> captureRound(long timeMillis) {
+    TokenTable captured = tokens.copy();
+    int[] capturedRounds = rounds.clone();
+    var confirmation = new KnownRound.Confirmation(latestRound, false, timeMillis, capturedRounds);
+    RunRequest request = spec.request().withLookaheadIncluded(includesLookahead);
+    return stored -> {
+      Optional<KnownRound> earlier = stored.findRound(spec.key());
+      Optional<KnownRound> fallback =
+          earlier.or(() -> request.findBase().flatMap(base -> stored.findRound(base.run())));
+      if (earlier
+          .flatMap(KnownRound::confirmation)
+          .filter(known -> known.round() >= confirmation.round())
+          .isPresent()) {
+        return earlier.orElseThrow();
+      }
+      for (int row = 0; row < agents.length; row++) {
+        if (fallback.isPresent() && capturedRounds[row] <= findStoredRound(earlier, agents[row])) {
+          captured.set(row, fallback.get().findToken(agents[row]).orElse(Token.STANDARD_PROFILE));
+          // Round 0 of an amendment has the tokens of its base.
+          capturedRounds[row] = earlier.isEmpty() ? 0 : findStoredRound(earlier, agents[row]);
+        }
+      }
+      return new KnownRound(
+          spec.key(),
+          spec.id(),
+          spec.openedAtMillis(),
+          request,
+          Optional.of(confirmation),
+          fallback.map(KnownRound::totalWatts).orElse(new long[0]),
+          agents,
+          captured,
+          List.of(),
+          fallback.map(KnownRound::initialTotalWatts).orElse(new long[0]));
+    };
+  }
+
+  private static int findStoredRound(Optional<KnownRound> stored, int agent) {
+    return stored.flatMap(round -> round.findRoundNumber(agent)).orElse(-1);
   }
 }

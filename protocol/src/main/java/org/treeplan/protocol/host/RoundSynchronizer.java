@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,8 @@ import org.treeplan.protocol.runtime.Scheduler;
 /**
  * Keeps the {@link RoundStore} current. It fetches a run's tokens when the search settles and when
  * the run closes, and then backs up the selections. If the connection is lost in between, it stores
- * the tokens of the last poll. Runs on the host's scheduler. See journal/0181-instructions.md.
+ * the committed tokens of the last poll. Runs on the host's scheduler. See
+ * journal/0181-instructions.md.
  */
 final class RoundSynchronizer {
   private static final Logger LOG = LoggerFactory.getLogger(RoundSynchronizer.class);
@@ -32,11 +33,9 @@ final class RoundSynchronizer {
   private static final long SPREAD_NANOS_PER_AGENT = 50_000;
 
   private static final class RunState {
-    /** The tokens of the last poll, unless the ledger was asked after it. */
-    @Nullable Supplier<KnownRound> polled;
-
-    long pollCount;
-    int confirmedRound = -1;
+    @Nullable PolledTokens polled;
+    int storedRound = -1;
+    int fetchedRound = -1;
 
     /** The last round, until it is stored as final. */
     @Nullable KnownRound closed;
@@ -66,11 +65,8 @@ final class RoundSynchronizer {
     this.ledgerTimeMillis = ledgerTimeMillis;
   }
 
-  void recordPoll(long run, Supplier<KnownRound> polled) {
-    RunState state = getState(run);
-    state.polled = polled;
-    state.pollCount++;
-    state.confirmedRound = -1;
+  void recordPoll(PolledTokens polled) {
+    getState(polled.getSpec().key()).polled = polled;
   }
 
   void receiveRunList(List<Message.RunSummary> runs) {
@@ -82,9 +78,12 @@ final class RoundSynchronizer {
 
   void storePolledTokens() {
     for (RunState state : states.values()) {
-      if (state.polled != null) {
-        storeRound(state.polled.get());
-        state.polled = null;
+      PolledTokens polled = state.polled;
+      // The ledger's time is known from the first run list.
+      if (polled != null && !listedRuns.isEmpty() && polled.getLatestRound() > state.storedRound) {
+        state.storedRound = polled.getLatestRound();
+        storeRound(
+            polled.getSpec().request().date(), polled.captureRound(ledgerTimeMillis.getAsLong()));
       }
     }
   }
@@ -130,13 +129,13 @@ final class RoundSynchronizer {
   private static boolean isDue(Message.RunSummary run, RunState state) {
     return state.isComplete
         ? state.awaitsBackups && run.phase() == RunPhase.FINAL
-        : run.isClosed() || run.settledRound().orElse(-1) > state.confirmedRound;
+        : run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound;
   }
 
   private void fetchRound(Message.RunSummary run) {
     isFetching = true;
     RunState state = getState(run.run());
-    long pollCount = state.pollCount;
+
     var unused =
         selections
             .fetchTokens(run.id())
@@ -145,9 +144,9 @@ final class RoundSynchronizer {
                   if (tokens.isLast()) {
                     return storeLastRound(tokens, state);
                   }
-                  if (state.pollCount == pollCount) {
-                    state.polled = null;
-                    state.confirmedRound = tokens.round();
+                  state.fetchedRound = tokens.round();
+                  if (tokens.round() >= state.storedRound) {
+                    state.storedRound = tokens.round();
                     storeRound(createRound(tokens, List.of()));
                   }
                   return CompletableFuture.completedFuture(new Reply.Done());
@@ -213,8 +212,12 @@ final class RoundSynchronizer {
   }
 
   private void storeRound(KnownRound round) {
+    storeRound(round.request().date(), known -> round);
+  }
+
+  private void storeRound(String date, Function<KnownRounds, KnownRound> createRound) {
     Set<Long> keys = listKeys();
-    store.updateRounds(round.request().date(), known -> known.withRound(round, keys));
+    store.updateRounds(date, known -> known.withRound(createRound.apply(known), keys));
   }
 
   private Set<Long> listKeys() {

@@ -20,6 +20,7 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
@@ -258,6 +259,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   public synchronized int getEpoch(long run) {
     return runs.getByKey(run).getClaim().epoch();
+  }
+
+  /** Returns the tokens of the latest round that this replica has applied. */
+  public synchronized Optional<CommittedTokens> findCommittedTokens(long key) {
+    RunRecord run = runs.getByKey(key);
+    return run.findLatestRound().map(round -> new CommittedTokens(round.number(), run.getTokens()));
   }
 
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */

@@ -522,7 +522,7 @@ final class RunRecord {
     spec = spec.withoutAgents();
   }
 
-  private Optional<Round> findLatestRound() {
+  Optional<Round> findLatestRound() {
     return history.findLatest().map(RunHistory.Entry::round);
   }
 

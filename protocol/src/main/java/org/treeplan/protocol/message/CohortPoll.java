@@ -2,6 +2,7 @@ package org.treeplan.protocol.message;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.token.TokenTable;
@@ -12,6 +13,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param holders empty while the cohort has no complete team
  * @param feedback the approved change of the cohort's subtree; empty unless the run awaits it
  * @param agents roster indexes
+ * @param committed their tokens in the latest committed round, if there is one
  */
 public record CohortPoll(
     int cohort,
@@ -19,7 +21,19 @@ public record CohortPoll(
     long[] feedback,
     int[] agents,
     TokenTable tokens,
-    ZoneSignal zoneSignal) {
+    ZoneSignal zoneSignal,
+    Optional<CommittedTokens> committed) {
+  /** Creates a poll before the first round. */
+  public CohortPoll(
+      int cohort,
+      List<Party> holders,
+      long[] feedback,
+      int[] agents,
+      TokenTable tokens,
+      ZoneSignal zoneSignal) {
+    this(cohort, holders, feedback, agents, tokens, zoneSignal, Optional.empty());
+  }
+
   /** Returns a value that changes whenever the members' mask keys do. */
   public long computeTeamId(int layout) {
     long id = layout;
@@ -33,6 +47,13 @@ public record CohortPoll(
   public CohortPoll select(int[] rows) {
     int[] selected = new int[rows.length];
     Arrays.setAll(selected, index -> agents[rows[index]]);
-    return new CohortPoll(cohort, holders, feedback, selected, tokens.select(rows), zoneSignal);
+    return new CohortPoll(
+        cohort,
+        holders,
+        feedback,
+        selected,
+        tokens.select(rows),
+        zoneSignal,
+        committed.map(all -> all.select(rows)));
   }
 }

@@ -147,8 +147,7 @@ class HostedRunTest {
         new Uplink(scheduler, network, HOST, false, () -> {}),
         (agent, date) -> List.of(),
         List.of(new AgentIdentity(AGENT, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true)),
-        agent -> true,
-        round -> {});
+        agent -> true);
   }
 
   private static SignedGrant createGrant(int epoch, byte[] signature) {

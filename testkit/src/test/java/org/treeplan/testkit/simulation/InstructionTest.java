@@ -52,7 +52,7 @@ class InstructionTest {
   }
 
   @Test
-  void homesThatAreCutOffAfterAPollFollowTheirCountedPlans() {
+  void homesThatAreCutOffAfterAPollFollowACommittedRound() {
     run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > 2);
 
     run.simulation
@@ -60,10 +60,28 @@ class InstructionTest {
         .addFilter((from, to, message) -> from >= 0 && from < 20, PERMANENT_NANOS);
     run.waitUntil(run.getTruth()::isFinal);
 
-    IntStream.range(0, 20).forEach(this::assertFollowsCountedPlan);
+    IntStream.range(0, 20).forEach(this::assertFollowsCommittedRound);
     assertThat(IntStream.range(0, 20))
         .anyMatch(agent -> getInstruction(agent).plan().planIndex() != 0);
-    assertThat(findRound(AGENT).orElseThrow().confirmation()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240, 2", "240, 4", "240, 6", "4, 2", "4, 4", "4, 6"})
+  void homesFollowACommittedRoundIfAllReplicasAreDownPastTheCutoff(int hostCount, int roundCount) {
+    run = new TestRun(1, hostCount, false);
+    run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > roundCount);
+    run.runForSeconds(1);
+
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
+    run.runForSeconds(150);
+
+    IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCommittedRound);
+    // No poll may have followed the last commit, and a slow home misses polls.
+    int minRound = run.getTruth().getLatestRound().number() - 1;
+    assertThat(
+            IntStream.range(0, TestRun.AGENT_COUNT)
+                .filter(agent -> getRoundNumber(agent) >= minRound))
+        .hasSizeGreaterThan(TestRun.AGENT_COUNT * 9 / 10);
   }
 
   @Test
@@ -223,6 +241,18 @@ class InstructionTest {
     assertThat(instruction.plan().watts())
         .as("agent %s", agent)
         .isEqualTo(run.getCountedWatts(agent));
+  }
+
+  private int getRoundNumber(int agent) {
+    return findRound(agent).orElseThrow().findRoundNumber(agent).orElseThrow();
+  }
+
+  private void assertFollowsCommittedRound(int agent) {
+    int round = getRoundNumber(agent);
+    assertThat(getInstruction(agent).source()).as("agent %s", agent).isEqualTo(Source.SELECTION);
+    assertThat(getInstruction(agent).plan().watts())
+        .as("agent %s", agent)
+        .isEqualTo(run.getTruth().getWatts(round, agent));
   }
 
   private Optional<KnownRound> findRound(int agent) {
