@@ -123,7 +123,7 @@ final class PriceStrategy implements SearchStrategy {
   @Override
   public List<int[]> approve(
       Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare) {
-    if (rosterShare >= 1) {
+    if (penalty.getRootSignal().isPresent()) {
       Signal rootSignal = penalty.getRootSignal().orElseThrow();
       return new SubsetSearch(
               getSurrogate(signal), cost.weights(), rootSignal, penalty, deltas, zones)
