@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -33,6 +34,10 @@ public final class ConfigFiles {
     } catch (RefusedException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  public static <T> Optional<T> readFileIfPresent(Path file, Class<T> type) throws IOException {
+    return Files.exists(file) ? Optional.of(readFile(file, type)) : Optional.empty();
   }
 
   public static void writeFile(Path file, Object config) throws IOException {

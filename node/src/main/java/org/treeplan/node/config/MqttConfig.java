@@ -2,7 +2,6 @@ package org.treeplan.node.config;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,10 +50,7 @@ public record MqttConfig(
   }
 
   public static Optional<MqttConfig> readIfPresent(Path configDirectory) throws IOException {
-    Path file = configDirectory.resolve(FILE_NAME);
-    return Files.exists(file)
-        ? Optional.of(ConfigFiles.readFile(file, MqttConfig.class))
-        : Optional.empty();
+    return ConfigFiles.readFileIfPresent(configDirectory.resolve(FILE_NAME), MqttConfig.class);
   }
 
   public boolean usesTls() {

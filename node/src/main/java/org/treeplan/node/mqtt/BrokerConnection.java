@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,16 +80,18 @@ final class BrokerConnection implements AutoCloseable {
     return client.getState().isConnected();
   }
 
-  /** The subscription outlasts reconnections. {@code listener} must not block. */
-  void subscribeTopic(String topic, Runnable listener) {
-    var unused =
-        client
-            .subscribeWith()
-            .topicFilter(topic)
-            .qos(MqttQos.AT_MOST_ONCE)
-            .callback(message -> listener.run())
-            .executor(Runnable::run)
-            .send();
+  /**
+   * Completes when the broker has answered. The subscription outlasts reconnections. {@code
+   * listener} receives each payload, and must not block.
+   */
+  CompletableFuture<?> subscribeTopic(String topic, Consumer<byte[]> listener) {
+    return client
+        .subscribeWith()
+        .topicFilter(topic)
+        .qos(MqttQos.AT_MOST_ONCE)
+        .callback(message -> listener.accept(message.getPayloadAsBytes()))
+        .executor(Runnable::run)
+        .send();
   }
 
   /**

@@ -47,16 +47,16 @@ enum Entity {
     return "treeplan/agent-" + agent.number() + "/" + getKey() + "/" + suffix;
   }
 
-  String getDiscoveryTopic(AgentConfig agent, String prefix) {
-    return String.join("/", prefix, component, getDeviceId(agent), getKey(), "config");
+  String getDiscoveryTopic(String deviceId, String prefix) {
+    return String.join("/", prefix, component, deviceId, getKey(), "config");
   }
 
-  String formatDiscovery(AgentConfig agent, String hostAvailabilityTopic) {
+  String formatDiscovery(AgentConfig agent, String deviceId, String hostAvailabilityTopic) {
     var document = new TreeMap<String, Object>(options);
     document.put("name", displayName);
-    document.put("unique_id", getDeviceId(agent) + "_" + getKey());
+    document.put("unique_id", deviceId + "_" + getKey());
     document.put("state_topic", getTopic(agent, STATE));
-    if (this == PLAN_TODAY || this == PLAN_TOMORROW) {
+    if (this == PLANNED_POWER || this == PLAN_TODAY || this == PLAN_TOMORROW) {
       document.put("json_attributes_topic", getTopic(agent, ATTRIBUTES));
     }
     document.put(
@@ -66,9 +66,7 @@ enum Entity {
             Map.of("topic", getTopic(agent, AVAILABILITY))));
     document.put("availability_mode", "all");
     document.put("expire_after", EXPIRY_SECONDS);
-    document.put(
-        "device",
-        Map.of("identifiers", List.of(getDeviceId(agent)), "name", "Treeplan " + agent.id()));
+    document.put("device", Map.of("identifiers", List.of(deviceId), "name", getDeviceName(agent)));
     document.put("origin", Map.of("name", "Treeplan"));
     return Json.format(document);
   }
@@ -77,7 +75,7 @@ enum Entity {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  private static String getDeviceId(AgentConfig agent) {
-    return "treeplan_" + agent.number();
+  static String getDeviceName(AgentConfig agent) {
+    return "Treeplan " + agent.id();
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -33,15 +34,19 @@ public final class MqttPublisher implements AutoCloseable {
   private final String discoveryPrefix;
   private final String availabilityTopic;
   private final BrokerConnection broker;
+  private final DeviceIds deviceIds;
+  private final CompletableFuture<?> discoverySubscription;
   private final AtomicBoolean needsDiscovery = new AtomicBoolean();
   private final Map<String, String> publishedPayloads = new HashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "mqtt-publisher"));
   private int pollsUntilRepeat;
+  private boolean hasRetainedDocuments;
 
   private MqttPublisher(
       MqttConfig config,
       Path configDirectory,
+      Path dataDirectory,
       HostConfig hostConfig,
       HostQueries host,
       InstructionReader instructions)
@@ -58,20 +63,28 @@ public final class MqttPublisher implements AutoCloseable {
             "treeplan-" + hostConfig.number(),
             availabilityTopic,
             () -> needsDiscovery.set(true));
+    deviceIds = new DeviceIds(dataDirectory);
+    discoverySubscription =
+        broker.subscribeTopic(
+            Entity.PLANNED_POWER.getDiscoveryTopic("+", discoveryPrefix),
+            deviceIds::recordDiscovery);
   }
 
   /** Returns at once, whether or not the broker is reachable. */
   public static AutoCloseable start(
       MqttConfig config,
       Path configDirectory,
+      Path dataDirectory,
       HostConfig hostConfig,
       HostQueries host,
       InstructionReader instructions)
       throws IOException {
-    var publisher = new MqttPublisher(config, configDirectory, hostConfig, host, instructions);
+    var publisher =
+        new MqttPublisher(config, configDirectory, dataDirectory, hostConfig, host, instructions);
     // Home Assistant announces each of its restarts there.
-    publisher.broker.subscribeTopic(
-        config.discoveryPrefix() + "/status", () -> publisher.needsDiscovery.set(true));
+    var unusedSubscription =
+        publisher.broker.subscribeTopic(
+            config.discoveryPrefix() + "/status", payload -> publisher.needsDiscovery.set(true));
     publisher.broker.connect();
     var unused =
         publisher.timer.scheduleWithFixedDelay(
@@ -87,6 +100,11 @@ public final class MqttPublisher implements AutoCloseable {
 
   private synchronized void pollInstructions() {
     if (!broker.isConnected()) {
+      return;
+    }
+    if (!hasRetainedDocuments) {
+      // MQTT does not mark the last retained message, so they get one poll interval to arrive.
+      hasRetainedDocuments = discoverySubscription.isDone();
       return;
     }
     try {
@@ -106,11 +124,19 @@ public final class MqttPublisher implements AutoCloseable {
 
   private void publishDiscovery() {
     for (AgentConfig agent : agents) {
+      List<String> discoveredIds = deviceIds.takeDiscoveredIds(agent);
+      String deviceId = deviceIds.chooseId(agent, discoveredIds);
       for (Entity entity : Entity.values()) {
         broker.publishMessage(
-            entity.getDiscoveryTopic(agent, discoveryPrefix),
-            entity.formatDiscovery(agent, availabilityTopic),
+            entity.getDiscoveryTopic(deviceId, discoveryPrefix),
+            entity.formatDiscovery(agent, deviceId, availabilityTopic),
             true);
+        // An empty retained message deletes the entity of an earlier enrollment.
+        discoveredIds.stream()
+            .filter(id -> !id.equals(deviceId))
+            .forEach(
+                id ->
+                    broker.publishMessage(entity.getDiscoveryTopic(id, discoveryPrefix), "", true));
       }
     }
   }

@@ -51,6 +51,7 @@ public final class HostProcess {
                 MqttPublisher.start(
                     mqtt.get(),
                     settings.configDirectory(),
+                    settings.dataDirectory(),
                     host.getConfig(),
                     host.getQueries(),
                     host.getApi().getInstructions()));
