@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       InviteCommand.class,
       JoinCommand.class,
+      LinkCommand.class,
       RenewCommand.class,
       CredentialCommand.class,
       GatewayAdminCommand.class

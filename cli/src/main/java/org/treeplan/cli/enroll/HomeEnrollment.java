@@ -18,7 +18,7 @@ import org.treeplan.protocol.member.AgentIdentity;
 /**
  * A home's side of the enrollment.
  *
- * @param restoredAgent the agent of a backup, whose secret the home keeps
+ * @param backup a configuration with one agent, whose secret and API tokens the home keeps
  * @param fallbackWatts see {@link org.treeplan.protocol.registry.FallbackCurve}; empty for the
  *     standard profile
  */
@@ -28,11 +28,12 @@ public record HomeEnrollment(
     int minMoversFloor,
     boolean acceptsExposure,
     int[] fallbackWatts,
-    Optional<AgentConfig> restoredAgent) {
+    Optional<HostConfig> backup) {
   /** Generates the keys, redeems the token of {@code ledger} and writes {@code configDirectory}. */
   public HostConfig joinCluster(ApiClient ledger, X509Certificate authority, Path configDirectory)
       throws IOException, InterruptedException {
     PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
+    Optional<AgentConfig> restoredAgent = backup.map(host -> host.agents().get(0));
     byte[] secret = restoredAgent.map(AgentConfig::secret).orElse(keys.agentSecret());
     JoinResponse response =
         ledger.sendJson(
@@ -47,7 +48,7 @@ public record HomeEnrollment(
             response.agentId(),
             response.agentNumber(),
             secret,
-            Secrets.generateToken(),
+            restoredAgent.map(AgentConfig::apiToken).orElseGet(Secrets::generateToken),
             powerLimitWatts,
             minMoversFloor,
             acceptsExposure);
@@ -59,7 +60,7 @@ public record HomeEnrollment(
             response.cluster(),
             null,
             apiAddress,
-            Secrets.generateToken(),
+            backup.map(HostConfig::apiToken).orElseGet(Secrets::generateToken),
             List.of(agent));
     config.write(configDirectory);
     PendingKeys.deleteFile(configDirectory);

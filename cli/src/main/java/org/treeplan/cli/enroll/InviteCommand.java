@@ -5,9 +5,13 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
@@ -17,7 +21,9 @@ import org.treeplan.node.enrollment.EnrollmentBodies.InviteRequest;
 import org.treeplan.node.enrollment.EnrollmentBodies.InviteResponse;
 import org.treeplan.node.enrollment.EnrollmentBodies.Invitee;
 import org.treeplan.node.enrollment.EnrollmentBodies.IssuedToken;
+import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.http.CsvText;
+import org.treeplan.node.http.Resources;
 import org.treeplan.node.storage.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +36,9 @@ import picocli.CommandLine.Spec;
     name = "invite",
     description = "Issue a one-time token for one home, or for each row of a CSV file.")
 final class InviteCommand implements Callable<Integer> {
+  private static final String LETTER_TEMPLATE =
+      Resources.readText("/org/treeplan/cli/enroll/letter.txt");
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Parameters(
@@ -51,6 +60,12 @@ final class InviteCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The CSV file to create with their tokens.")
   private @Nullable Path outputFile;
+
+  @Option(
+      names = "--letter",
+      description =
+          "Put each token into a letter that leads the household to its page; with --csv, in a further column.")
+  private boolean includesLetter;
 
   @Mixin private final ValidityOption validity = new ValidityOption();
   @Mixin private final ClientOptions options = new ClientOptions();
@@ -76,7 +91,9 @@ final class InviteCommand implements Callable<Integer> {
               + agent.agentId()
               + "' is already enrolled; use 'treeplan enroll replace' for a new device");
     }
-    spec.commandLine().getOut().println(tokens.get(0).token());
+    spec.commandLine()
+        .getOut()
+        .println(includesLetter ? formatLetter(tokens.get(0)) : tokens.get(0).token());
   }
 
   private void inviteAll(List<Invitee> agents, Path file) throws IOException, InterruptedException {
@@ -86,10 +103,19 @@ final class InviteCommand implements Callable<Integer> {
     }
     List<IssuedToken> tokens = requestTokens(agents);
     StringBuilder csv = new StringBuilder();
-    CSVFormat.DEFAULT.printRecord(csv, "agent_id", "expires_at", "token");
+    int columnCount = includesLetter ? 4 : 3;
+    CSVFormat.DEFAULT.printRecord(
+        csv, Stream.of("agent_id", "expires_at", "token", "letter").limit(columnCount).toArray());
     for (IssuedToken token : tokens) {
       CSVFormat.DEFAULT.printRecord(
-          csv, CsvText.escapeText(token.agentId()), token.expiresAt(), token.token());
+          csv,
+          Stream.of(
+                  CsvText.escapeText(token.agentId()),
+                  token.expiresAt(),
+                  token.token(),
+                  formatLetter(token))
+              .limit(columnCount)
+              .toArray());
     }
     DurableFiles.writeAtomically(file, csv.toString().getBytes(StandardCharsets.UTF_8));
     spec.commandLine()
@@ -97,6 +123,17 @@ final class InviteCommand implements Callable<Integer> {
         .printf(
             "Wrote %d tokens to %s; skipped %d already enrolled.%n",
             tokens.size(), file, agents.size() - tokens.size());
+  }
+
+  private static String formatLetter(IssuedToken token) {
+    return String.format(
+        Locale.ROOT,
+        LETTER_TEMPLATE,
+        token.agentId(),
+        DateTimeFormatter.ISO_LOCAL_DATE.withZone(ZoneOffset.UTC).format(token.expiresAt()),
+        token.token(),
+        JoinCommand.DEFAULT_API_PORT,
+        EnrollmentToken.DEFAULT_VALID_DAYS);
   }
 
   private List<IssuedToken> requestTokens(List<Invitee> agents)

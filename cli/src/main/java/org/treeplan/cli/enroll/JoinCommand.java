@@ -1,22 +1,28 @@
 package org.treeplan.cli.enroll;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.validation.Arguments;
 import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.config.SignInConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
 import org.treeplan.node.series.Curve;
 import org.treeplan.node.series.CurveSelection;
@@ -27,6 +33,7 @@ import org.treeplan.node.series.Resampling;
 import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.run.TreeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +42,8 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "join", description = "At a home: generate its keys and redeem a one-time token.")
 final class JoinCommand implements Callable<Integer> {
+  static final int DEFAULT_API_PORT = HostConfig.DEFAULT_PORT + 1;
+
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Option(
@@ -55,7 +64,7 @@ final class JoinCommand implements Callable<Integer> {
       names = "--restore",
       paramLabel = "DIR",
       description =
-          "Take the secret and limits from this backup of the old device's configuration.")
+          "Take the secret, API tokens, settings and mqtt.json from this backup of the old device's configuration.")
   private @Nullable Path backupDirectory;
 
   @SuppressWarnings("UnusedVariable") // Released command lines pass it.
@@ -69,8 +78,13 @@ final class JoinCommand implements Callable<Integer> {
   @Option(
       names = "--api-address",
       paramLabel = "HOST:PORT",
-      description = "Where the home's HTTP API listens (default: ${DEFAULT-VALUE}).")
-  private Endpoint apiAddress = Endpoint.createLoopback(HostConfig.DEFAULT_PORT + 1);
+      description =
+          "Where the home's page and HTTP API listen (default: 127.0.0.1:"
+              + DEFAULT_API_PORT
+              + "). For a phone, use 0.0.0.0:"
+              + DEFAULT_API_PORT
+              + ".")
+  private @Nullable Endpoint apiAddress;
 
   @Option(
       names = "--power-limit-watts",
@@ -108,54 +122,97 @@ final class JoinCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PendingKeys.requireUnconfigured(configDirectory);
-    checkApiAddress();
+    if (apiAddress != null) {
+      checkApiAddress(apiAddress);
+    }
     EnrollmentToken token =
         EnrollmentToken.parse(
             tokenText.equals("-")
                 ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8)
                 : tokenText);
-    Optional<AgentConfig> backup =
-        backupDirectory == null ? Optional.empty() : Optional.of(readBackup(backupDirectory));
-    int powerLimit =
-        Objects.requireNonNullElse(
-            powerLimitWatts,
-            backup.map(AgentConfig::powerLimitWatts).orElse(AgentConfig.DEFAULT_POWER_LIMIT_WATTS));
-    int floor =
-        Objects.requireNonNullElse(
-            minMoversFloor,
-            backup.map(AgentConfig::minMoversFloor).orElse(TreeSettings.DEFAULT_MIN_MOVERS));
-    Arguments.requirePositive("--power-limit-watts", powerLimit);
-    Arguments.requireAtLeast("--min-movers", floor, TreeSettings.MIN_ENROLLED_FLOOR);
+    Optional<ConfigBackup> backup =
+        backupDirectory == null
+            ? Optional.empty()
+            : Optional.of(ConfigBackup.read(backupDirectory));
+    HomeEnrollment enrollment = createEnrollment(backup);
 
-    AgentConfig agent =
-        new HomeEnrollment(
-                apiAddress,
-                powerLimit,
-                floor,
-                acceptsExposure || backup.filter(AgentConfig::acceptsExposure).isPresent(),
-                fallbackFile == null ? new int[0] : readFallback(fallbackFile, powerLimit),
-                backup)
-            .joinCluster(
-                ApiClient.createForLedger(token.authority(), token.replicas(), token.secret()),
-                token.authority(),
-                configDirectory)
-            .agents()
-            .get(0);
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "Enrolled %s as agent number %d.%nStart it with: treeplan host --config %s%nIts API is %s, with the api_token in %s. Back up that directory.%n",
-            agent.id(),
-            agent.number(),
-            configDirectory,
-            apiAddress.toHttpsUrl(),
-            configDirectory.resolve(HostConfig.FILE_NAME));
+    // These precede host.json, after which an interrupted command cannot be repeated.
+    if (backup.isPresent()) {
+      backup.get().restoreMqttFiles(configDirectory);
+    }
+    new SignInConfig(
+            ConfigFiles.VERSION,
+            Fingerprints.hashToken(token.secret()),
+            Instant.now().plus(Duration.ofDays(EnrollmentToken.DEFAULT_VALID_DAYS)))
+        .write(configDirectory);
+    HostConfig config =
+        enrollment.joinCluster(
+            ApiClient.createForLedger(token.authority(), token.replicas(), token.secret()),
+            token.authority(),
+            configDirectory);
+    printNextSteps(config, backup);
     return 0;
   }
 
-  private void checkApiAddress() {
-    if (!CertificateAuthority.LOOPBACK_NAMES.contains(apiAddress.host())
-        && !List.of("0.0.0.0", "::").contains(apiAddress.host())) {
+  private HomeEnrollment createEnrollment(Optional<ConfigBackup> backup) throws IOException {
+    Optional<AgentConfig> restored = backup.map(ConfigBackup::getAgent);
+    int powerLimit =
+        Objects.requireNonNullElse(
+            powerLimitWatts,
+            restored
+                .map(AgentConfig::powerLimitWatts)
+                .orElse(AgentConfig.DEFAULT_POWER_LIMIT_WATTS));
+    int floor =
+        Objects.requireNonNullElse(
+            minMoversFloor,
+            restored.map(AgentConfig::minMoversFloor).orElse(TreeSettings.DEFAULT_MIN_MOVERS));
+    Arguments.requirePositive("--power-limit-watts", powerLimit);
+    Arguments.requireAtLeast("--min-movers", floor, TreeSettings.MIN_ENROLLED_FLOOR);
+
+    return new HomeEnrollment(
+        Optional.ofNullable(apiAddress)
+            .or(
+                () ->
+                    backup
+                        .map(old -> old.host().apiAddress())
+                        .filter(JoinCommand::isValidApiAddress))
+            .orElse(Endpoint.createLoopback(DEFAULT_API_PORT)),
+        powerLimit,
+        floor,
+        acceptsExposure || restored.filter(AgentConfig::acceptsExposure).isPresent(),
+        fallbackFile == null ? new int[0] : readFallback(fallbackFile, powerLimit),
+        backup.map(ConfigBackup::host));
+  }
+
+  private void printNextSteps(HostConfig config, Optional<ConfigBackup> backup) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    AgentConfig agent = config.agents().get(0);
+    output.printf("Enrolled %s as agent number %d.%n", agent.id(), agent.number());
+    backup.ifPresent(
+        restored ->
+            output.printf(
+                "Restored the secret, the API tokens and the settings%s.%n",
+                restored.mqttFiles().isEmpty()
+                    ? "; the backup has no " + MqttConfig.FILE_NAME
+                    : ", and copied "
+                        + restored.mqttFiles().keySet().stream()
+                            .map(Path::toString)
+                            .collect(Collectors.joining(" and "))));
+    output.printf("Start it with: treeplan host --config %s%n%n", configDirectory);
+    PageAddress.find(config.apiAddress()).printInstructions(output, configDirectory, "");
+    output.printf(
+        "Sign in with the enrollment token, which works there once. For further devices: treeplan enroll link --config %s%n%n"
+            + "The API has the same address, and its api_token is in %s. Back up that directory.%n",
+        configDirectory, configDirectory.resolve(HostConfig.FILE_NAME));
+  }
+
+  private static boolean isValidApiAddress(Endpoint address) {
+    return CertificateAuthority.LOOPBACK_NAMES.contains(address.host())
+        || PageAddress.isWildcard(address);
+  }
+
+  private static void checkApiAddress(Endpoint apiAddress) {
+    if (!isValidApiAddress(apiAddress)) {
       throw new IllegalArgumentException(
           "--api-address is %s, but a home's certificate names only %s; to serve other machines, use 0.0.0.0:%d and have clients verify the name localhost"
               .formatted(apiAddress, CertificateAuthority.LOOPBACK_NAMES, apiAddress.port()));
@@ -182,14 +239,5 @@ final class JoinCommand implements Callable<Integer> {
           "the power of --fallback in W", Math.round(value), -powerLimitWatts, powerLimitWatts);
     }
     return Arrays.stream(watts).mapToInt(value -> (int) Math.round(value)).toArray();
-  }
-
-  private static AgentConfig readBackup(Path directory) throws IOException {
-    List<AgentConfig> agents = HostConfig.read(directory).agents();
-    if (agents.size() != 1) {
-      throw new IllegalArgumentException(
-          directory + " has " + agents.size() + " agents, expected 1");
-    }
-    return agents.get(0);
   }
 }

@@ -44,6 +44,11 @@ public record HostConfig(
     ConfigFiles.writeFile(configDirectory.resolve(FILE_NAME), this);
   }
 
+  /** Returns the token with the least access that covers all agents. */
+  public String choosePageToken() {
+    return agents.size() == 1 ? agents.get(0).apiToken() : apiToken;
+  }
+
   /** Omits the token. */
   @Override
   public String toString() {

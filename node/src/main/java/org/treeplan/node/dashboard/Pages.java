@@ -76,7 +76,10 @@ public final class Pages {
 
   /** Returns the household's page, which holds no data: its script polls the host's API. */
   public static String renderHousehold() {
-    return renderPage("household", List.of("session.js", "day.js", "household.js"), Map.of());
+    return renderPage(
+        "household",
+        List.of("session.js", "progress.js", "plan-text.js", "day.js", "household.js"),
+        Map.of());
   }
 
   public static void sendPage(Context context, String page) {

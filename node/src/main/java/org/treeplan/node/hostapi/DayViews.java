@@ -26,6 +26,7 @@ final class DayViews {
    *
    * @param plans includes those that an opt-out has withdrawn; empty if the host has lost them
    * @param chosenIndex the instruction's index in {@code plans}
+   * @param previousValues the instruction's values before the amendment in force, if there is one
    * @param initialPrices like {@code prices}, for round 0
    * @param prices see {@link RecommendationChooser#computeRelativePrices}; empty if unknown
    */
@@ -34,6 +35,7 @@ final class DayViews {
       boolean optedOut,
       List<PlanView> plans,
       @Nullable Integer chosenIndex,
+      int @Nullable [] previousValues,
       @Nullable Instant cutoff,
       @Nullable String cost,
       double[] initialPrices,
@@ -74,10 +76,25 @@ final class DayViews {
         version
             .map(stored -> stored.toSubmittedIndex(resolved.selection().planIndex()))
             .orElse(null),
+        resolved
+            .findPrevious()
+            .map(previous -> computePreviousValues(resolved, previous.watts()))
+            .orElse(null),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(resolved.round(), KnownRound::initialTotalWatts),
         computePrices(resolved.round(), KnownRound::totalWatts));
+  }
+
+  /** Keeps the previous day's carry-over, which the instruction has and a selection does not. */
+  private static int[] computePreviousValues(Resolved resolved, int[] previousWatts) {
+    int[] values = resolved.view().plan().values().clone();
+    int[] currentWatts = resolved.selection().watts();
+    int slotCount = Math.min(values.length, Math.min(previousWatts.length, currentWatts.length));
+    for (int slot = 0; slot < slotCount; slot++) {
+      values[slot] += previousWatts[slot] - currentWatts[slot];
+    }
+    return values;
   }
 
   private static double[] computePrices(

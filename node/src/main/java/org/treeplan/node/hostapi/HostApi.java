@@ -33,6 +33,8 @@ public final class HostApi implements HttpApi {
   private final RoundFiles rounds;
   private final HostAccess access;
   private final HostHealth health;
+  private final SignInRoute signIn;
+  private final PlanningViews planning;
   private final List<AgentConfig> agents;
   private final PlanEditor editor;
   private final PlanRoutes plans;
@@ -40,8 +42,10 @@ public final class HostApi implements HttpApi {
   private final SelectionRoutes selections;
   private final InstructionReader instructions;
 
-  public HostApi(HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds) {
+  public HostApi(
+      HostConfig config, HostQueries host, PlanStore store, RoundFiles rounds, SignInRoute signIn) {
     this.host = host;
+    this.signIn = signIn;
     this.store = store;
     this.rounds = rounds;
     access = new HostAccess(config);
@@ -54,6 +58,7 @@ public final class HostApi implements HttpApi {
     optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(schedule);
+    planning = new PlanningViews(schedule);
     rounds.setListener(date -> updateNextDay(LocalDate.parse(date)));
   }
 
@@ -64,6 +69,7 @@ public final class HostApi implements HttpApi {
   @Override
   public void registerRoutes(RoutesConfig routes) {
     routes.get("/", context -> Pages.sendPage(context, Pages.renderHousehold()));
+    routes.post("/v1/sign-in", signIn::signIn);
     routes.get(
         "/v1/status",
         context ->
@@ -79,6 +85,12 @@ public final class HostApi implements HttpApi {
         context ->
             context.json(
                 days.describeDay(access.authorizeAgent(context), context.pathParam("date"))));
+    routes.get(
+        "/v1/agents/{agent}/planning/{date}",
+        context ->
+            context.json(
+                planning.describePlanning(
+                    access.authorizeAgent(context), context.pathParam("date"))));
     routes.get("/v1/agents/{agent}/schedule", this::getSchedule);
     routes.put(PLANS_PATH, this::putPlans);
     routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));

@@ -13,6 +13,7 @@ import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.AgentTrafficMeter;
 import org.treeplan.node.fault.LinkFaultInjector;
 import org.treeplan.node.hostapi.HostApi;
+import org.treeplan.node.hostapi.SignInRoute;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.storage.DirectoryLock;
@@ -86,7 +87,13 @@ public final class HostRuntime {
             environment,
             config.number(),
             config.agents().stream().map(AgentConfig::toIdentity).toList());
-    api = new HostApi(config, node, store, rounds);
+    api =
+        new HostApi(
+            config,
+            node,
+            store,
+            rounds,
+            new SignInRoute(config.choosePageToken(), configDirectory, dataDirectory));
     node.watchGateways(directory.getStandaloneGateways(), directory::replaceGateways);
     transport.setSendObserver(trafficMeter::recordMessage);
     transport.setDisconnectListener(node::onDisconnected);

@@ -10,21 +10,18 @@ function formatPlanName(plan, index) {
   return plan.id || (plan.default ? "Default plan" : `Plan ${index}`);
 }
 
-function describeSource({ instruction, opted_out: isOptedOut, plans }) {
-  if (isOptedOut) return "You opted out, so you follow your default plan.";
-  if (instruction.source === "selection") return "The cooperative counts on you to follow this plan.";
-  if (instruction.source === "recommendation") {
-    return "The cooperative has not counted your latest plans. Your host recommends this one at the day's prices.";
+function describeSource({ day, slots }) {
+  if (!day) {
+    return slots.length > 0 ? "The previous day's plan continues into this day." : "Your host has no plans for this day.";
   }
-  return plans.length === 1 ? "This is your only plan." : "Your host knows no result, so your default plan applies.";
-}
-
-function describeFinality({ instruction, cutoff }, status) {
-  if (instruction.final) return `Confirmed ${formatTime(instruction.confirmed_at, status.time_zone)}.`;
-  if (!cutoff) return "";
-  return Date.parse(cutoff) > Date.parse(status.time)
-    ? `The result can change until ${formatTime(cutoff, status.time_zone)}.`
-    : "Your host has not received the final result.";
+  const { instruction, opted_out: isOptedOut, plans } = day;
+  const source = isOptedOut ? "You opted out, so you follow your default plan." : {
+    selection: instruction.final ? "The cooperative counts on you to follow this plan." : "This is your plan so far.",
+    nearest: "The cooperative counted your earlier plans. Of your new ones, this is the closest to what it expects.",
+    recommendation: "The cooperative has not counted your plans. Your host recommends this one at the day's prices.",
+    default: plans.length === 1 ? "This is your only plan." : `Your host has ${plans.length} plans. Without a result, your default plan applies.`,
+  }[instruction.source];
+  return instruction.has_newer_plans ? `${source} Your newer plans are stored for a later planning.` : source;
 }
 
 /** Returns each plan's price minus the default plan's, as a share of the default plan's gross price. */
@@ -38,6 +35,7 @@ function computePriceChanges(plans, prices) {
 
 function describePriceChange(day) {
   if (day.opted_out || day.plans.length === 1) return "The prices had no effect on your plan.";
+  if (isChangedByAmendment(day)) return "The cooperative's adjustment chose this plan, for example to stay within a limit of the grid. These prices do not show limits.";
   // A recommendation responds to the result, and a selection to the prices that led to it.
   const isInitial = day.instruction.source === "selection" && day.initial_prices.length > 0;
   const percentages = computePriceChanges(day.plans, isInitial ? day.initial_prices : day.prices)
@@ -54,16 +52,16 @@ function describePriceChange(day) {
     : `${context}, none of your plans is cheaper than your default.`;
 }
 
-function createCandidateRows(day, comparedIndex) {
+/** The attributes of a row and its radio button never change, so an update keeps the focus. */
+function createCandidateRows(day) {
   const columns = [day.initial_prices, day.prices].map((prices) => computePriceChanges(day.plans, prices));
   return day.plans.map((plan, index) => {
     const isChosen = index === day.chosen_index;
     const marks = [isChosen && "chosen", plan.default && plan.id && "default"].filter(Boolean);
-    const name = createElement("span", {},
+    const name = createElement("span", { ariaCurrent: String(isChosen) },
       formatPlanName(plan, index), createElement("p", { className: "note" }, marks.join(", ")));
-    const radio = createElement("input",
-      { type: "radio", name: "compared", value: index, defaultChecked: index === comparedIndex });
-    return createElement("tr", { ariaCurrent: String(isChosen) }, ...[
+    const radio = createElement("input", { type: "radio", name: "compared", value: index });
+    return createElement("tr", {}, ...[
       createElement("label", {}, radio, name),
       formatQuantity(plan.cost),
       ...columns.map((changes) => formatNumber(changes[index], { style: "percent", signDisplay: "exceptZero" })),
@@ -71,7 +69,8 @@ function createCandidateRows(day, comparedIndex) {
   });
 }
 
-function drawDayCharts({ instruction, plans, prices, initial_prices: initialPrices }, timeZone, comparedIndex) {
+function drawDayCharts(day, timeZone, comparedIndex) {
+  const { instruction, plans, prices, initial_prices: initialPrices } = day;
   const display = {
     slotLabel: "Time",
     formatSlot: (slot) =>
@@ -84,6 +83,7 @@ function drawDayCharts({ instruction, plans, prices, initial_prices: initialPric
   const series = [
     createSeries("Your plan", instruction.values, COLORS.after, { fill: `${COLORS.after}22` }),
     defaultPlan && createSeries("Default", defaultPlan.values, COLORS.before, { dash: [6, 4] }),
+    isChangedByAmendment(day) && createSeries("Planned before", day.previous_values, COLORS.amended, { width: 1 }),
     compared && createSeries(formatPlanName(compared, comparedIndex), compared.values, COLORS.limit),
   ].filter(Boolean);
   const key = JSON.stringify([instruction.start, instruction.slot_seconds, series.map((line) => line.label)]);
@@ -100,20 +100,29 @@ function drawDayCharts({ instruction, plans, prices, initial_prices: initialPric
   });
 }
 
+function renderSummary(overview) {
+  const { day, isOptedOut } = overview;
+  const state = isOptedOut ? "opted_out" : day && (day.instruction.final ? "final" : "provisional");
+  updateChildren("plan-name", [day ? formatPlanName(day.instruction, day.instruction.plan_index) : "No plans"]);
+  updateChildren("state", state ? [createBadge(state)] : []);
+  updateChildren("progress", [describeProgress(overview)]);
+  const notice = createAmendmentNotice(overview);
+  getElement("amendment").hidden = notice.length === 0;
+  updateChildren("amendment", notice);
+  updateChildren("explanation", [describeSource(overview)]);
+  updateChildren("plan-steps", createList(describePlan(overview)));
+  updateChildren("devices", createDeviceLists(overview));
+  const nextStep = describeNextStep(overview);
+  updateChildren("next-step", nextStep ? [createElement("strong", {}, "What to do: "), nextStep] : []);
+}
+
 /** `comparedIndex` is the plan that the chart shows in addition, if any. */
-function renderDay(day, status, comparedIndex) {
-  const { instruction } = day;
-  updateChildren("plan-name", [formatPlanName(instruction, instruction.plan_index)]);
-  updateChildren("state", [createBadge(day.opted_out ? "opted_out" : instruction.final ? "final" : "provisional")]);
-  updateChildren("explanation", [[
-    describeSource(day),
-    day.opted_out ? "" : describeFinality(day, status),
-    instruction.has_newer_plans ? "Your newer plans are stored for a repeat run." : "",
-  ].join(" ")]);
+function renderDetails(day, status, comparedIndex) {
   getElement("prices").hidden = day.prices.length === 0;
   updateChildren("price-explanation", [describePriceChange(day)]);
   updateChildren("price-note", [PRICE_NOTES[day.cost] ?? GENERIC_PRICE_NOTE]);
   getElement("candidates").hidden = day.plans.length === 0;
-  updateChildren("candidate-rows", createCandidateRows(day, comparedIndex));
+  updateChildren("candidate-rows", createCandidateRows(day));
+  document.getElementsByName("compared").forEach((radio, index) => { radio.checked = index === comparedIndex; });
   drawDayCharts(day, status.time_zone, comparedIndex);
 }

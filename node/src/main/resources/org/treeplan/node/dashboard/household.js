@@ -4,23 +4,23 @@ const POLL_MILLIS = 3000;
 const TOKEN_STORAGE = localStorage;
 const NO_RESPONSE = "your host does not respond";
 const DISCONNECTED = "Your host cannot reach the cooperative. This page shows the last result that it received, which may have changed since.";
-const ADMISSION_NOTES = {
-  if_cost_allows: "Saved. The run has started, so the cooperative may not count this change.",
-  next_run: "Saved. The run is over, so the cooperative's total does not include this change.",
-  unknown: "Saved. Your host offers this change to the cooperative when it reconnects.",
-};
+const ENROLLMENT_TOKEN_PREFIX = "treeplan1.";
+const LINK_PREFIX = "#token=";
 
 /** All that was fetched or chosen with the current token. Signing out replaces it. */
 let session = {};
 let pollTimer;
 let pollGeneration = 0;
 
-function addDays(date, dayCount) {
-  return new Date(Date.parse(date) + dayCount * 86400000).toISOString().slice(0, 10);
-}
-
 function getAgentPath(agentId) {
   return `agents/${encodeURIComponent(agentId)}`;
+}
+
+/** Returns undefined for a date without plans. */
+function fetchDay(agentId, date) {
+  return fetchJson(`${getAgentPath(agentId)}/days/${date}`).catch((error) => {
+    if (error.status !== 404) throw error;
+  });
 }
 
 async function fetchOverview() {
@@ -30,16 +30,20 @@ async function fetchOverview() {
   const requestedDate = location.hash.slice(1);
   const isValid = /^\d{4}-\d\d-\d\d$/.test(requestedDate) && Date.parse(requestedDate) > 0;
   const date = isValid ? addDays(requestedDate, 0) : addDays(today, 1);
-  const day = await fetchJson(`${getAgentPath(agentId)}/days/${date}`).catch((error) => {
-    if (error.status !== 404) throw error;
-  });
+  const planning = await fetchJson(`${getAgentPath(agentId)}/planning/${date}`);
+  const [day, currentDay, schedule] = await Promise.all([
+    fetchDay(agentId, date),
+    date > today ? fetchDay(agentId, today) : undefined,
+    fetchJson(`${getAgentPath(agentId)}/schedule?date=${date}`),
+  ]);
+  const slots = schedule.slots.map((slot) => ({ ...slot, start: Date.parse(slot.start), end: Date.parse(slot.end) }));
   const isOptedOut = (day ?? await fetchJson(`${getAgentPath(agentId)}/opt-out/${date}`)).opted_out;
   // The history reads every stored date from disk, so it is not polled.
   const historyKey = JSON.stringify([agentId, today, date, status.connected, day?.instruction.confirmed_at]);
   const history = session.overview?.historyKey === historyKey
     ? session.overview.history
     : (await fetchJson(`${getAgentPath(agentId)}/days`)).days.filter((past) => past.date < today);
-  return { status, agentId, today, date, day, isOptedOut, historyKey, history };
+  return { status, agentId, today, date, planning, day, currentDay, slots, isOptedOut, historyKey, history };
 }
 
 function renderStatus({ status, agentId }) {
@@ -48,7 +52,8 @@ function renderStatus({ status, agentId }) {
   getElement("agent").hidden = !hasChoice;
   updateChildren("agent", status.agent_ids.map((id) => createElement("option", { value: id }, id)));
   updateChildren("connection", [createBadge(status.connected ? "connected" : "not_connected")]);
-  updateChildren("host-warnings", [...(status.connected ? [] : [DISCONNECTED]), ...status.warnings]
+  const connectionWarning = REFUSALS[status.refusal] ?? (!status.connected && DISCONNECTED);
+  updateChildren("host-warnings", [connectionWarning, ...status.warnings].filter(Boolean)
     .map((text) => createElement("li", {}, createElement("p", {}, text))));
 }
 
@@ -66,30 +71,40 @@ function renderHistory({ history, date }) {
   ].map((cell) => createElement("td", {}, cell)))));
 }
 
-function renderOptOut({ agentId, today, date, isOptedOut }) {
+/** Each choice has its own button, so a repeated tap changes nothing. Disabling one would drop the focus. */
+function renderOptOut(overview) {
+  const { agentId, today, date, isOptedOut } = overview;
   const request = session.optOutRequest;
-  const isCurrent = request?.agentId === agentId && request.date === date;
-  Object.assign(getElement("opt-out"), { hidden: date < today, disabled: Boolean(request?.isPending) });
-  updateChildren("opt-out", [isOptedOut ? "Take part again" : "Opt out: keep my default plan this day"]);
-  updateChildren("opt-out-note", [isCurrent ? request.note : ""]);
+  const isUnconfirmed = request?.agentId === agentId && request.date === date && request.isOptedOut !== isOptedOut;
+  getElement("choice").hidden = date < today;
+  getElement("take-part").ariaPressed = String(!isOptedOut);
+  getElement("opt-out").ariaPressed = String(isOptedOut);
+  getElement("opt-out-note").classList.toggle("failure", isUnconfirmed && Boolean(request.failure));
+  updateChildren("opt-out-note", [isUnconfirmed ? request.failure ?? "Saving…" : describeOptOut(overview)]);
+}
+
+function renderTodayNotice({ currentDay, status, today }) {
+  const isChanged = isChangedByAmendment(currentDay);
+  Object.assign(getElement("today-notice"), { hidden: !isChanged, href: `#${today}` });
+  updateChildren("today-notice",
+    isChanged ? [`Today's plan changed ${formatMoment(currentDay.instruction.confirmed_at, status)}. See what changed ›`] : []);
 }
 
 function renderOverview(overview) {
-  const { status, today, date, day, isOptedOut } = overview;
-  const names = { [addDays(today, -1)]: "Yesterday", [today]: "Today", [addDays(today, 1)]: "Tomorrow" };
+  const { status, date, day } = overview;
+  const hasSignedIn = getElement("content").hidden;
   getElement("content").hidden = false;
   renderStatus(overview);
-  updateChildren("title", [names[date] ?? formatTime(date, "UTC", { weekday: "long" })]);
+  const name = findDayName(date, status) ?? formatTime(date, "UTC", { weekday: "long" });
+  updateChildren("title", [name[0].toUpperCase() + name.slice(1)]);
   updateChildren("subtitle", [formatTime(date, "UTC", { dateStyle: "full" })]);
-  getElement("no-plans").hidden = Boolean(day);
-  updateChildren("no-plans", [isOptedOut
-    ? "You opted out. Once your host gets plans for this day, you follow the default one."
-    : "Your host has no plans for this day, so there is nothing to follow."]);
+  renderTodayNotice(overview);
+  renderSummary(overview);
   getElement("day").hidden = !day;
-  getElement("instruction").hidden = !day;
-  if (day) renderDay(day, status, session.comparedIndex);
+  if (day) renderDetails(day, status, session.comparedIndex);
   renderOptOut(overview);
   renderHistory(overview);
+  if (hasSignedIn) getElement("title").focus({ preventScroll: true });
 }
 
 /** Starts a polling loop, which supersedes the previous one. */
@@ -106,23 +121,55 @@ async function pollHost() {
   if (result.reason?.status === 401) signOut(`Not signed in: ${result.reason.message}.`);
   if (result.value) {
     session.overview = result.value;
+    // The host's state now answers a request that succeeded, or that failed only in its response.
+    const request = session.optOutRequest;
+    if (request?.isSaved || (request?.failure && request.isOptedOut === result.value.isOptedOut)) delete session.optOutRequest;
     renderOverview(result.value);
   }
 }
 
-async function changeOptOut() {
-  const { agentId, date, isOptedOut } = session.overview;
-  const request = { agentId, date, isPending: true, note: "Saving…" };
+/** Sends the requests one after another, so that the last choice wins. */
+function setOptOut(isOptedOut) {
+  const { agentId, date } = session.overview;
+  const request = { agentId, date, isOptedOut };
   session.optOutRequest = request;
   renderOptOut(session.overview);
+  session.optOutQueue = Promise.resolve(session.optOutQueue).then(async () => {
+    if (session.optOutRequest !== request) return;
+    try {
+      await fetchResponse(`${getAgentPath(agentId)}/opt-out/${date}`, isOptedOut ? "PUT" : "DELETE");
+      request.isSaved = true;
+    } catch (error) {
+      request.failure = `Your choice is not confirmed: ${error.message}. Try again.`;
+    }
+    if (session.overview) renderOptOut(session.overview);
+    pollHost();
+  });
+}
+
+/** Replaces a stored enrollment token, which works once, with the home's API token. */
+async function completeSignIn() {
+  // Mail clients insert line breaks and invisible characters into a long token.
+  const token = TOKEN_STORAGE.getItem(TOKEN_KEY)?.replace(/[^!-~]/g, "");
+  if (token !== undefined) TOKEN_STORAGE.setItem(TOKEN_KEY, token);
   try {
-    const response = await fetchResponse(`${getAgentPath(agentId)}/opt-out/${date}`, isOptedOut ? "DELETE" : "PUT");
-    request.note = ADMISSION_NOTES[(await response.json()).admission] ?? "Saved.";
+    if (token?.startsWith(ENROLLMENT_TOKEN_PREFIX)) {
+      TOKEN_STORAGE.setItem(TOKEN_KEY, (await (await fetchResponse("sign-in", "POST")).json()).api_token);
+    }
+    pollHost();
   } catch (error) {
-    request.note = `Not confirmed: ${error.message}.`;
+    signOut(`Not signed in: ${error.message}.`);
   }
-  request.isPending = false;
-  pollHost();
+}
+
+/** Signs in with the token of a link, and removes it from the address bar. */
+function openLocation() {
+  if (location.hash.startsWith(LINK_PREFIX)) {
+    signOut("");
+    TOKEN_STORAGE.setItem(TOKEN_KEY, new URLSearchParams(location.hash.slice(1)).get("token"));
+    history.replaceState(null, "", location.pathname);
+  }
+  completeSignIn();
 }
 
 function signOut(message) {
@@ -135,7 +182,7 @@ function signOut(message) {
 const ACTIONS = {
   signOut: () => signOut(""),
   changeDay: (dayCount) => { location.hash = addDays(session.overview.date, Number(dayCount)); },
-  changeOptOut,
+  setOptOut: (value) => setOptOut(value === "true"),
 };
 document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value));
 document.addEventListener("change", ({ target }) => {
@@ -157,9 +204,11 @@ document.addEventListener("visibilitychange", () => {
 addEventListener("hashchange", () => {
   session.comparedIndex = undefined;
   scrollTo(0, 0);
-  pollHost();
+  // A link to a day is replaced or hidden once that day is shown.
+  if (document.activeElement.matches("a")) getElement("title").focus({ preventScroll: true });
+  openLocation();
 });
 // Another tab has signed out, or in with another token.
 addEventListener("storage", () => location.reload());
-listenForSignIn(pollHost);
-pollHost();
+listenForSignIn(completeSignIn);
+openLocation();

@@ -195,6 +195,37 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Day"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/agents/{agent}/planning/{date}:
+    get:
+      operationId: getPlanning
+      summary: Read the state and the times of a day's runs, with or without plans
+      parameters:
+        - $ref: "#/components/parameters/Agent"
+        - $ref: "#/components/parameters/Date"
+      responses:
+        "200":
+          description: What the host knows.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  final: {type: boolean, description: A run of the date is final.}
+                  open_run: {$ref: "#/components/schemas/RunTimes"}
+                  expected_run: {$ref: "#/components/schemas/RunTimes"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-in:
+    post:
+      operationId: signIn
+      summary: Exchange the enrollment token, sent as the bearer token, for the agent's API token
+      description: Works once, for 30 days after the enrollment, and only from a private address.
+      responses:
+        "200":
+          description: The token.
+          content:
+            application/json:
+              schema: {type: object, properties: {api_token: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       operationId: getStatus
@@ -313,6 +344,7 @@ components:
           description: Includes the plans that an opt-out has withdrawn. Empty if the host has lost them.
           items: {$ref: "#/components/schemas/Plan"}
         chosen_index: {type: integer, nullable: true, description: The instruction's index in plans.}
+        previous_values: {type: array, nullable: true, description: The instruction's values before the amendment in force., items: {type: integer}}
         cutoff: {type: string, format: date-time, nullable: true}
         cost: {type: string, nullable: true, description: What the run minimizes.}
         initial_prices: {type: array, description: "Like prices, for round 0.", items: {type: number}}
@@ -466,6 +498,18 @@ components:
         clock_skew_seconds: {type: integer, nullable: true, description: Local time minus ledger time.}
         damaged_file_count: {type: integer}
         warnings: {type: array, items: {type: string}}
+    RunTimes:
+      type: object
+      nullable: true
+      description: An expected run has the wall-clock times of the most recent first run.
+      properties:
+        start_at: {type: string, format: date-time}
+        cutoff: {type: string, format: date-time}
+        exclusion:
+          type: string
+          nullable: true
+          enum: [enrolled_later, min_movers, too_few_homes, exposure, null]
+          description: Why the agent stays out of the open run.
     Refusal:
       type: string
       nullable: true

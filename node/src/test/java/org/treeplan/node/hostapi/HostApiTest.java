@@ -173,7 +173,9 @@ class HostApiTest {
                 new AgentConfig("b", 1, new byte[32], "b-token", 100_000, 32, false)));
     store = new PlanStore(directory);
     rounds = new RoundFiles(roundDirectory);
-    server = new TestServer(new HostApi(config, host, store, rounds));
+    server =
+        new TestServer(
+            new HostApi(config, host, store, rounds, new SignInRoute("", directory, directory)));
   }
 
   @AfterEach

@@ -61,7 +61,8 @@ class InstructionRoutesTest {
                 new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT)),
                 host,
                 store,
-                rounds));
+                rounds,
+                new SignInRoute("", directory, directory)));
     setHour(-10);
   }
 

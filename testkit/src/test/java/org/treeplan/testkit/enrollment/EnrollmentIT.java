@@ -138,7 +138,6 @@ class EnrollmentIT {
                 .equals(expected.get("values")));
     assertThat(deployment.readHost("new").agents().get(0))
         .usingRecursiveComparison()
-        .ignoringFields("apiToken")
         .isEqualTo(deployment.readHost("old").agents().get(0));
 
     deployment.runAsOperator("run --min-movers 8 --cutoff PT1H --date " + date.plusDays(5));

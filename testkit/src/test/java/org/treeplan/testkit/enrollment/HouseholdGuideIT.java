@@ -37,19 +37,7 @@ class HouseholdGuideIT {
   @Test
   void everyHomeGetsASelection(@TempDir Path directory) throws Exception {
     try (TestDeployment deployment = new TestDeployment(directory)) {
-      deployment.runCommand(
-          0,
-          "init --output ~ --time-zone UTC --replicas "
-              + String.join(
-                  ",",
-                  deployment.allocateAddress(),
-                  deployment.allocateAddress(),
-                  deployment.allocateAddress()));
-      for (int index = 0; index < 3; index++) {
-        deployment.startProcess("ledger", "ledger-" + index);
-      }
-      ApiClient ledger = ApiClient.createForLedger(directory.resolve("operator"));
-      deployment.waitUntil(() -> ledger.getJson("/v1/runs").has("runs"));
+      ApiClient ledger = deployment.startLedger();
       deployment.setHeapMebibytes(64);
       List<Integer> homes = IntStream.range(0, HOME_COUNT).boxed().toList();
       List<ApiClient> clients =

@@ -118,8 +118,22 @@ final class TestDeployment implements AutoCloseable {
     processes.remove(name).close();
   }
 
-  void joinHome(String name, String token, String extraOptions) throws IOException {
+  /** Starts three replicas without stand-ins, and returns a client once they have a quorum. */
+  ApiClient startLedger() throws IOException, InterruptedException {
     runCommand(
+        0,
+        "init --output ~ --time-zone UTC --replicas "
+            + String.join(",", allocateAddress(), allocateAddress(), allocateAddress()));
+    for (int index = 0; index < 3; index++) {
+      startProcess("ledger", "ledger-" + index);
+    }
+    ApiClient ledger = ApiClient.createForLedger(root.resolve("operator"));
+    waitUntil(() -> ledger.getJson("/v1/runs").has("runs"));
+    return ledger;
+  }
+
+  String joinHome(String name, String token, String extraOptions) throws IOException {
+    return runCommand(
         0,
         "enroll join --config ~/%s/config --token %s --api-address %s%s"
             .formatted(name, token, allocateAddress(), extraOptions));

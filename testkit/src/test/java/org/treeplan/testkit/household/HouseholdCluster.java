@@ -31,7 +31,7 @@ import org.treeplan.testkit.local.TestClusters;
 /** A local cluster with plans from two days ago until tomorrow, seen from one of its homes. */
 final class HouseholdCluster {
   /** A zone in which it is about noon, so that the date does not change during a test. */
-  private final ZoneId timeZone =
+  final ZoneId timeZone =
       ZoneId.of(
           String.format(Locale.ROOT, "Etc/GMT%+d", LocalTime.now(ZoneOffset.UTC).getHour() - 12));
 
@@ -76,6 +76,22 @@ final class HouseholdCluster {
    * Submits one plan per id. They charge a car from 18:00, which is the default, 02:00 and 19:00.
    */
   void submitPlans(LocalDate date, int baseWatts, String... ids) throws Exception {
+    sendRequest("PUT", "plans/" + date, createSubmission(date, baseWatts, ids));
+  }
+
+  /** Gives those plans to every agent of the host, which are enough to move as a group. */
+  void submitPlansForHost(LocalDate date, int baseWatts, String... ids) throws Exception {
+    for (AgentConfig other : HostConfig.read(configDirectory).agents()) {
+      cluster
+          .getClient(host)
+          .sendRequest(
+              "PUT",
+              "/v1/agents/" + other.id() + "/plans/" + date,
+              createSubmission(date, baseWatts, ids));
+    }
+  }
+
+  private Map<String, Object> createSubmission(LocalDate date, int baseWatts, String... ids) {
     int[] startHours = {18, 2, 19};
     var plans = new ArrayList<Map<String, Object>>();
     for (int index = 0; index < ids.length; index++) {
@@ -97,19 +113,26 @@ final class HouseholdCluster {
               "values",
               watts));
     }
-    sendRequest("PUT", "plans/" + date, Map.of("plans", plans));
+    return Map.of("plans", plans);
   }
 
   void runUntilFinal(LocalDate date) throws Exception {
-    var runs = new RunClient(cluster.getLedgerClient());
-    var request = new OpenRunBody();
+    waitUntilFinal(openRun(date, new OpenRunBody()));
+  }
+
+  /** Opens a run with the options in {@code request}, and returns its id. */
+  String openRun(LocalDate date, OpenRunBody request) throws Exception {
     request.date = date;
     request.startAt = OffsetDateTime.now(timeZone).plusMinutes(2);
     request.cutoff = request.startAt.plusMinutes(2);
     request.finalize = OpenRunBody.Finalization.CONVERGED;
     request.maxIterations = 20;
     request.burdenWeight = 0.1;
-    String id = runs.openRun(request);
+    return new RunClient(cluster.getLedgerClient()).openRun(request);
+  }
+
+  void waitUntilFinal(String id) throws Exception {
+    var runs = new RunClient(cluster.getLedgerClient());
     Polling.waitUntil("run " + id + " is final", () -> runs.getRun(id).isFinal());
   }
 }

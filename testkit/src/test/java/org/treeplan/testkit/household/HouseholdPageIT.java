@@ -6,11 +6,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.http.Json;
+import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.testkit.operator.TestBrowser;
 
 /** Saves screenshots in {@code target/screenshots}. */
@@ -32,7 +36,10 @@ class HouseholdPageIT {
       browser.signIn(cluster.agent.apiToken());
 
       verifyResult(browser, cluster);
+      verifyAmendment(browser, cluster);
       verifyOtherDays(browser, cluster);
+      verifyLateOptOut(browser, cluster);
+      verifyOvernightSetpoints(browser, cluster);
       verifyOptOutWithoutLedger(browser, cluster);
 
       browser.page.click("#sign-out");
@@ -49,6 +56,10 @@ class HouseholdPageIT {
     browser.assertText("#state", "provisional");
     browser.assertText("#plan-name", "evening");
     browser.assertText("#connection .connected", "connected");
+    browser.assertText("#progress", "has not opened the planning");
+    browser.assertText("#plan-steps", "18:00 to 21:00: your highest use, 7.8 kW");
+    browser.assertText("#next-step", "opt out");
+    assertFocus(browser, "#title");
 
     cluster.runUntilFinal(cluster.today.minusDays(1));
     cluster.runUntilFinal(cluster.tomorrow);
@@ -58,20 +69,109 @@ class HouseholdPageIT {
     browser.assertText("#prices", "not money");
     browser.assertText("#price-chart", "Price before");
     assertChartShowsSelection(browser, cluster, cluster.tomorrow);
-    browser.page.check("#candidate-rows input[value='2']");
+    browser.page.press("#candidate-rows input[value='1']", "ArrowDown");
     browser.assertText("#plan-chart", MARKUP_ID);
+    assertFocus(browser, "#candidate-rows input[value='2']");
     assertThat(browser.page.locator("#markup").count()).isZero();
     browser.usePhoneViewport();
     browser.saveScreenshot("household");
   }
 
+  /** The amendment's prices are 0 only in the hours of a plan that the home does not follow. */
+  private static void verifyAmendment(TestBrowser browser, HouseholdCluster cluster)
+      throws Exception {
+    JsonNode previous = cluster.sendRequest("GET", "instruction/" + cluster.tomorrow, null);
+    int startHour = previous.get("id").asText().equals("night") ? 19 : 2;
+    cluster.waitUntilFinal(cluster.openRun(cluster.tomorrow, createPriceRun(startHour)));
+
+    browser.assertText("#amendment", "your plan changed");
+    browser.assertText(
+        "#amendment",
+        "%02d:00 to %02d:00: use 7.4 kW more than planned before"
+            .formatted(startHour, startHour + 3));
+    browser.assertText(
+        "#plan-steps", "%02d:00: use 7.4 kW more than usual".formatted(startHour + 3));
+    assertChartShowsSelection(browser, cluster, cluster.tomorrow);
+    browser.saveScreenshot("household-amended");
+
+    cluster.submitPlansForHost(cluster.today, 400, "evening", "night", "late");
+    cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(18)));
+    cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(19)));
+    browser.assertText("#today-notice", "Today's plan changed");
+    browser.page.press("#today-notice", "Enter");
+    browser.assertText("#title", "Today");
+    browser.assertText("#amendment", "21:00 to 22:00: use 7.4 kW more than planned before");
+    assertFocus(browser, "#title");
+    browser.saveScreenshot("household-amended-today");
+    browser.page.click("#next-day");
+    browser.assertText("#title", "Tomorrow");
+  }
+
+  private static OpenRunBody createPriceRun(int freeStartHour) {
+    double[] prices = new double[96];
+    Arrays.fill(prices, 1);
+    Arrays.fill(prices, 4 * freeStartHour, 4 * (freeStartHour + 3), 0);
+    return Json.MAPPER.convertValue(Map.of("cost", "price", "prices", prices), OpenRunBody.class);
+  }
+
+  private static void verifyLateOptOut(TestBrowser browser, HouseholdCluster cluster)
+      throws Exception {
+    browser.page.click("#previous-day");
+    browser.assertText("#title", "Today");
+    browser.page.press("#opt-out", "Enter");
+    browser.assertText("#opt-out-note", "was not counted");
+    assertFocus(browser, "#opt-out");
+    browser.saveScreenshot("household-opt-out-late");
+
+    cluster.runUntilFinal(cluster.today);
+    browser.assertText("#opt-out-note", "Your opt-out is counted");
+  }
+
+  /** A plan runs a device after midnight, on a day that has no plans and an open run. */
+  private static void verifyOvernightSetpoints(TestBrowser browser, HouseholdCluster cluster)
+      throws Exception {
+    LocalDate date = cluster.today.plusDays(5);
+    int[] watts = new int[36 * 4];
+    Arrays.fill(watts, 26 * 4, 29 * 4, 7400);
+    cluster.sendRequest(
+        "PUT",
+        "plans/" + date,
+        Map.of(
+            "start",
+            date.atStartOfDay(cluster.timeZone).toOffsetDateTime(),
+            "duration",
+            "PT36H",
+            "unit",
+            "W",
+            "values",
+            watts,
+            "payload",
+            Map.of("P_deferrable0", watts)));
+    browser.page.navigate(cluster.host.url() + "/#" + date.plusDays(1));
+    browser.assertText("#devices", "02:00 to 05:00: runs at 7.4 kW");
+    browser.assertText("#progress", "If it keeps its recent times, planning starts");
+
+    cluster.openRun(date.plusDays(1), new OpenRunBody());
+    browser.assertText("#progress", "your plan is final today at");
+    browser.assertText("#next-step", "send its plans before planning starts today at");
+    browser.saveScreenshot("household-open-run");
+    browser.page.navigate(cluster.host.url());
+    browser.assertText("#title", "Tomorrow");
+  }
+
+  private static void assertFocus(TestBrowser browser, String selector) {
+    PlaywrightAssertions.assertThat(browser.page.locator(selector)).isFocused();
+  }
+
   private static void verifyOtherDays(TestBrowser browser, HouseholdCluster cluster)
       throws Exception {
     browser.page.click("#next-day");
-    browser.assertText("#no-plans", "no plans");
+    browser.assertText("#explanation", "no plans");
     browser.page.click("#opt-out");
-    browser.assertText("#no-plans", "You opted out");
+    browser.assertText("#opt-out-note", "You opted out");
+    browser.page.click("#opt-out");
     cluster.submitPlans(cluster.tomorrow.plusDays(1), 400, "evening", "night");
+    browser.assertText("#opt-out-note", "not counted yet");
     browser.assertText("#state", "opted out");
     browser.assertText("#history-summary", "of 2 days");
     browser.page.locator("#history a").first().click();
@@ -89,9 +189,9 @@ class HouseholdPageIT {
     JsonNode selected = cluster.sendRequest("GET", route, null);
     cluster.faults.killProcesses(cluster.replicas);
     browser.assertText("#host-warnings", "cannot reach the cooperative");
-    browser.page.click("#opt-out");
+    browser.page.dblclick("#opt-out");
     browser.assertText("#state", "opted out");
-    browser.assertText("#opt-out-note", "when it reconnects");
+    browser.assertText("#opt-out-note", "was not counted");
     assertThat(cluster.sendRequest("GET", route, null).get("id").asText()).isEqualTo("evening");
     browser.saveScreenshot("household-disconnected");
 
@@ -99,10 +199,13 @@ class HouseholdPageIT {
     browser.assertText("#error", "Not up to date");
     browser.saveScreenshot("household-stale");
     cluster.faults.killProcesses(List.of(cluster.host));
+    browser.page.click("#take-part");
+    browser.assertText("#opt-out-note", "not confirmed: your host does not respond");
+    browser.saveScreenshot("household-host-down");
     cluster.faults.restartProcess(cluster.host, cluster.host.command());
     PlaywrightAssertions.assertThat(browser.page.locator("#error")).isHidden();
 
-    browser.page.click("#opt-out");
+    browser.page.click("#take-part");
     browser.assertText("#state", "final");
     assertThat(cluster.sendRequest("GET", route, null)).isEqualTo(selected);
   }

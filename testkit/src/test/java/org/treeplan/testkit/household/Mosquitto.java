@@ -2,6 +2,7 @@ package org.treeplan.testkit.household;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,13 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.local.PortBlock;
+import org.treeplan.node.config.ConfigFiles;
+import org.treeplan.node.config.MqttConfig;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.testkit.fault.Polling;
 
 /** The system's Mosquitto on loopback, with a password and TLS. Skips the test if there is none. */
-final class Mosquitto implements Closeable {
+public final class Mosquitto implements Closeable {
   static final String USERNAME = "home";
   static final String PASSWORD = "test password";
   private static final String BROKER = "/usr/sbin/mosquitto";
@@ -29,7 +34,7 @@ final class Mosquitto implements Closeable {
   private final PortBlock ports;
   private final List<Process> processes = new ArrayList<>();
 
-  Mosquitto(Path directory) throws IOException {
+  public Mosquitto(Path directory) throws IOException {
     assumeTrue(Files.isExecutable(Path.of(BROKER)), "MQTT test skipped: " + BROKER + " is missing");
     this.directory = Files.createDirectories(directory);
     ports = PortBlock.reserveAnyBlock();
@@ -52,8 +57,26 @@ final class Mosquitto implements Closeable {
         .join();
   }
 
+  /** Writes an {@code mqtt.json} for the TLS listener, and its CA as {@code caFileName}. */
+  public void writeConfig(Path configDirectory, String caFileName) throws IOException {
+    Files.copy(caFile, configDirectory.resolve(caFileName));
+    ConfigFiles.writeFile(
+        configDirectory.resolve(MqttConfig.FILE_NAME),
+        formatConfig("mqtts://localhost:" + tlsPort, PASSWORD, caFileName));
+  }
+
+  static JsonNode formatConfig(String url, String password, @Nullable String caFile) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("version", 1)
+        .put("url", url)
+        .put("username", USERNAME)
+        .put("password", password)
+        .put("ca_file", caFile);
+  }
+
   /** Starts the broker without any retained message, and a subscriber. */
-  void restartBroker() throws Exception {
+  public void restartBroker() throws Exception {
     stopProcesses();
     startProcess("broker.log", List.of(BROKER, "-c", "mosquitto.conf"));
     Polling.waitUntil("the broker accepts connections", () -> publishMessage("probe", "broker"));
@@ -61,7 +84,7 @@ final class Mosquitto implements Closeable {
   }
 
   /** Discards the messages received so far, and subscribes to all topics again. */
-  void replaceSubscriber() throws Exception {
+  public void replaceSubscriber() throws Exception {
     Files.deleteIfExists(directory.resolve("messages"));
     startProcess("messages", createClientCommand("mosquitto_sub", "-v", "-t", "#"));
     Polling.waitUntil(
@@ -70,15 +93,15 @@ final class Mosquitto implements Closeable {
   }
 
   /** Returns whether the broker has accepted the message. */
-  boolean publishMessage(String topic, String payload) throws IOException, InterruptedException {
-    return startProcess(
-                "publisher.log", createClientCommand("mosquitto_pub", "-t", topic, "-m", payload))
-            .waitFor()
-        == 0;
+  public boolean publishMessage(String topic, String payload, String... options)
+      throws IOException, InterruptedException {
+    var command = new ArrayList<>(createClientCommand("mosquitto_pub", "-t", topic, "-m", payload));
+    command.addAll(List.of(options));
+    return startProcess("publisher.log", command).waitFor() == 0;
   }
 
   /** Returns the subscriber's last payload of each topic. */
-  Map<String, String> readPayloads() throws IOException {
+  public Map<String, String> readPayloads() throws IOException {
     String text = Files.readString(directory.resolve("messages"));
     return text.substring(0, text.lastIndexOf('\n') + 1)
         .lines()

@@ -119,13 +119,7 @@ class MqttIT {
       throws IOException {
     ConfigFiles.writeFile(
         cluster.configDirectory.resolve(MqttConfig.FILE_NAME),
-        Json.MAPPER
-            .createObjectNode()
-            .put("version", 1)
-            .put("url", url)
-            .put("username", Mosquitto.USERNAME)
-            .put("password", password)
-            .put("ca_file", caFile));
+        Mosquitto.formatConfig(url, password, caFile));
     cluster.faults.killProcesses(List.of(cluster.host));
     cluster.faults.restartProcess(cluster.host, cluster.host.command());
   }

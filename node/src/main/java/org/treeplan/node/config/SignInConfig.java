@@ -1,0 +1,30 @@
+package org.treeplan.node.config;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import org.treeplan.core.validation.Arguments;
+
+/**
+ * The optional file {@code sign-in.json} in a home's configuration directory. It lets the
+ * enrollment token sign in to the household's page once.
+ *
+ * @param tokenHash the hash of the enrollment token's secret
+ */
+public record SignInConfig(int version, String tokenHash, Instant expiresAt) {
+  public static final String FILE_NAME = "sign-in.json";
+
+  public SignInConfig {
+    Arguments.requirePresent("token_hash", tokenHash);
+    Arguments.requirePresent("expires_at", expiresAt);
+  }
+
+  public static Optional<SignInConfig> readIfPresent(Path configDirectory) throws IOException {
+    return ConfigFiles.readFileIfPresent(configDirectory.resolve(FILE_NAME), SignInConfig.class);
+  }
+
+  public void write(Path configDirectory) throws IOException {
+    ConfigFiles.writeFile(configDirectory.resolve(FILE_NAME), this);
+  }
+}

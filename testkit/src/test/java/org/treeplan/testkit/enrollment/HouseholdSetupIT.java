@@ -1,0 +1,160 @@
+package org.treeplan.testkit.enrollment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.client.ApiClient;
+import org.treeplan.node.http.Json;
+import org.treeplan.testkit.household.Mosquitto;
+import org.treeplan.testkit.operator.TestBrowser;
+
+/** Follows a household from its enrollment letter to its page, and through later enrollments. */
+@Timeout(600)
+class HouseholdSetupIT {
+  @TempDir private static Path root;
+  private static TestDeployment deployment;
+
+  @BeforeAll
+  static void startLedger() throws Exception {
+    deployment = new TestDeployment(root);
+    deployment.startLedger();
+  }
+
+  @AfterAll
+  static void stopProcesses() throws IOException {
+    deployment.close();
+  }
+
+  @Test
+  void letterLeadsToThePageOnAPhone() throws Exception {
+    try (TestBrowser browser = new TestBrowser()) {
+      String letter = deployment.runAsOperator("enroll invite member --daily-kwh 9 --letter");
+      String token = findText(letter, "treeplan1\\.\\S+");
+      String joinOutput =
+          deployment.runCommand(
+              0,
+              findText(letter, "enroll join .*")
+                  .replace("home/config", "~/member/config")
+                  .replace("0.0.0.0:7411", deployment.allocateAddress()));
+      deployment.startProcess("host", "member");
+      ApiClient host = deployment.createHostClient("member");
+      deployment.waitUntil(() -> host.getJson("/health").isObject());
+      assertThat(deployment.getStatus("member", token, "/v1/status")).isEqualTo(401);
+
+      browser.page.navigate(findText(joinOutput, "https://\\S+"));
+      browser.usePhoneViewport();
+      browser.saveScreenshot("household-sign-in");
+      browser.signIn(token.substring(0, 200));
+      browser.assertText("#error", "truncated");
+      browser.signIn(token.replaceAll(".{72}", "$0 \u200b"));
+      browser.assertText("#home", "member");
+      browser.assertText("#progress", "has not opened the planning");
+      browser.assertText("#next-step", "send its plans");
+      browser.saveScreenshot("household-first-day");
+
+      browser.page.click("#sign-out");
+      browser.signIn(token);
+      browser.assertText("#error", "already signed in once");
+      browser.page.navigate(
+          findText(
+              deployment.runCommand(0, "enroll link --config ~/member/config"), "https://\\S+"));
+      browser.assertText("#home", "member");
+      assertThat(browser.page.url()).doesNotContain("token");
+
+      verifyExclusion(browser);
+      deployment.runAsOperator("enroll remove member");
+      browser.assertText("#host-warnings", "The cooperative has removed this home");
+      browser.saveScreenshot("household-removed");
+      assertThat(browser.scriptErrors).isEmpty();
+    }
+  }
+
+  /** The home requires 32 movers, and the run has 2. */
+  private static void verifyExclusion(TestBrowser browser) throws IOException {
+    for (String name : List.of("neighbor-a", "neighbor-b", "neighbor-c")) {
+      enrollHome(name, name, "");
+    }
+    LocalDate date = LocalDate.now(ZoneOffset.UTC).plusDays(3);
+    deployment.runAsOperator("run --min-movers 2 --cutoff PT1H --date " + date);
+    browser.page.navigate(browser.page.url() + "#" + date);
+    browser.assertText("#next-step", "fewer homes than your host requires");
+  }
+
+  @Test
+  void newEnrollmentsKeepTheDeviceInHomeAssistant() throws Exception {
+    try (Mosquitto broker = new Mosquitto(root.resolve("broker"))) {
+      broker.restartBroker();
+      enrollHome("agent-number-0", "unused", "");
+      enrollHome("home", "first", "");
+      broker.writeConfig(root.resolve("first/config"), "broker.pem");
+      Map<String, String> expectedIds = readUniqueIds(broker, "first");
+      String firstDevice = "treeplan_" + deployment.readHost("first").agents().get(0).number();
+      assertThat(expectedIds).hasSize(5).containsValue(firstDevice + "_planned_power");
+
+      deployment.runAsOperator("enroll remove home");
+      enrollHome("home", "second", "");
+      broker.writeConfig(root.resolve("second/config"), "broker.pem");
+      assertThat(readUniqueIds(broker, "second")).isEqualTo(expectedIds);
+
+      broker.restartBroker();
+      assertThat(readUniqueIds(broker, "second"))
+          .as("without retained messages")
+          .isEqualTo(expectedIds);
+
+      // Earlier releases left such a document behind at each new enrollment.
+      String staleTopic = "homeassistant/sensor/treeplan_0/planned_power/config";
+      String staleDocument =
+          "{\"device\": {\"identifiers\": [\"treeplan_0\"], \"name\": \"Treeplan home\"}}";
+      assertThat(broker.publishMessage(staleTopic, staleDocument, "-r")).isTrue();
+      deployment.runAsOperator("enroll remove home");
+      assertThat(enrollHome("home", "third", " --restore ~/second/config"))
+          .contains("copied mqtt.json and broker.pem");
+      assertThat(readUniqueIds(broker, "third")).isEqualTo(expectedIds);
+      assertThat(deployment.readHost("third").apiToken())
+          .isEqualTo(deployment.readHost("second").apiToken());
+    }
+  }
+
+  /** Runs the host until it is online, and returns each retained discovery topic's unique_id. */
+  private static Map<String, String> readUniqueIds(Mosquitto broker, String name) throws Exception {
+    String availabilityTopic =
+        "treeplan/host-" + deployment.readHost(name).number() + "/availability";
+    deployment.startProcess("host", name);
+    deployment.waitUntil(() -> "online".equals(broker.readPayloads().get(availabilityTopic)));
+    deployment.killProcess(name);
+    broker.replaceSubscriber();
+    var uniqueIds = new TreeMap<String, String>();
+    for (Map.Entry<String, String> message : broker.readPayloads().entrySet()) {
+      if (message.getKey().startsWith("homeassistant/")) {
+        JsonNode document = Json.MAPPER.readTree(message.getValue());
+        assertThat(document.path("state_topic").asText())
+            .startsWith(
+                "treeplan/agent-" + deployment.readHost(name).agents().get(0).number() + "/");
+        uniqueIds.put(message.getKey(), document.path("unique_id").asText());
+      }
+    }
+    return uniqueIds;
+  }
+
+  private static String enrollHome(String agentId, String name, String options) throws IOException {
+    return deployment.joinHome(
+        name, deployment.runAsOperator("enroll invite " + agentId + " --daily-kwh 9"), options);
+  }
+
+  private static String findText(String text, String regex) {
+    return Pattern.compile(regex).matcher(text).results().findFirst().orElseThrow().group();
+  }
+}
