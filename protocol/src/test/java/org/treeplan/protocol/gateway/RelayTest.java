@@ -137,7 +137,7 @@ class RelayTest {
     return new Message.MemberAnswer(
         RUN,
         iteration,
-        new Message.Announcement(AGENT, new byte[Keys.KEY_BYTES], 10_000),
+        new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000),
         status,
         Optional.of(new MaskedReply(basis, words, token, new long[0])),
         false);
