@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -44,6 +45,7 @@ public final class JsonPlans {
               Json.MAPPER
                   .getFactory()
                   .rebuild()
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
                   .streamReadConstraints(
                       StreamReadConstraints.builder().maxStringLength(MAX_STRING_LENGTH).build())
                   .build())

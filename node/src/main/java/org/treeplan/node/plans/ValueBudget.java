@@ -12,15 +12,16 @@ import org.jspecify.annotations.Nullable;
 public final class ValueBudget {
   public static final int MAX_VALUE_COUNT = 80_000;
 
-  /** CSV is decoded whole before it is parsed. */
-  private static final int MAX_CSV_BYTES = 2 << 20;
+  /** Bounds the text that is parsed at once: a whole CSV body, or one plan of a JSON body. */
+  private static final int MAX_TEXT_LENGTH = 2 << 20;
 
   private int valueCount;
+  private int textLength;
 
   /** Counts the separators of {@code body}, to estimate its cells without parsing. */
   static void checkCsvSize(byte[] body) {
-    if (body.length > MAX_CSV_BYTES) {
-      throw createError(MAX_CSV_BYTES + " bytes of CSV");
+    if (body.length > MAX_TEXT_LENGTH) {
+      throw createError(MAX_TEXT_LENGTH + " bytes of CSV");
     }
     var budget = new ValueBudget();
     int previous = 0;
@@ -39,6 +40,10 @@ public final class ValueBudget {
       public @Nullable JsonToken nextToken() throws IOException {
         JsonToken token = super.nextToken();
         addValues(token != null && (token.isScalarValue() || token.isStructStart()) ? 1 : 0);
+        textLength += getTextLength();
+        if (textLength > MAX_TEXT_LENGTH) {
+          throw createError(MAX_TEXT_LENGTH + " characters per plan");
+        }
         return token;
       }
     };
@@ -48,9 +53,10 @@ public final class ValueBudget {
     return valueCount;
   }
 
-  /** Releases all but {@code retainedCount} values. */
+  /** Releases the text, and all but {@code retainedCount} values. */
   void releaseValues(int retainedCount) {
     valueCount = retainedCount;
+    textLength = 0;
   }
 
   private void addValues(int count) {

@@ -237,6 +237,13 @@ class JsonPlansTest {
   }
 
   @Test
+  void refusesAPlanWhoseTextWouldExhaustASmallHeap() {
+    String payload = joinItems(30_000, ",", index -> "'" + index + "x".repeat(90) + "':0");
+    assertThatThrownBy(() -> parsePlans(addFields("'payload':{" + payload + "}")))
+        .hasMessageContaining("characters per plan");
+  }
+
+  @Test
   void refusesAnEmhassResultWithErrors() {
     assertThatThrownBy(() -> parsePlans(EMHASS_RESPONSE.replace("[]", "['list is too short']")))
         .hasMessageContainingAll("has errors", "list is too short");
