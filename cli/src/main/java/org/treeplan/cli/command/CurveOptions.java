@@ -168,7 +168,10 @@ final class CurveOptions {
           () -> {
             Curve curve = parseCurve.apply(text);
             double[] values = aligner.alignCurve(curve);
-            Stream.of(curve.describeUnreadColumns(), aligner.describeUnusedRows(curve))
+            Stream.of(
+                    curve.describeUnreadColumns(),
+                    curve.describeBlankLimits(),
+                    aligner.describeUnusedRows(curve))
                 .flatMap(Optional::stream)
                 .forEach(note -> errorOutput.printf("treeplan: %s: %s%n", file, note));
             return values;

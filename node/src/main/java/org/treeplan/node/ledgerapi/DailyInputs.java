@@ -72,7 +72,7 @@ public class DailyInputs {
   void requireNamedCostChange(DailyInputs overrides) {
     if (overrides.cost == null && overrides.hasCurve() && !hasSameCurveKind(overrides)) {
       throw InputErrors.createError(
-          "the cost in force is \"%s\", which takes no %s; to replace it, add --cost %s (the field cost)"
+          "the cost in force is \"%s\", which takes no %s; to replace it, give these inputs --cost %s (the field cost)"
               .formatted(
                   selectCost(),
                   overrides.prices == null ? "target" : "prices",

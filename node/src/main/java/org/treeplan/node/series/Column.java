@@ -52,7 +52,7 @@ public record Column(int index, String header) {
   /** Any amount per energy is a price, whatever its currency, unless it is an emission. */
   private static final Pattern PER_ENERGY =
       Pattern.compile(
-          "(?i)(?:[(\\[][^)\\]]*/ ?|\\b(?:k?g|co2\\w{0,2}|[cp]) ?/ ?|(?:per|pro)[ _])[km]wh");
+          "(?i)(?:[(\\[][^)\\]]*/ ?|\\b(?:k?g|co2\\w{0,2}|[cp]) ?/ ?|(?:per|pro)[ _])[km] ?wh");
 
   private static final Pattern EMISSION =
       Pattern.compile("(?i)co2|carbon|emissi|(?<!\\p{L})(?:k?g|t|lbs?)(?: ?/|[ _]p)");
@@ -76,6 +76,9 @@ public record Column(int index, String header) {
               .formatted(WORD_START, PRICE_NAME, OTHER_NAME, WORD_END));
   private static final Pattern UNIT_CELL =
       Pattern.compile("(?i)[(\\[]?(?:(?:\\p{Sc}|" + CURRENCY + ") ?/ ?)?" + UNIT + "[)\\]]?");
+
+  private static final Pattern CURRENCY_CELL =
+      Pattern.compile("(?i)[(\\[]?(?:\\p{Sc}|" + CURRENCY + ")[)\\]]?");
 
   /** Bounds the time that the patterns take. */
   private static final int MAX_HEADER_LENGTH = 1000;
@@ -200,6 +203,10 @@ public record Column(int index, String header) {
   /** Returns whether {@code cell} holds nothing but a unit of power, energy or price. */
   static boolean isUnit(String cell) {
     return UNIT_CELL.matcher(cell).matches();
+  }
+
+  static boolean isCurrency(String cell) {
+    return CURRENCY_CELL.matcher(cell).matches();
   }
 
   /** Appends {@code unit}, from a row or a column of units, to the header. */

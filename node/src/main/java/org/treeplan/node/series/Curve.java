@@ -70,6 +70,20 @@ public final class Curve {
     return unreadColumns.describeColumns();
   }
 
+  /** Names the blank cells of a limit, unless they only fill the steps between its values. */
+  public Optional<String> describeBlankLimits() {
+    List<String> lines =
+        table.rows().stream().filter(column::isBlank).map(CsvRow::describeLine).toList();
+    boolean hasIntervals =
+        table.periods().stream()
+            .anyMatch(period -> period.start().isPresent() && period.end().isPresent());
+    return resampling.isLimit()
+            && !lines.isEmpty()
+            && (hasIntervals || lines.size() == table.rows().size())
+        ? Optional.of("a blank sets no limit in " + InputErrors.quoteItems(lines))
+        : Optional.empty();
+  }
+
   /**
    * Returns the dates in the zone of {@code expectedDay} from the first row to the last, or an
    * empty list for a file without dates. Only {@code expectedDay} can resolve a lone 01/02/2027.

@@ -83,7 +83,9 @@ record CurveColumn(
   /** Files write an export limit with either sign, so one with both has no single reading. */
   private static void checkSameSign(Column column, List<CsvRow> rows) {
     Stream<String> amounts =
-        column.listValues(rows).stream().filter(cell -> cell.matches(".*[1-9].*"));
+        column.listValues(rows).stream()
+            .filter(DecimalSeparator::isNumberInAnyNotation)
+            .filter(cell -> cell.matches(".*[1-9].*"));
     if (amounts.map(cell -> cell.matches("[+.,\\d].*\\d|\\d")).distinct().count() > 1) {
       throw InputErrors.createError(
           "the export limit %s has positive and negative values; for signed totals, remove the direction from the header"
@@ -109,7 +111,12 @@ record CurveColumn(
       candidates =
           Column.preferColumns(candidates, column -> column.getName().equalsIgnoreCase(query));
     }
-    candidates = Column.preferColumns(candidates, column -> column.hasNumber(table.rows()));
+    boolean hasNumbers = candidates.stream().anyMatch(column -> column.hasNumber(table.rows()));
+    candidates =
+        Column.preferColumns(
+            candidates,
+            column ->
+                hasNumbers ? column.hasNumber(table.rows()) : column.getQuantity() == quantity);
     candidates = Column.preferColumns(candidates, column -> !column.isUnnamedIndex(table.rows()));
     candidates = Column.preferColumns(candidates, isPreferred);
     if (candidates.size() != 1) {

@@ -166,7 +166,10 @@ public final class TimedTableParser {
 
   /** A header such as "time;kW" is no row of units, because it names the time column. */
   private static boolean isUnitRow(CsvRow row) {
-    return row.cells().stream().anyMatch(cell -> Column.isUnit(cell) || cell.equals(Column.NO_UNIT))
+    return row.cells().stream()
+            .anyMatch(
+                cell ->
+                    Column.isUnit(cell) || Column.isCurrency(cell) || cell.equals(Column.NO_UNIT))
         && !row.hasNumber()
         && row.cells().stream().noneMatch(TimeColumns::isTimeHeader);
   }

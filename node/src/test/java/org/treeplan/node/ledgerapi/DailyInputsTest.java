@@ -196,8 +196,8 @@ class DailyInputsTest {
   @ValueSource(strings = {"", "'cost': 'peak'", "'cost': 'variance'"})
   void changesTheSchedulesCostOnlyIfAnotherIsNamed(String options) {
     readSuccess(putSchedule(options));
-    assertProblem(patchInputs("prices", 2), 400, "add --cost price");
-    assertProblem(patchInputs("target_watts", 2), 400, "add --cost target");
+    assertProblem(patchInputs("prices", 2), 400, "--cost price");
+    assertProblem(patchInputs("target_watts", 2), 400, "--cost target");
     assertThat(replica.getJson(PATH)).isEmpty();
 
     readSuccess(patchPrices(2));
@@ -226,9 +226,9 @@ class DailyInputsTest {
   @Test
   void keepsTheCostOfAnOpenOrAmendedRun() {
     readSuccess(openRun(CUTOFF, "'fresh': false"));
-    assertProblem(patchInputs("prices", 2), 400, "add --cost price");
+    assertProblem(patchInputs("prices", 2), 400, "--cost price");
     replica.advanceClock(CUTOFF);
-    assertProblem(openRun(LATER_CUTOFF, formatCurve("prices", 2)), 400, "add --cost price");
+    assertProblem(openRun(LATER_CUTOFF, formatCurve("prices", 2)), 400, "--cost price");
     readSuccess(openRun(LATER_CUTOFF, "'cost': 'price', " + formatCurve("prices", 2)));
   }
 

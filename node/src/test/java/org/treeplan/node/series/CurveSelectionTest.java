@@ -130,7 +130,7 @@ class CurveSelectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(p/kWh)", "(öre/kWh)", "[Rp./kWh]", "(kr / MWh)", "per kWh"})
+  @ValueSource(strings = {"(p/kWh)", "(öre/kWh)", "[Rp./kWh]", "(kr / MWh)", "per kWh", "(P/K Wh)"})
   void readsPricesInAnyCurrency(String unit) {
     String text =
         "From,To,Import %s,Export %s,Import CO2 (g/kWh)\n00:00,12:00,12,4,90\n12:00,24:00,35.5,5,80"
@@ -140,6 +140,19 @@ class CurveSelectionTest {
                 .alignToDay(WINTER))
         .startsWith(12)
         .endsWith(35.5);
+  }
+
+  @Test
+  void readsARowOfCurrencies() {
+    String text = "from,to,price\n,,€\n00:00,24:00,12";
+    assertThat(parsePrices(text, CurveSelection.ALL).alignToDay(WINTER)).containsOnly(12);
+  }
+
+  @Test
+  void namesAnIntervalWithoutALimit() {
+    String text = "from,to,limit (kW)\n16:00,22:00,\n19:00,21:00,150";
+    assertThat(parseLimit(text, Resampling.MINIMUM, Map.of()).describeBlankLimits())
+        .contains("a blank sets no limit in \"line 2\"");
   }
 
   private static CurveSelection selectRows(Map<String, String> rowValues) {
