@@ -62,7 +62,7 @@ final class BenchmarkOptions {
       names = "--cutoff-seconds",
       paramLabel = "S",
       description = "Time from the latest start to the cutoff (default: ${DEFAULT-VALUE}).")
-  int cutoffSeconds = 120;
+  int cutoffSeconds = 300;
 
   @Option(
       names = "--data-dir",

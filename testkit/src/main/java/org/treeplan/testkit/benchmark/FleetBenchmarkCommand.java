@@ -156,21 +156,15 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
   private Map<String, Double> measureRun(
       FleetCluster cluster, Workload workload, LocalDate date, FaultSchedule faults)
       throws IOException, InterruptedException {
+    int pollCountBefore = Arrays.stream(cluster.fetchPollCounts()).sum();
     long[] bytesBefore = cluster.fetchTransferredBytes();
     RunMeasurement run =
         new RunMeasurement(cluster, workload, date, faults, options).awaitVerification();
     long[] bytes = cluster.fetchTransferredBytes();
     Arrays.setAll(bytes, home -> bytes[home] - bytesBefore[home]);
     Arrays.sort(bytes);
-    List<AgentEntry> uncounted =
-        run.getResult().selections().stream()
-            .filter(
-                home ->
-                    home.planIndex() == null
-                        && !faults.getOfflineAgentIds().contains(home.agentId()))
-            .toList();
     Map<String, Double> figures = run.computeConvergenceFigures();
-    figures.put(RunMeasurement.GAP_FIGURE, run.computeGapPercent(uncounted));
+    figures.put("polls_per_home", (double) (Arrays.stream(cluster.fetchPollCounts()).sum() - pollCountBefore) / bytes.length);
     figures.put(
         "final_to_disk_ms",
         (double)

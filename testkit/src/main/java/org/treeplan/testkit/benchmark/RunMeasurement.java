@@ -1,5 +1,10 @@
 package org.treeplan.testkit.benchmark;
 
+import org.treeplan.cli.local.ConcurrentCalls;
+import org.treeplan.testkit.fleet.FleetCluster;
+import org.treeplan.cli.client.ApiClient;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,12 +31,14 @@ import org.treeplan.node.ledgerapi.RunView;
 final class RunMeasurement {
   static final String GAP_FIGURE = "gap_percent";
   private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final int INSTRUCTION_THREAD_COUNT = 32;
   private static final double TARGET_GAP = 0.01;
 
   private final Workload workload;
   private final Instant openTime;
   private final SolveResult result;
   private final Duration cpuTime;
+  private final long instructedPeakWatts;
 
   /** Computed in the background, so that a deployment need not idle between runs. */
   private final CompletableFuture<Double> boundWatts;
@@ -89,8 +96,8 @@ final class RunMeasurement {
     hostFetchMillis = (System.nanoTime() - fetchStartNanos) / 1e6;
     workload.verifySelections(selections);
     result = new SolveResult(run, status, rounds, selections);
-    cpuTime =
-        cpu.getCpuTime(
+    instructedPeakWatts = fetchInstructedPeakWatts(cluster, date, faults.getOfflineAgentIds());
+    cpuTime = cpu.getCpuTime(
             getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
     List<AgentEntry> offline =
         selections.stream()
@@ -129,6 +136,7 @@ final class RunMeasurement {
         "ms_to_1_percent",
         target.map(round -> (double) round.elapsedMs()).orElse(Double.POSITIVE_INFINITY));
     figures.put(GAP_FIGURE, computeGapPercent());
+    figures.put("committed_gap_percent", 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join()));
     return figures;
   }
 
@@ -153,27 +161,41 @@ final class RunMeasurement {
     return figures;
   }
 
-  /**
-   * Returns the gap of the final selections, with each home in {@code uncounted} at its default
-   * plan.
-   */
-  double computeGapPercent(List<AgentEntry> uncounted) {
-    long[] total = result.getFinalRound().totalWatts().clone();
-    for (AgentEntry home : uncounted) {
-      int[] defaultWatts = workload.getWatts(home.agentId())[0];
-      Arrays.setAll(total, slot -> total[slot] - home.watts()[slot] + defaultWatts[slot]);
-    }
-    return 100 * workload.computeGap(Arrays.stream(total).max().orElseThrow(), boundWatts.join());
-  }
-
   double computeGapPercent() {
-    return 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join());
+    return 100 * workload.computeGap(instructedPeakWatts, boundWatts.join());
   }
 
+  /**
+   * Returns the peak of the final round, with each connected home that it does not count at one of
+   * its plans at its instruction instead.
+   */
+  private long fetchInstructedPeakWatts(ClusterClient cluster, LocalDate date, Set<String> offlineIds) {
+    long[] total = result.getFinalRound().totalWatts().clone();
+    List<AgentEntry> estimated =
+        result.selections().stream().filter(home -> home.planIndex() == null && !offlineIds.contains(home.agentId())).toList();
+    List<JsonNode> instructions =
+        ConcurrentCalls.mapItems(
+            estimated,
+            INSTRUCTION_THREAD_COUNT,
+            home ->
+                (cluster instanceof FleetCluster fleets
+                        ? fleets.getHomeClient(home.agentId())
+                        : cluster.getClient(cluster.getManifest().findHost(home.agentId())))
+                    .getJson("/v1/agents/" + ApiClient.encodeSegment(home.agentId()) + "/instruction/" + date));
+    for (int index = 0; index < estimated.size(); index++) {
+      int[] counted = estimated.get(index).watts();
+      JsonNode values = instructions.get(index).get("values");
+      Arrays.setAll(total, slot -> total[slot] - counted[slot] + values.get(slot).asLong());
+    }
+    return Arrays.stream(total).max().orElseThrow();
+  }
+
+  /** Empty unless the instructions also end within the target. */
   private Optional<RoundView> findTargetRound(double bound) {
     return result.rounds().stream()
         .filter(round -> workload.computeGap(round.peakWatts(), bound) <= TARGET_GAP)
-        .findFirst();
+        .findFirst()
+        .filter(round -> workload.computeGap(instructedPeakWatts, bound) <= TARGET_GAP);
   }
 
   /** Each poll is a Raft entry, so polls are frequent only around round 0, when faults are due. */

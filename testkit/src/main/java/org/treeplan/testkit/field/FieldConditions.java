@@ -23,12 +23,13 @@ import org.treeplan.testkit.simulation.device.DeviceFault.Output;
  * simulator and the fleet can both follow it. Times are in seconds from the run's start.
  *
  * @param gatewayKillSeconds when a gateway is killed
+ * @param revisesUntilCutoff whether some homes go on revising until the cutoff
  */
 public record FieldConditions(
     List<Home> homes,
     Optional<Outage> outage,
     double gatewayKillSeconds,
-    List<DeviceFault> deviceFaults) {
+    List<DeviceFault> deviceFaults, boolean revisesUntilCutoff) {
   public static final double LEAD_SECONDS = 60;
   public static final double WINDOW_SECONDS = 300;
 
@@ -47,20 +48,26 @@ public record FieldConditions(
    *
    * @param delaySeconds 0 unless the home is always slow
    * @param declarationFactor its declared energy divided by that of its default plan
-   * @param draftSeconds when it submits plans that it later revises
+   * @param draftSeconds when it submits plans that it later revises, in ascending order
    * @param submitSeconds when it submits its final plans
    * @param offlineSeconds when it goes offline for good
    */
   public record Home(
       double delaySeconds,
       double declarationFactor,
-      OptionalDouble draftSeconds,
+      List<Double> draftSeconds,
       double submitSeconds,
       OptionalDouble offlineSeconds,
       boolean isInOutage) {
     public long declareWattHours(PlanSet plans) {
       return Math.round(
           declarationFactor * 24 * Arrays.stream(getDefaultWatts(plans)).average().orElseThrow());
+    }
+
+    /** Turns the final plans into a draft, which the home revises at {@code seconds}. */
+    Home addRevision(double seconds) {
+      List<Double> times = Stream.concat(draftSeconds.stream(), Stream.of(submitSeconds, seconds)).sorted().toList();
+      return new Home(delaySeconds, declarationFactor, times.subList(0, times.size() - 1), times.get(times.size() - 1), offlineSeconds, isInOutage);
     }
   }
 
@@ -93,7 +100,7 @@ public record FieldConditions(
                   ? random.nextDouble(0.5, 6)
                   : 0,
               commonFactor * random.nextDouble(0.8, 1.2),
-              revises ? OptionalDouble.of(first) : OptionalDouble.empty(),
+              revises ? List.of(first) : List.of(),
               !revises
                   ? first
                   : revisionDraw < 0.02
@@ -105,11 +112,24 @@ public record FieldConditions(
                       offlineDraw < 0.01 ? -LEAD_SECONDS : random.nextDouble(7, 15)),
               random.nextDouble() < outageShare));
     }
+    boolean revisesUntilCutoff = addLateRevisions(new SplittableRandom(~seed).split(), homes);
     return new FieldConditions(
         homes,
         outageShare > 0 ? Optional.of(outage) : Optional.empty(),
         random.nextDouble(7, 20),
-        drawDeviceFaults(random));
+        drawDeviceFaults(random), revisesUntilCutoff);
+  }
+
+  /** In a third of the seeds, up to 2% of the homes revise 1 to 4 more times before the cutoff. */
+  private static boolean addLateRevisions(SplittableRandom random, List<Home> homes) {
+    if (random.nextInt(3) > 0) {
+      return false;
+    }
+    double endSeconds = computeCutoffSeconds(0) - 1;
+    for (int agent : random.ints(1 + random.nextInt(homes.size() / 50 + 1), 0, homes.size()).toArray()) {
+      random.doubles(random.nextInt(1, 5), 0, endSeconds).forEach(seconds -> homes.set(agent, homes.get(agent).addRevision(seconds)));
+    }
+    return true;
   }
 
   private static List<DeviceFault> drawDeviceFaults(SplittableRandom random) {
@@ -131,9 +151,9 @@ public record FieldConditions(
         .toList();
   }
 
-  /** Returns the plans that a home submits before it revises them to {@code plans}. */
-  public static PlanSet createDraft(PlanSet plans, int agent) {
-    SplittableRandom random = new SplittableRandom(agent);
+  /** Returns draft {@code draftIndex} of a home whose final plans are {@code plans}. */
+  public static PlanSet createDraft(PlanSet plans, int agent, int draftIndex) {
+    SplittableRandom random = new SplittableRandom((long) draftIndex << Integer.SIZE | agent);
     double factor = random.nextDouble(0.8, 1.2);
     int shift = random.nextInt(-4, 5);
     int[][] watts = new int[plans.getPlanCount()][plans.getSlotCount()];
@@ -149,11 +169,11 @@ public record FieldConditions(
         plans.getDefaultIndex());
   }
 
-  /** Returns the time of the last return or submission. */
-  public double getLastArrivalSeconds() {
-    return Math.max(
+  /** Returns the time of the last return or submission, unless homes revise until the cutoff. */
+  OptionalDouble findLastArrivalSeconds() {
+    return revisesUntilCutoff ? OptionalDouble.empty() : OptionalDouble.of(Math.max(
         outage.map(Outage::endSeconds).orElse(0.0),
-        homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0));
+        homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0)));
   }
 
   /** Returns the figures that tell one seed's conditions from another's. */
@@ -163,13 +183,14 @@ public record FieldConditions(
     figures.put(
         "late",
         homes.stream()
-            .filter(home -> home.draftSeconds().isEmpty() && home.submitSeconds() > 0)
+            .filter(home -> home.draftSeconds().stream().findFirst().orElse(home.submitSeconds()) > 0)
             .count());
     figures.put("in_outage", homes.stream().filter(Home::isInOutage).count());
     outage.ifPresent(
         interval -> figures.put("outage_start_s", Math.round(interval.startSeconds())));
     outage.ifPresent(interval -> figures.put("outage_end_s", Math.round(interval.endSeconds())));
-    figures.put("last_arrival_s", Math.round(getLastArrivalSeconds()));
+    figures.put("revising", homes.stream().filter(home -> !home.draftSeconds().isEmpty() && home.submitSeconds() > 0).count());
+    findLastArrivalSeconds().ifPresent(seconds -> figures.put("last_arrival_s", Math.round(seconds)));
     return figures;
   }
 

@@ -1,12 +1,13 @@
 package org.treeplan.testkit.field;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
@@ -14,64 +15,75 @@ import org.treeplan.testkit.benchmark.PeakBound;
 import org.treeplan.testkit.benchmark.Workload;
 
 /**
- * Scores a run so that leaving a home out earns nothing. A connected home that is not counted at
- * one of its final plans is scored at its default plan, and stays free in the bound.
+ * Scores a run by what the homes are told to do, so that leaving a home out or counting it by an
+ * estimate earns nothing.
  *
- * @param isFixed selects the homes that the faults have kept from moving
+ * @param plans the last plans of each home
+ * @param isFixed selects the homes that the faults have kept from moving. They are scored, and
+ *     fixed in the bound, at their counted load
  */
 record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
   private static final double TARGET_GAP = 0.01;
 
-  /** What each home is counted at in one round. The plan index of a standard profile is -1. */
-  record Assignment(IntUnaryOperator planIndexes, int[][] watts) {}
+  /**
+   * What a run has left behind. Times are in seconds from its start, and loads are indexed by home
+   * and slot.
+   *
+   * @param commitSeconds one per round
+   * @param loadRound returns the counted loads of a round
+   * @param instructions what each home follows at the cutoff
+   */
+  record Result(double[] commitSeconds, IntFunction<int[][]> loadRound, int[][] instructions) {}
 
-  /** Times are in seconds from the run's start, and {@code commitSeconds} has one per round. */
-  Map<String, Number> computeFigures(
-      double[] commitSeconds, double lastArrivalSeconds, IntFunction<Assignment> loadRound) {
-    Assignment last = loadRound.apply(commitSeconds.length - 1);
+  /**
+   * Time to 1% runs from {@code lastArrivalSeconds}, and is omitted if that is empty. Throws if a
+   * connected home's instruction is none of its last plans.
+   */
+  Map<String, Number> computeFigures(Result result, OptionalDouble lastArrivalSeconds) {
+    double[] commitSeconds = result.commitSeconds();
+    int[][] last = result.loadRound().apply(commitSeconds.length - 1);
+    int[] invalid = findFreeAgents(agent -> !isCandidate(agent, result.instructions()[agent]));
+    if (invalid.length > 0) {
+      throw new IllegalStateException(
+          "the instructions of %s homes (first: %s) are none of their last plans".formatted(invalid.length, invalid[0]));
+    }
     double bound =
         PeakBound.computeBound(
             streamAgents()
-                .mapToObj(
-                    agent ->
-                        isFixed.test(agent)
-                            ? new int[][] {last.watts()[agent]}
-                            : Workload.listWatts(plans.get(agent)))
+                .mapToObj(agent -> isFixed.test(agent) ? new int[][] {last[agent]} : Workload.listWatts(plans.get(agent)))
                 .toList());
-    long defaultPeak = computePeak(this::getDefaultWatts);
-    ToDoubleFunction<Assignment> computeGap =
-        round ->
-            (computePeak(
-                        agent ->
-                            isFixed.test(agent) || isCounted(round, agent)
-                                ? round.watts()[agent]
-                                : getDefaultWatts(agent))
-                    - bound)
-                / (defaultPeak - bound);
-    double gap = computeGap.applyAsDouble(last);
+    long defaultPeak = computePeak(agent -> FieldConditions.getDefaultWatts(plans.get(agent)));
+    ToDoubleFunction<IntFunction<int[]>> computeGap = loads -> (computePeak(loads) - bound) / (defaultPeak - bound);
+    double gap = computeGap.applyAsDouble(agent -> isFixed.test(agent) ? last[agent] : result.instructions()[agent]);
     Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("gap_percent", (float) (100 * gap));
-    if (gap <= TARGET_GAP) {
+    figures.put("committed_gap_percent", (float) (100 * computeGap.applyAsDouble(agent -> last[agent])));
+    if (gap <= TARGET_GAP && lastArrivalSeconds.isPresent()) {
+      int[][] first = result.loadRound().apply(0);
       figures.put(
           "time_to_1_percent_s",
           computeTimeToTarget(
               commitSeconds,
-              Math.max(commitSeconds[0], lastArrivalSeconds),
-              round -> computeGap.applyAsDouble(loadRound.apply(round)) <= TARGET_GAP));
+              Math.max(commitSeconds[0], lastArrivalSeconds.getAsDouble()),
+              number -> {
+                int[][] round = result.loadRound().apply(number);
+                return computeGap.applyAsDouble(agent -> predictInstruction(agent, first[agent], round[agent])) <= TARGET_GAP;
+              }));
     }
-    int[] uncounted =
-        streamAgents().filter(agent -> !isFixed.test(agent) && !isCounted(last, agent)).toArray();
-    long unjoinedCount =
-        Arrays.stream(uncounted).filter(agent -> last.planIndexes().applyAsInt(agent) < 0).count();
-    figures.put("unjoined", unjoinedCount);
-    figures.put("unrevised", uncounted.length - unjoinedCount);
+    figures.put("not_counted_exactly", findFreeAgents(agent -> !Arrays.equals(last[agent], result.instructions()[agent])).length);
     figures.put("bound_watts", (long) bound);
-    figures.put("committed_peak_watts", computePeak(agent -> last.watts()[agent]));
-    figures.put(
-        "followed_peak_watts",
-        computePeak(
-            agent -> isCounted(last, agent) ? last.watts()[agent] : getDefaultWatts(agent)));
+    figures.put("committed_peak_watts", computePeak(agent -> last[agent]));
+    figures.put("followed_peak_watts", computePeak(agent -> result.instructions()[agent]));
     figures.put("round_0_s", (float) commitSeconds[0]);
+    return figures;
+  }
+
+  /** Takes the number of polls that each home has answered. */
+  Map<String, Number> summarizePolls(int[] pollCounts) {
+    int[] sorted = Arrays.stream(findFreeAgents(agent -> true)).map(agent -> pollCounts[agent]).sorted().toArray();
+    Map<String, Number> figures = new LinkedHashMap<>();
+    figures.put("polls_mean", (float) Arrays.stream(sorted).average().orElseThrow());
+    figures.put("polls_p95", sorted[sorted.length * 95 / 100]);
     return figures;
   }
 
@@ -95,13 +107,32 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
     return (float) Math.max(0, commitSeconds[high] - originSeconds);
   }
 
-  private boolean isCounted(Assignment round, int agent) {
-    int index = round.planIndexes().applyAsInt(agent);
-    return index >= 0 && Arrays.equals(round.watts()[agent], plans.get(agent).getWatts(index));
+  /**
+   * Hosts keep no instruction of an earlier round. A home that is not counted at one of its last
+   * plans follows the one whose shift is nearest to its counted change since round 0.
+   */
+  private int[] predictInstruction(int agent, int[] initialWatts, int[] countedWatts) {
+    if (isFixed.test(agent) || isCandidate(agent, countedWatts)) {
+      return countedWatts;
+    }
+    int[] defaultWatts = FieldConditions.getDefaultWatts(plans.get(agent));
+    return Arrays.stream(Workload.listWatts(plans.get(agent)))
+        .min(
+            Comparator.comparingDouble(
+                watts ->
+                    IntStream.range(0, watts.length)
+                        .mapToDouble(slot -> watts[slot] - defaultWatts[slot] - countedWatts[slot] + initialWatts[slot])
+                        .map(difference -> difference * difference)
+                        .sum()))
+        .orElseThrow();
   }
 
-  private int[] getDefaultWatts(int agent) {
-    return FieldConditions.getDefaultWatts(plans.get(agent));
+  private boolean isCandidate(int agent, int[] watts) {
+    return Arrays.stream(Workload.listWatts(plans.get(agent))).anyMatch(plan -> Arrays.equals(plan, watts));
+  }
+
+  private int[] findFreeAgents(IntPredicate condition) {
+    return streamAgents().filter(isFixed.negate().and(condition)).toArray();
   }
 
   private long computePeak(IntFunction<int[]> wattsByAgent) {

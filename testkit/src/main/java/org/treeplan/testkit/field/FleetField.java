@@ -1,5 +1,7 @@
 package org.treeplan.testkit.field;
 
+import java.util.concurrent.TimeUnit;
+import java.util.OptionalDouble;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,15 +95,18 @@ final class FleetField {
       injectDueFaults(status);
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+    double lastSubmissionSeconds = toSeconds(lastSubmission.join());
+    TimeUnit.MILLISECONDS.sleep(Duration.between(Instant.now(), status.cutoff()).toMillis());
+    Map<String, int[]> instructions = cluster.fetchInstructions(submitter.date());
     faults.clearFaults();
-    Instant finalizedAt = Objects.requireNonNull(status.finalizedAt()).toInstant();
+    
+    
     Map<String, Number> figures =
-        computeFigures(
-            run,
-            status,
-            Math.max(conditions.getLastArrivalSeconds(), toSeconds(lastSubmission.join())));
+        computeFigures(run, status,
+            conditions.findLastArrivalSeconds().stream().map(seconds -> Math.max(seconds, lastSubmissionSeconds)).findAny(),
+            instructions);
     figures.put("failed_queries", failedQueryCount);
-    figures.put("scoring_s", Duration.between(finalizedAt, Instant.now()).toSeconds());
+    figures.put("scoring_s", Duration.between(status.cutoff().toInstant(), Instant.now()).toSeconds());
     return figures;
   }
 
@@ -177,26 +182,29 @@ final class FleetField {
   }
 
   private Map<String, Number> computeFigures(
-      LocalRun run, RunView status, double lastArrivalSeconds)
+      LocalRun run, RunView status, OptionalDouble lastArrivalSeconds, Map<String, int[]> instructions)
       throws IOException, InterruptedException {
     List<RoundView> rounds = run.fetchRounds();
     double firstSeconds = toSeconds(Objects.requireNonNull(status.startedAt()).toInstant());
     Set<String> fixedIds = new HashSet<>(faults.getOfflineAgentIds());
     fixedIds.addAll(deviceFaults.keySet());
+    FieldScore score = new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)));
     Map<String, Number> figures =
-        new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)))
-            .computeFigures(
-                rounds.stream()
-                    .mapToDouble(round -> firstSeconds + round.elapsedMs() / 1e3)
-                    .toArray(),
-                lastArrivalSeconds,
-                number -> toAssignment(fetchSelections(run, rounds.get(number))));
+        score.computeFigures(
+            new FieldScore.Result(
+                rounds.stream().mapToDouble(round -> firstSeconds + round.elapsedMs() / 1e3).toArray(),
+                number -> fetchSelections(run, rounds.get(number)).stream().map(HostSelections.AgentEntry::watts).toArray(int[][]::new),
+                IntStream.range(0, agentIds.size())
+                    .mapToObj(agent -> instructions.getOrDefault(agentIds.get(agent), FieldConditions.getDefaultWatts(submitter.plans().get(agent))))
+                    .toArray(int[][]::new)),
+            lastArrivalSeconds);
+    figures.putAll(score.summarizePolls(cluster.fetchPollCounts()));
     RoundView last = rounds.get(rounds.size() - 1);
     Optional.ofNullable(last.lowerBoundWatts())
         .ifPresent(watts -> figures.put("published_bound_watts", watts));
     figures.put("iterations", last.iteration());
     figures.putAll(conditions.summarize());
-    figures.put("last_arrival_s", Math.round(lastArrivalSeconds));
+    lastArrivalSeconds.ifPresent(seconds -> figures.put("last_arrival_s", Math.round(seconds)));
     return figures;
   }
 
@@ -212,12 +220,6 @@ final class FleetField {
         System.err.println("treeplan: " + e.getMessage());
       }
     }
-  }
-
-  private static FieldScore.Assignment toAssignment(List<HostSelections.AgentEntry> selections) {
-    return new FieldScore.Assignment(
-        agent -> Objects.requireNonNullElse(selections.get(agent).planIndex(), -1),
-        selections.stream().map(HostSelections.AgentEntry::watts).toArray(int[][]::new));
   }
 
   private Instant toInstant(double seconds) {

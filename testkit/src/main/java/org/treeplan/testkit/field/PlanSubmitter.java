@@ -27,7 +27,8 @@ record PlanSubmitter(
   private static final int MIN_THREAD_COUNT = 128;
   private static final int HOMES_PER_THREAD = 125;
 
-  private record Submission(double seconds, int agent, boolean isDraft) {}
+  /** {@code index} counts the earlier submissions of the home. */
+  private record Submission(double seconds, int agent, int index, boolean isDraft) {}
 
   /**
    * Returns when the last submission was confirmed. {@code toInstant} converts the times of {@code
@@ -39,12 +40,14 @@ record PlanSubmitter(
         .forEach(
             agent -> {
               FieldConditions.Home home = conditions.homes().get(agent);
-              home.draftSeconds()
-                  .ifPresent(seconds -> submissions.add(new Submission(seconds, agent, true)));
-              submissions.add(new Submission(home.submitSeconds(), agent, false));
-            });
+              int draftCount = home.draftSeconds().size();
+              for (int index = 0; index < draftCount; index++) {
+                submissions.add(new Submission(home.draftSeconds().get(index), agent, index, true));
+              }
+              submissions.add(new Submission(home.submitSeconds(), agent, draftCount, false));
+});
     submissions.sort(Comparator.comparingDouble(Submission::seconds));
-    boolean[] hasFinalPlans = new boolean[plans.size()];
+    int[] nextIndexes = new int[plans.size()];
     return Collections.max(
         ConcurrentCalls.mapItems(
             submissions,
@@ -55,9 +58,9 @@ record PlanSubmitter(
                       .toMillis());
               // A draft must not overtake its revision.
               synchronized (plans.get(submission.agent())) {
-                if (!hasFinalPlans[submission.agent()]) {
+                if (submission.index() >= nextIndexes[submission.agent()]) {
                   submitPlans(submission);
-                  hasFinalPlans[submission.agent()] = !submission.isDraft();
+                  nextIndexes[submission.agent()] = submission.index() + 1;
                 }
               }
               return Instant.now();
@@ -68,7 +71,7 @@ record PlanSubmitter(
     int agent = submission.agent();
     PlanSet set =
         submission.isDraft()
-            ? FieldConditions.createDraft(plans.get(agent), agent)
+            ? FieldConditions.createDraft(plans.get(agent), agent, submission.index())
             : plans.get(agent);
     String id = agentIds.get(agent);
     cluster

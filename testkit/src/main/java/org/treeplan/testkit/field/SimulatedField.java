@@ -1,5 +1,8 @@
 package org.treeplan.testkit.field;
 
+import org.treeplan.protocol.runtime.Peers;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.testkit.simulation.Observer;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -36,6 +39,7 @@ public final class SimulatedField {
   private final CheckedCluster cluster;
   private final Simulation simulation;
   private final RunRequest request;
+  private final int[] pollCounts;
 
   public SimulatedField(long seed, List<PlanSet> plans) {
     this(
@@ -52,6 +56,7 @@ public final class SimulatedField {
     this.plans = plans;
     conditions = FieldConditions.draw(seed, plans);
     int agentCount = plans.size();
+    pollCounts = new int[agentCount];
     cluster =
         new CheckedCluster(
             new Simulation(
@@ -84,32 +89,40 @@ public final class SimulatedField {
     schedule(
         conditions.gatewayKillSeconds(),
         () -> simulation.getReplicas().get(simulation.getRandom().nextInt(3)).killFor(20 * SECOND));
+    simulation.addObserver(
+        new Observer() {
+          @Override
+          public void onSend(int from, int to, Message message, byte[] bytes) {
+            if (Peers.isHost(from) && message instanceof Message.MemberAnswer) {
+              pollCounts[from]++;
+            }
+          }
+        });
     simulation.startMachines();
-    simulation
-        .getEvents()
-        .runUntil(
-            () -> !cluster.getRounds().getRuns().isEmpty() && cluster.getLatestRun().isFinal(),
-            CUTOFF_NANOS);
+    simulation.getEvents().runUntil(() -> false, CUTOFF_NANOS);
     return computeFigures(cluster.getLatestRun());
   }
 
+  private int[] getInstructedWatts(int agent) {
+    return simulation.getHosts().get(agent)
+        .findInstruction(simulation.getPopulation().getIdentity(agent), request.date())
+        .map(instruction -> instruction.plan().watts())
+        .orElseThrow();
+  }
+
   private Map<String, Number> computeFigures(RunTruth run) {
+    Violation.require(run.isFinal(), Violation.Invariant.LIVE, () -> "run " + run.getId() + " is not final at its cutoff");
     List<RunTruth.CommittedRound> rounds = run.getRounds();
+    FieldScore score = new FieldScore(plans,
+        agent -> conditions.homes().get(agent).offlineSeconds().isPresent() || simulation.getDeviceFaults().isFaulty(agent));
     Map<String, Number> figures =
-        new FieldScore(
-                plans,
-                agent ->
-                    conditions.homes().get(agent).offlineSeconds().isPresent()
-                        || simulation.getDeviceFaults().isFaulty(agent))
-            .computeFigures(
-                rounds.stream()
-                    .mapToDouble(round -> (double) (round.commitNanos() - toNanos(0)) / SECOND)
-                    .toArray(),
-                conditions.getLastArrivalSeconds(),
-                number ->
-                    new FieldScore.Assignment(
-                        agent -> rounds.get(number).planIndexes()[agent],
-                        rounds.get(number).watts()));
+        score.computeFigures(
+            new FieldScore.Result(
+                rounds.stream().mapToDouble(round -> (double) (round.commitNanos() - toNanos(0)) / SECOND).toArray(),
+                number -> rounds.get(number).watts(),
+                IntStream.range(0, plans.size()).mapToObj(this::getInstructedWatts).toArray(int[][]::new)),
+            conditions.findLastArrivalSeconds());
+    figures.putAll(score.summarizePolls(pollCounts));
     run.getLatestRound()
         .certificate()
         .ifPresent(proof -> figures.put("published_bound_watts", proof.lowerBoundWatts()));
@@ -139,16 +152,11 @@ public final class SimulatedField {
     FieldConditions.Home home = conditions.homes().get(agent);
     SimulatedHost host = simulation.getHosts().get(agent);
     simulation.getAgentFaults().setPermanentDelay(agent, (long) (home.delaySeconds() * SECOND));
-    home.draftSeconds()
-        .ifPresent(
-            seconds ->
-                schedule(
-                    seconds,
-                    () ->
-                        simulation.submitPlans(
-                            agent,
-                            request.date(),
-                            FieldConditions.createDraft(plans.get(agent), agent))));
+    for (int index = 0; index < home.draftSeconds().size(); index++) {
+      int draftIndex = index;
+      schedule(home.draftSeconds().get(index),
+          () -> simulation.submitPlans(agent, request.date(), FieldConditions.createDraft(plans.get(agent), agent, draftIndex)));
+    }
     schedule(
         home.submitSeconds(),
         () -> simulation.submitPlans(agent, request.date(), plans.get(agent)));

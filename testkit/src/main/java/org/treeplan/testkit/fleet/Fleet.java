@@ -1,5 +1,8 @@
 package org.treeplan.testkit.fleet;
 
+import org.treeplan.protocol.message.Message;
+import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +37,7 @@ final class Fleet {
   private final List<EventLoopScheduler> threads;
   private final Map<Integer, String> agentIdsByIndex = new ConcurrentSkipListMap<>();
   private final Map<String, HostRuntime> runningHomes = new ConcurrentHashMap<>();
+  private final Map<String, AtomicInteger> pollCountsByAgentId = new ConcurrentHashMap<>();
   private final Map<String, Object> locksByAgentId = new ConcurrentHashMap<>();
 
   /** Creates a fleet without homes. {@code directory} gets a subdirectory for each. */
@@ -87,6 +91,23 @@ final class Fleet {
     }
   }
 
+  /** Passes each message that a running home sends through {@code damage}. */
+  void setOutputFault(String agentId, UnaryOperator<Message> damage) {
+    AtomicInteger pollCount = getPollCount(agentId);
+    getHome(agentId).getTransport().injectOutputFault(
+            message -> {
+              if (message instanceof Message.MemberAnswer) {
+                pollCount.incrementAndGet();
+              }
+              return damage.apply(message);
+            });
+  }
+
+  /** Returns how many polls each home has answered, in the order of their indexes. */
+  int[] listPollCounts() {
+    return agentIdsByIndex.values().stream().mapToInt(id -> getPollCount(id).get()).toArray();
+  }
+
   /** Returns the homes in the order of their indexes. */
   List<HostRuntime> listRunningHomes() {
     return agentIdsByIndex.values().stream()
@@ -102,6 +123,10 @@ final class Fleet {
                 new RefusedException(
                     RefusedException.Reason.NOT_FOUND,
                     "agent " + agentId + " is not running in this fleet"));
+  }
+
+  private AtomicInteger getPollCount(String agentId) {
+    return pollCountsByAgentId.computeIfAbsent(agentId, unused -> new AtomicInteger());
   }
 
   private Object getLock(String agentId) {
@@ -124,6 +149,7 @@ final class Fleet {
         HostRuntime.start(
             home.getConfigDirectory(), home.getDataDirectory(), thread.shareThread(), importer);
     runningHomes.put(agentId, host);
+    setOutputFault(agentId, UnaryOperator.identity());
     return host;
   }
 }

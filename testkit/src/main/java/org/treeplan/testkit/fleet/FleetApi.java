@@ -1,5 +1,6 @@
 package org.treeplan.testkit.fleet;
 
+import org.treeplan.node.http.DirectRoute;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
@@ -54,16 +55,15 @@ final class FleetApi implements HttpApi {
   @Override
   public void registerRoutes(RoutesConfig routes) {
     for (String path :
-        List.of("/v1/runs/*", "/v1/faults/*", "/v1/homes", "/v1/transferred-bytes")) {
+        List.of("/v1/runs/*", "/v1/faults/*", "/v1/homes", "/v1/transferred-bytes", "/v1/poll-counts", "/v1/instructions/*")) {
       routes.before(
           path,
           context ->
               Requests.authenticateBearer(
                   context, bearer -> Optional.of(bearer).filter(token::equals)));
     }
-    routes.put(
-        HostApi.PLANS_PATH,
-        context -> fleet.getHome(context.pathParam("agent")).getApi().putPlans(context));
+    new HomeRoutes(fleet).registerRoutes(routes);
+    routes.get("/v1/poll-counts", context -> context.json(fleet.listPollCounts()));
     routes.post(
         "/v1/homes",
         context -> Requests.sendJson(context, addHome(Requests.readJson(context, HomeSpec.class))));
@@ -98,6 +98,11 @@ final class FleetApi implements HttpApi {
         });
     routes.put(
         "/v1/faults/outage", context -> startOutage(Requests.readJson(context, Outage.class)));
+  }
+
+  @Override
+  public List<DirectRoute> createDirectRoutes() {
+    return List.of(new HomeRoutes(fleet).createInstructionRoute());
   }
 
   @Override
@@ -147,7 +152,7 @@ final class FleetApi implements HttpApi {
     if (fault.defect() == DeviceFault.Defect.WRONG_SECRET) {
       fleet.replaceSecret(agentId);
     } else {
-      fleet.getHome(agentId).getTransport().injectOutputFault(fault.createDamage());
+      fleet.setOutputFault(agentId, fault.createDamage());
     }
   }
 

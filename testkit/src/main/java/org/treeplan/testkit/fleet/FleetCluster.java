@@ -1,5 +1,6 @@
 package org.treeplan.testkit.fleet;
 
+import org.treeplan.node.http.Json;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -184,5 +185,20 @@ public class FleetCluster extends ClusterClient {
             callHosts(
                 (fleet, client) ->
                     client.sendJson("GET", "/v1/stored-at/" + date, null, Long.class))));
+  }
+
+  /** Returns how many polls each home has answered, in the order of the roster. */
+  public int[] fetchPollCounts() {
+    return callHosts((fleet, client) -> client.sendJson("GET", "/v1/poll-counts", null, int[].class)).stream()
+        .flatMapToInt(Arrays::stream).toArray();
+  }
+
+  /** Returns the watts of each running home's instruction for {@code date}, by agent id. */
+  public Map<String, int[]> fetchInstructions(LocalDate date) {
+    return callHosts((fleet, client) -> client.getJson("/v1/instructions/" + date)).stream()
+        .flatMap(answer -> answer.get("instructions").valueStream())
+        .collect(Collectors.toMap(
+            instruction -> instruction.get("agent_id").asText(),
+            instruction -> Json.MAPPER.convertValue(instruction.get("values"), int[].class)));
   }
 }

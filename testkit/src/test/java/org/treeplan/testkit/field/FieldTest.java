@@ -1,5 +1,9 @@
 package org.treeplan.testkit.field;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.LongStream;
+import java.util.OptionalDouble;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,30 +14,59 @@ import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.plan.PlanSet;
 
 class FieldTest {
+  private static final int[] EARLY = {1000, 0};
+  private static final int[] LATE = {0, 1000};
+  private static final PlanSet HOME = new PlanSet(new int[][] {EARLY, LATE}, new long[2], 0);
+
   @Test
   void joinsSlowAndLateHomesAndNamesFaultyDevices() {
     List<PlanSet> plans =
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
     Map<String, Number> figures = new SimulatedField(3, plans).execute();
     assertThat(figures.get("slow").intValue()).isGreaterThan(100);
-    assertThat(figures).containsEntry("unjoined", 0L).containsEntry("unrevised", 0L);
+    assertThat(figures).containsEntry("not_counted_exactly", 0);
+    assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);
   }
 
   @Test
-  void scoresAHomeThatIsLeftOutAtItsDefaultPlan() {
-    PlanSet home = new PlanSet(new int[][] {{1000, 0}, {0, 1000}}, new long[2], 0);
-    FieldScore score = new FieldScore(List.of(home, home), agent -> false);
-    List<FieldScore.Assignment> rounds =
-        List.of(
-            new FieldScore.Assignment(agent -> -agent, new int[][] {{1000, 0}, {0, 0}}),
-            new FieldScore.Assignment(agent -> agent, new int[][] {{1000, 0}, {0, 1000}}));
-    assertThat(score.computeFigures(new double[] {5}, 0, rounds::get))
+  void scoresTheInstructionsInsteadOfTheCommittedTotal() {
+    int[][] spread = {EARLY, LATE};
+    int[][] withProfile = {EARLY, {0, 0}};
+    assertThat(computeFigures(List.<int[][]>of(withProfile), new int[][] {EARLY, EARLY}))
         .containsEntry("gap_percent", 100f)
-        .containsEntry("unjoined", 1L)
+        .containsEntry("not_counted_exactly", 1)
         .doesNotContainKey("time_to_1_percent_s");
-    assertThat(score.computeFigures(new double[] {5, 30}, 20, rounds::get))
-        .containsEntry("time_to_1_percent_s", 10f);
+    assertThat(computeFigures(List.of(withProfile, withProfile, spread), spread)).containsEntry("time_to_1_percent_s", 20f);
+  }
+
+  @Test
+  void creditsAShiftFromTheProfileBeforeItsOffsetIsOpened() {
+    List<int[][]> rounds = List.of(new int[][] {EARLY, {700, 200}}, new int[][] {EARLY, {-300, 1200}}, new int[][] {EARLY, LATE});
+    assertThat(computeFigures(rounds, new int[][] {EARLY, LATE})).containsEntry("time_to_1_percent_s", 5f);
+  }
+
+  @Test
+  void refusesAnInstructionThatIsNoCandidate() {
+    assertThatThrownBy(() -> computeFigures(List.<int[][]>of(new int[][] {EARLY, LATE}), new int[][] {EARLY, {0, 999}}))
+        .hasMessageContaining("1 homes (first: 1)");
+  }
+
+  @Test
+  void aThirdOfTheSeedsRevisesUntilTheCutoff() {
+    List<PlanSet> plans = Collections.nCopies(1000, HOME);
+    List<FieldConditions> revising =
+        LongStream.range(0, 300).mapToObj(seed -> FieldConditions.draw(seed, plans)).filter(FieldConditions::revisesUntilCutoff).toList();
+    assertThat(revising).hasSizeBetween(80, 120).allMatch(conditions -> conditions.findLastArrivalSeconds().isEmpty());
+    assertThat(revising).flatExtracting(FieldConditions::homes).anyMatch(home -> home.submitSeconds() > FieldConditions.WINDOW_SECONDS);
+  }
+
+  /** Scores two homes whose rounds are 15 s apart, and whose last plans arrive after 10 s. */
+  private static Map<String, Number> computeFigures(List<int[][]> rounds, int[][] instructions) {
+    return new FieldScore(List.of(HOME, HOME), agent -> false)
+        .computeFigures(
+            new FieldScore.Result(IntStream.range(0, rounds.size()).mapToDouble(round -> 15 * round).toArray(), rounds::get, instructions),
+            OptionalDouble.of(10));
   }
 }
