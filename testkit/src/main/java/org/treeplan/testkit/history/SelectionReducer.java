@@ -32,18 +32,22 @@ final class SelectionReducer {
       List<Entry> selections,
       List<String> unresolvedAgentIds) {}
 
-  /** {@code planIndex} is null for a standard profile. {@code watts} includes the lookahead. */
-  record Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
+  /** {@code planIndex} is null unless it is counted as a plan. {@code watts} includes the lookahead. */
+  record Entry(String agentId, @Nullable Integer planIndex, boolean isEstimate, long[] watts) {
+    Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
+      this(agentId, planIndex, false, watts);
+    }
+
     @JsonCreator
     static Entry create(
         @JsonProperty("agent_id") String agentId,
-        @JsonProperty("plan_index") @Nullable Integer planIndex,
+        @JsonProperty("counted_as") String countedAs,
+@JsonProperty("plan_index") @Nullable Integer planIndex,
         @JsonProperty("watts") long[] watts,
         @JsonProperty("lookahead_watts") long @Nullable [] lookaheadWatts) {
       return new Entry(
           agentId,
-          planIndex,
-          lookaheadWatts == null
+          planIndex, "estimate".equals(countedAs), lookaheadWatts == null
               ? watts
               : LongStream.concat(Arrays.stream(watts), Arrays.stream(lookaheadWatts)).toArray());
     }
@@ -55,6 +59,11 @@ final class SelectionReducer {
   private final Map<String, RunState> runsById = new ConcurrentHashMap<>();
   private final Set<List<String>> itemizedRunsAndHosts = ConcurrentHashMap.newKeySet();
   private final Map<ProfileKey, Long> profileHashes = new ConcurrentHashMap<>();
+
+  /** By the id of the date's first run and of the agent. */
+  private final Map<List<String>, long[]> profileWatts = new ConcurrentHashMap<>();
+
+  private final Set<List<String>> baselineRunsAndHosts = ConcurrentHashMap.newKeySet();
 
   SelectionReducer(PlanCatalog catalog) {
     this.catalog = catalog;
@@ -74,7 +83,11 @@ final class SelectionReducer {
         new long
             [response.selections.stream().mapToInt(entry -> entry.watts.length).max().orElse(0)];
     long[] slotHashes = new long[watts.length];
-    int[] daySlots = IntStream.range(0, watts.length).map(run::toDaySlot).toArray();
+    RunState first = findFirstRun(run);
+    PlanMatcher matcher = new PlanMatcher(run, first.cost().equals("price"), IntStream.range(0, watts.length).map(run::toDaySlot).toArray());
+    boolean knowsProfiles = baselineRunsAndHosts.contains(List.of(first.id(), host));
+    int unverifiedCount = 0;
+    int estimateCount = 0;
     Map<String, Long> wattsHashes = new HashMap<>();
     long localCost = 0;
     long hash = 0;
@@ -88,15 +101,27 @@ final class SelectionReducer {
       long wattsHash = PlanCatalog.hashValues(entry.watts);
       wattsHashes.put(entry.agentId, wattsHash);
       Integer index = entry.planIndex;
-      Optional<Plan> plan =
-          index == null ? Optional.empty() : findPlan(run, daySlots, entry, index);
-      if (index == null) {
+      List<String> profileKey = List.of(first.id(), entry.agentId);
+      if (index == null && !entry.isEstimate) {
         profiles.add(entry);
-      } else if (plan.isEmpty()) {
-        errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
+        profileWatts.putIfAbsent(profileKey, entry.watts);
       } else {
-        localCost += plan.get().localCost();
-        movedCount += index == 0 ? 0 : 1;
+        List<List<Plan>> versions = catalog.getVersions(run.date(), entry.agentId);
+        Optional<PlanMatcher.Match> match =
+            index == null
+                ? matcher.findShift(versions, Optional.ofNullable(profileWatts.get(profileKey)), entry.watts)
+                : matcher.findPlan(versions, index, entry.watts);
+        estimateCount += index == null ? 1 : 0;
+        if (match.isPresent()) {
+          localCost += match.get().localCost();
+          movedCount += match.get().index() == 0 ? 0 : 1;
+        } else if (index != null) {
+          errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
+        } else if (knowsProfiles) {
+          errors.add("the estimate of agent " + entry.agentId + " is no anchor plus a shift of its files");
+        } else {
+          unverifiedCount++;
+        }
       }
       hash +=
           PlanCatalog.hashValues(entry.agentId.hashCode(), index == null ? -1 : index, wattsHash);
@@ -106,6 +131,10 @@ final class SelectionReducer {
       addWatts(watts, entry);
     }
     missingIds.forEach(id -> errors.add("agent " + id + " is missing"));
+    if (response.round == 0 && run.equals(first)) {
+      baselineRunsAndHosts.add(List.of(first.id(), host));
+    }
+    int incompleteCount = response.unresolvedAgentIds.size() + unverifiedCount;
     Profiles reducedProfiles = reduceProfiles(host, run, profiles, watts.length, errors);
     return new HostAnswer(
         response.round,
@@ -114,48 +143,21 @@ final class SelectionReducer {
             Arrays.stream(watts).boxed().toList(),
             localCost,
             response.selections.size(),
-            profiles.size(),
-            movedCount,
+            profiles.size(), estimateCount, movedCount,
             hash,
             Arrays.stream(slotHashes).boxed().toList()),
-        response.unresolvedAgentIds.size(),
-        reducedProfiles,
+        incompleteCount, reducedProfiles,
         response.isFinal
-                && response.unresolvedAgentIds.isEmpty()
+                && incompleteCount == 0
                 && itemizedRunsAndHosts.add(List.of(run.id(), host))
             ? wattsHashes
             : Map.of(),
         errors.stream().limit(MAX_ERROR_COUNT).toList());
   }
 
-  /**
-   * Ignores the frozen slots of an amendment, which {@link AmendmentChecker} compares with its
-   * base.
-   */
-  private Optional<Plan> findPlan(RunState run, int[] daySlots, Entry entry, int index) {
-    RunState first = run;
-    while (first.amends() != null && runsById.containsKey(first.amends())) {
-      first = runsById.get(first.amends());
-    }
-    int extensionIndex = first.cost().equals("price") ? 0 : index;
-    for (List<Plan> plans : catalog.getVersions(run.date(), entry.agentId)) {
-      if (index >= 0 && index < plans.size() && entry.watts.length >= run.slotCount()) {
-        int[] own = plans.get(index).watts();
-        int[] morning = plans.get(extensionIndex).watts();
-        if (IntStream.range(run.amends() == null ? 0 : run.frozenSlotCount(), entry.watts.length)
-            .allMatch(
-                slot ->
-                    entry.watts[slot]
-                        == (slot < own.length
-                            ? own[slot]
-                            : extensionIndex == index
-                                ? entry.watts[daySlots[slot]]
-                                : morning[daySlots[slot]]))) {
-          return Optional.of(plans.get(index));
-        }
-      }
-    }
-    return Optional.empty();
+  private RunState findFirstRun(RunState run) {
+    RunState base = run.amends() == null ? null : runsById.get(run.amends());
+    return base == null ? run : findFirstRun(base);
   }
 
   /** Adds to {@code errors} unless all agents of one declared energy always have one profile. */

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.history;
 
+import java.util.TreeMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ final class Sweep {
   }
 
   void fetchRounds(int roundCount) throws IOException, InterruptedException, ExecutionException {
-    Map<String, Integer> latestRounds = new LinkedHashMap<>();
+    // An estimate is checked against the profiles in round 0 of its date's first run.
+    Map<String, Integer> latestRounds = new TreeMap<>();
     for (Server replica : deployment.listReplicas()) {
       for (RunState run : fetchBody(replica, Kind.RUNS, "", null).runs()) {
         fetchBody(replica, Kind.ROUNDS, run.id(), null)
@@ -76,12 +78,11 @@ final class Sweep {
     };
   }
 
-  /** Returns up to {@code roundCount} evenly spaced rounds from {@code latestRound} down to 0. */
+  /** Returns up to {@code roundCount} evenly spaced rounds that end with {@code latestRound}. */
   private static int[] selectRounds(int latestRound, int roundCount) {
     int count = Math.min(roundCount, latestRound + 1);
     return IntStream.range(0, count)
-        .map(index -> latestRound - index * latestRound / Math.max(1, count - 1))
-        .toArray();
+        .map(index -> latestRound - index * latestRound / Math.max(1, count - 1)).sorted().toArray();
   }
 
   /** Returns an empty body once {@code server} has been unavailable for the retry timeout. */

@@ -211,6 +211,32 @@ class HistoryCheckerTest {
         .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
   }
 
+  /** The shift of agent b's second plan is +100 W and -100 W. */
+  @ParameterizedTest
+  @CsvSource({"2740, -100, true", "2640, 0, true", "2741, -100, false", "2100, 400, false"})
+  void requiresAnEstimateToBeTheProfilePlusAShift(long first, long second, boolean isValid) {
+    checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}));
+    readSelections(1, A_DEFAULT, new Entry("b", null, true, new long[] {first, second}));
+    assertThat(checkHistory(Set.of())).isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
+  }
+
+  /** The shift of the revision's second plan is -400 W and +400 W. */
+  @ParameterizedTest
+  @CsvSource({"1600, 900, 0", "1700, 800, 1", "600, 1400, 1"})
+  void requiresAnEstimateToBeTheEarlierDefaultPlanPlusAShift(long first, long second, int errorCount) throws IOException {
+    Path original = Files.createDirectory(directory.resolve("2030-01-01"));
+    Files.copy(directory.resolve("agent_b.plans"), original.resolve("agent_b.plans"));
+    Path revised = Files.createDirectory(directory.resolve("2030-01-01-revised"));
+    Files.writeString(revised.resolve("agent_b.plans"), "0:1,1\n1:0.6,1.4\n");
+    createReducer(null);
+    readRun(0, null);
+    readSelections(0, A_DEFAULT, B_DEFAULT);
+
+    Body body = createAnswer(1, A_DEFAULT, new Entry("b", null, true, new long[] {first, second}));
+
+    assertThat(body.answers().get(0).errors()).hasSize(errorCount);
+  }
+
   @Test
   void detectsAConnectedAgentWithoutAFinalPlan() {
     assertThat(checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}))).isEmpty();

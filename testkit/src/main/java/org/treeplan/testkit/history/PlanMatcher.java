@@ -1,0 +1,61 @@
+package org.treeplan.testkit.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.testkit.history.Operation.RunState;
+import org.treeplan.testkit.history.PlanCatalog.Plan;
+
+/**
+ * Finds the plan of an agent's files that explains its counted load. It ignores the frozen slots of
+ * an amendment, which {@link AmendmentChecker} compares with its base.
+ *
+ * @param hasPrices whether a short plan repeats its default plan's morning instead of its own
+ */
+record PlanMatcher(RunState run, boolean hasPrices, int[] daySlots) {
+  /** Plan {@code index} of one of the agent's plan sets. */
+  record Match(int index, long localCost) {}
+
+  /** Finds a version whose plan {@code index} equals {@code watts}. */
+  Optional<Match> findPlan(List<List<Plan>> versions, int index, long[] watts) {
+    return versions.stream()
+        .filter(plans -> index >= 0 && index < plans.size())
+        .filter(plans -> isEqual(watts, extendPlan(plans, index)))
+        .map(plans -> new Match(index, plans.get(index).localCost()))
+        .findFirst();
+  }
+
+  /**
+   * Finds a plan whose difference from its default plan equals that of {@code watts} from an
+   * anchor: {@code profileWatts}, or the default plan of another version.
+   */
+  Optional<Match> findShift(List<List<Plan>> versions, Optional<long[]> profileWatts, long[] watts) {
+    for (List<Plan> plans : versions) {
+      List<long[]> anchors = new ArrayList<>(profileWatts.stream().toList());
+      versions.stream().filter(other -> !other.equals(plans)).forEach(other -> anchors.add(extendPlan(other, 0)));
+      long[] defaultWatts = extendPlan(plans, 0);
+      for (int index = 0; index < plans.size(); index++) {
+        long[] selected = extendPlan(plans, index);
+        for (long[] anchor : anchors) {
+          if (isEqual(watts, IntStream.range(0, daySlots.length).mapToLong(slot -> anchor[slot] + selected[slot] - defaultWatts[slot]).toArray())) {
+            return Optional.of(new Match(index, plans.get(index).localCost()));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private long[] extendPlan(List<Plan> plans, int index) {
+    int[] own = plans.get(index).watts();
+    int[] morning = plans.get(hasPrices ? 0 : index).watts();
+    return IntStream.range(0, daySlots.length).mapToLong(slot -> slot < own.length ? own[slot] : morning[daySlots[slot]]).toArray();
+  }
+
+  private boolean isEqual(long[] watts, long[] expected) {
+    return watts.length >= run.slotCount()
+        && IntStream.range(run.amends() == null ? 0 : run.frozenSlotCount(), watts.length)
+            .allMatch(slot -> watts[slot] == expected[slot]);
+  }
+}
