@@ -172,7 +172,7 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
                     Objects.requireNonNull(run.getResult().run().finalizedAt()).toInstant(),
                     cluster.awaitStoredRounds(date))
                 .toMillis());
-    figures.put("uncounted_homes", (double) uncounted.size());
+    figures.put("uncounted_homes", (double) run.countInexactHomes());
     figures.put("iterations", (double) run.getResult().getFinalRound().iteration());
     figures.put("median_home_kb", bytes[bytes.length / 2] / 1e3);
     figures.put("max_home_kb", bytes[bytes.length - 1] / 1e3);

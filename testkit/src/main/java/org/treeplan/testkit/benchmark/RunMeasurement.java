@@ -40,6 +40,9 @@ final class RunMeasurement {
   private final Duration cpuTime;
   private final long instructedPeakWatts;
 
+  /** The connected homes that the final round does not count at one of their plans. */
+  private final List<AgentEntry> inexactHomes;
+
   /** Computed in the background, so that a deployment need not idle between runs. */
   private final CompletableFuture<Double> boundWatts;
 
@@ -96,7 +99,8 @@ final class RunMeasurement {
     hostFetchMillis = (System.nanoTime() - fetchStartNanos) / 1e6;
     workload.verifySelections(selections);
     result = new SolveResult(run, status, rounds, selections);
-    instructedPeakWatts = fetchInstructedPeakWatts(cluster, date, faults.getOfflineAgentIds());
+    inexactHomes = selections.stream().filter(home -> home.planIndex() == null && !faults.getOfflineAgentIds().contains(home.agentId())).toList();
+    instructedPeakWatts = fetchInstructedPeakWatts(cluster, date);
     cpuTime = cpu.getCpuTime(
             getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
     List<AgentEntry> offline =
@@ -161,29 +165,30 @@ final class RunMeasurement {
     return figures;
   }
 
+  int countInexactHomes() {
+    return inexactHomes.size();
+  }
+
   double computeGapPercent() {
     return 100 * workload.computeGap(instructedPeakWatts, boundWatts.join());
   }
 
   /**
-   * Returns the peak of the final round, with each connected home that it does not count at one of
-   * its plans at its instruction instead.
+   * Returns the peak of the final round, with {@link #inexactHomes} at their instructions.
    */
-  private long fetchInstructedPeakWatts(ClusterClient cluster, LocalDate date, Set<String> offlineIds) {
+  private long fetchInstructedPeakWatts(ClusterClient cluster, LocalDate date) {
     long[] total = result.getFinalRound().totalWatts().clone();
-    List<AgentEntry> estimated =
-        result.selections().stream().filter(home -> home.planIndex() == null && !offlineIds.contains(home.agentId())).toList();
     List<JsonNode> instructions =
         ConcurrentCalls.mapItems(
-            estimated,
+            inexactHomes,
             INSTRUCTION_THREAD_COUNT,
             home ->
                 (cluster instanceof FleetCluster fleets
                         ? fleets.getHomeClient(home.agentId())
                         : cluster.getClient(cluster.getManifest().findHost(home.agentId())))
                     .getJson("/v1/agents/" + ApiClient.encodeSegment(home.agentId()) + "/instruction/" + date));
-    for (int index = 0; index < estimated.size(); index++) {
-      int[] counted = estimated.get(index).watts();
+    for (int index = 0; index < inexactHomes.size(); index++) {
+      int[] counted = inexactHomes.get(index).watts();
       JsonNode values = instructions.get(index).get("values");
       Arrays.setAll(total, slot -> total[slot] - counted[slot] + values.get(slot).asLong());
     }
