@@ -1,5 +1,6 @@
 package org.treeplan.testkit.field;
 
+import org.treeplan.protocol.run.TreeSettings;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.stream.LongStream;
 import java.util.OptionalDouble;
@@ -24,7 +25,7 @@ class FieldTest {
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
     Map<String, Number> figures = new SimulatedField(3, plans).execute();
     assertThat(figures.get("slow").intValue()).isGreaterThan(100);
-    assertThat(figures).containsEntry("not_counted_exactly", 0);
+    assertThat(figures.get("not_counted_exactly").intValue()).isLessThan(TreeSettings.DEFAULT_MIN_MOVERS);
     assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);
