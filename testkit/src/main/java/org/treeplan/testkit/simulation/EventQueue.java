@@ -1,5 +1,9 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.List;
+import java.util.ArrayList;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +13,8 @@ public final class EventQueue {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000 * MILLISECOND;
 
+  private static final long BUCKET_NANOS = 16 * MILLISECOND;
+
   private record Event(long nanos, long id, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -16,7 +22,11 @@ public final class EventQueue {
     }
   }
 
+  /** The events up to {@link #currentBucket}. One heap of all timers would not fit the cache. */
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+
+  private final NavigableMap<Long, List<Event>> laterEventsByBucket = new TreeMap<>();
+  private long currentBucket;
   private long nowNanos;
   private long eventCount;
   private @Nullable Violation violation;
@@ -35,7 +45,13 @@ public final class EventQueue {
 
   /** Runs {@code task} at {@code nanos}, or next if that time has passed. */
   public void scheduleAt(long nanos, Runnable task) {
-    events.add(new Event(Math.max(nowNanos, nanos), eventCount++, task));
+    Event event = new Event(Math.max(nowNanos, nanos), eventCount++, task);
+    long bucket = event.nanos() / BUCKET_NANOS;
+    if (bucket <= currentBucket) {
+      events.add(event);
+    } else {
+      laterEventsByBucket.computeIfAbsent(bucket, unused -> new ArrayList<>()).add(event);
+    }
   }
 
   /**
@@ -61,6 +77,10 @@ public final class EventQueue {
    */
   public void runUntil(BooleanSupplier condition, long deadlineNanos) {
     while (violation == null && !condition.getAsBoolean()) {
+      if (events.isEmpty() && !laterEventsByBucket.isEmpty()) {
+        currentBucket = laterEventsByBucket.firstKey();
+        events.addAll(laterEventsByBucket.remove(currentBucket));
+      }
       if (events.isEmpty() || events.element().nanos() > deadlineNanos) {
         nowNanos = Math.max(nowNanos, deadlineNanos);
         return;

@@ -41,7 +41,7 @@ public final class SimulatedNetwork {
     boolean dropsMessage(int from, int to, Message message);
   }
 
-  private record Connection(SimulatedProcess sender, SimulatedProcess receiver) {}
+  
 
   private final Simulation simulation;
   private final EventQueue events;
@@ -49,7 +49,7 @@ public final class SimulatedNetwork {
   private final ClusterShape shape;
   private final List<Integer> replicas;
   private final long[] uplinkFreeNanos;
-  private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  
   private final List<Filter> filters = new ArrayList<>();
   private final Map<Integer, ProcessorModel> processorsByPeer = new HashMap<>();
   private Noise noise = Noise.NONE;
@@ -182,39 +182,39 @@ public final class SimulatedNetwork {
     LinkModel link =
         sender.getPeer() < 0 && receiver.getPeer() < 0 ? LinkModel.DATA_CENTER : shape.link();
     long nowNanos = events.getNanos();
-    Connection connection = new Connection(sender.getProcess(), receiver.getProcess());
-    Long earliestNanos = lastArrivalNanos.get(connection);
+    boolean isSenderHigher = sender.getPeer() > receiver.getPeer();
+    var connections = (isSenderHigher ? sender : receiver).getProcess().arrivalNanosByConnection;
+    SimulatedProcess lower = (isSenderHigher ? receiver : sender).getProcess();
+    int direction = isSenderHigher ? 1 : 0;
+    long[] lastArrivalNanos = connections.get(lower);
     ProcessorModel processor = processorsByPeer.get(sender.getPeer());
     long departureNanos =
         processor == null
             ? nowNanos
-            : processor.enqueueOutput(nowNanos, byteCount, earliestNanos == null);
-    if (earliestNanos == null) {
+            : processor.enqueueOutput(nowNanos, byteCount, lastArrivalNanos == null);
+    if (lastArrivalNanos == null) {
       if (Peers.isHost(receiver.getPeer())) {
         return OptionalLong.empty();
       }
-      earliestNanos =
-          departureNanos
+      long earliestNanos = departureNanos
               + (processor == null ? 0 : random.nextLong(MAX_LOOKUP_NANOS))
               + HANDSHAKE_ROUND_TRIPS * link.roundTripNanos()
               + link.roundTripNanos() / 2;
-      lastArrivalNanos.put(
-          new Connection(/* sender= */ connection.receiver(), /* receiver= */ connection.sender()),
-          earliestNanos);
-    }
+      lastArrivalNanos = new long[] {earliestNanos, earliestNanos};
+      connections.put(lower, lastArrivalNanos);
+}
     int uplink = sender.getPeer() + shape.replicaCount();
     uplinkFreeNanos[uplink] =
         Math.max(departureNanos, uplinkFreeNanos[uplink])
             + (sender.getPeer() < 0 ? LinkModel.DATA_CENTER : link)
                 .computeTransmissionNanos(byteCount);
     long arrivalNanos =
-        Math.max(
-            earliestNanos,
+        Math.max(lastArrivalNanos[direction],
             uplinkFreeNanos[uplink]
                 + link.roundTripNanos() / 2
                 + (jitterNanos > 0 && link.equals(shape.link()) ? random.nextLong(jitterNanos) : 0)
                 + link.drawRetransmissionNanos(byteCount, random));
-    lastArrivalNanos.put(connection, arrivalNanos);
+    lastArrivalNanos[direction] = arrivalNanos;
     return OptionalLong.of(arrivalNanos - nowNanos);
   }
 

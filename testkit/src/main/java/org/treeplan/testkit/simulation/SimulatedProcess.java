@@ -1,11 +1,19 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
  * One boot of a {@link Machine}. Its tasks wait while it is paused and are dropped after a crash.
  */
 final class SimulatedProcess implements Scheduler {
+  /**
+   * Per connected process of a lower peer number, the latest arrival time of a message from it and
+   * of one to it.
+   */
+  final Map<SimulatedProcess, long[]> arrivalNanosByConnection = new IdentityHashMap<>(2);
+
   private final EventQueue events;
   private final long clockOriginNanos;
   private long pausedUntilNanos;
