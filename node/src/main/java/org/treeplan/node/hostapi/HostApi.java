@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.AgentConfig;
@@ -26,7 +27,8 @@ import org.treeplan.protocol.host.HostQueries;
 public final class HostApi implements HttpApi {
   private static final Logger LOG = LoggerFactory.getLogger(HostApi.class);
   public static final String PLANS_PATH = "/v1/agents/{agent}/plans/{date}";
-  private static final String OPT_OUT_PATH = "/v1/agents/{agent}/opt-out/{date}";
+  public static final String INSTRUCTION_PATH = "/v1/agents/{agent}/instruction/{date}";
+  public static final String OPT_OUT_PATH = "/v1/agents/{agent}/opt-out/{date}";
 
   private final HostQueries host;
   private final PlanStore store;
@@ -96,7 +98,7 @@ public final class HostApi implements HttpApi {
     routes.get(PLANS_PATH, context -> plans.getPlans(context, access.authorizeAgent(context)));
     routes.delete(
         PLANS_PATH, context -> optOuts.deletePlans(context, access.authorizeAgent(context)));
-    routes.get(OPT_OUT_PATH, context -> optOuts.getOptOut(context, access.authorizeAgent(context)));
+    routes.get(OPT_OUT_PATH, this::getOptOut);
     routes.put(OPT_OUT_PATH, context -> setOptOut(context, true));
     routes.delete(OPT_OUT_PATH, context -> setOptOut(context, false));
     routes.get(
@@ -129,25 +131,30 @@ public final class HostApi implements HttpApi {
     agents.forEach(agent -> editor.updateNextDay(agent, date));
   }
 
-  private void setOptOut(Context context, boolean isOptedOut) {
+  /** Serves a GET of {@link #OPT_OUT_PATH}. */
+  public void getOptOut(Context context) {
+    optOuts.getOptOut(context, access.authorizeAgent(context));
+  }
+
+  /** Serves a GET of {@link #INSTRUCTION_PATH}. */
+  public CompletableFuture<?> getInstruction(
+      String token, Map<String, String> parameters, Executor executor) {
+    AgentConfig agent =
+        access.authorizeAgent(token, Objects.requireNonNull(parameters.get("agent")));
+    String date = Objects.requireNonNull(parameters.get("date"));
+    return CompletableFuture.supplyAsync(
+        () -> instructions.requireInstruction(agent, date).view(), executor);
+  }
+
+  /** Serves a PUT or DELETE of {@link #OPT_OUT_PATH}. */
+  public void setOptOut(Context context, boolean isOptedOut) {
     optOuts.setOptOut(context, access.authorizeAgent(context), isOptedOut);
   }
 
   @Override
   public List<DirectRoute> createDirectRoutes() {
     return List.of(
-        new DirectRoute(
-            "/v1/agents/{agent}/instruction/{date}",
-            (token, parameters, executor) -> {
-              AgentConfig agent =
-                  access.authorizeAgent(token, Objects.requireNonNull(parameters.get("agent")));
-              return CompletableFuture.supplyAsync(
-                  () ->
-                      instructions
-                          .requireInstruction(agent, Objects.requireNonNull(parameters.get("date")))
-                          .view(),
-                  executor);
-            }),
+        new DirectRoute(INSTRUCTION_PATH, this::getInstruction),
         new DirectRoute(
             "/v1/agents/{agent}/selection/{date}",
             (token, parameters, executor) ->

@@ -18,7 +18,6 @@ import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.PlanDirectory;
-import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.testkit.fleet.FleetCluster;
 import org.treeplan.testkit.fleet.LocalFleetCluster;
 import org.treeplan.testkit.fleet.MachineOptions;
@@ -164,7 +163,9 @@ public final class FleetBenchmarkCommand implements Callable<Integer> {
     Arrays.setAll(bytes, home -> bytes[home] - bytesBefore[home]);
     Arrays.sort(bytes);
     Map<String, Double> figures = run.computeConvergenceFigures();
-    figures.put("polls_per_home", (double) (Arrays.stream(cluster.fetchPollCounts()).sum() - pollCountBefore) / bytes.length);
+    figures.put(
+        "polls_per_home",
+        (double) (Arrays.stream(cluster.fetchPollCounts()).sum() - pollCountBefore) / bytes.length);
     figures.put(
         "final_to_disk_ms",
         (double)

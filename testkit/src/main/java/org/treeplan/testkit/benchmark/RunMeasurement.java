@@ -1,10 +1,6 @@
 package org.treeplan.testkit.benchmark;
 
-import org.treeplan.cli.local.ConcurrentCalls;
-import org.treeplan.testkit.fleet.FleetCluster;
-import org.treeplan.cli.client.ApiClient;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,8 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterClient;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
+import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.solve.SolveResult;
 import org.treeplan.node.fault.LinkFaultInjector;
@@ -26,6 +24,7 @@ import org.treeplan.node.hostapi.HostSelections.AgentEntry;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.testkit.fleet.FleetCluster;
 
 /** One run under a fault schedule, with its answers checked against the workload. */
 final class RunMeasurement {
@@ -99,9 +98,16 @@ final class RunMeasurement {
     hostFetchMillis = (System.nanoTime() - fetchStartNanos) / 1e6;
     workload.verifySelections(selections);
     result = new SolveResult(run, status, rounds, selections);
-    inexactHomes = selections.stream().filter(home -> home.planIndex() == null && !faults.getOfflineAgentIds().contains(home.agentId())).toList();
+    inexactHomes =
+        selections.stream()
+            .filter(
+                home ->
+                    home.planIndex() == null
+                        && !faults.getOfflineAgentIds().contains(home.agentId()))
+            .toList();
     instructedPeakWatts = fetchInstructedPeakWatts(cluster, date);
-    cpuTime = cpu.getCpuTime(
+    cpuTime =
+        cpu.getCpuTime(
             getStartTime(), getStartTime().plusMillis(result.getFinalRound().elapsedMs()));
     List<AgentEntry> offline =
         selections.stream()
@@ -140,7 +146,9 @@ final class RunMeasurement {
         "ms_to_1_percent",
         target.map(round -> (double) round.elapsedMs()).orElse(Double.POSITIVE_INFINITY));
     figures.put(GAP_FIGURE, computeGapPercent());
-    figures.put("committed_gap_percent", 100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join()));
+    figures.put(
+        "committed_gap_percent",
+        100 * workload.computeGap(result.getFinalRound().peakWatts(), boundWatts.join()));
     return figures;
   }
 
@@ -173,9 +181,7 @@ final class RunMeasurement {
     return 100 * workload.computeGap(instructedPeakWatts, boundWatts.join());
   }
 
-  /**
-   * Returns the peak of the final round, with {@link #inexactHomes} at their instructions.
-   */
+  /** Returns the peak of the final round, with {@link #inexactHomes} at their instructions. */
   private long fetchInstructedPeakWatts(ClusterClient cluster, LocalDate date) {
     long[] total = result.getFinalRound().totalWatts().clone();
     List<JsonNode> instructions =
@@ -186,7 +192,11 @@ final class RunMeasurement {
                 (cluster instanceof FleetCluster fleets
                         ? fleets.getHomeClient(home.agentId())
                         : cluster.getClient(cluster.getManifest().findHost(home.agentId())))
-                    .getJson("/v1/agents/" + ApiClient.encodeSegment(home.agentId()) + "/instruction/" + date));
+                    .getJson(
+                        "/v1/agents/"
+                            + ApiClient.encodeSegment(home.agentId())
+                            + "/instruction/"
+                            + date));
     for (int index = 0; index < inexactHomes.size(); index++) {
       int[] counted = inexactHomes.get(index).watts();
       JsonNode values = instructions.get(index).get("values");

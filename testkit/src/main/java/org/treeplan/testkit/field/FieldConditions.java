@@ -29,7 +29,8 @@ public record FieldConditions(
     List<Home> homes,
     Optional<Outage> outage,
     double gatewayKillSeconds,
-    List<DeviceFault> deviceFaults, boolean revisesUntilCutoff) {
+    List<DeviceFault> deviceFaults,
+    boolean revisesUntilCutoff) {
   public static final double LEAD_SECONDS = 60;
   public static final double WINDOW_SECONDS = 300;
 
@@ -66,8 +67,15 @@ public record FieldConditions(
 
     /** Turns the final plans into a draft, which the home revises at {@code seconds}. */
     Home addRevision(double seconds) {
-      List<Double> times = Stream.concat(draftSeconds.stream(), Stream.of(submitSeconds, seconds)).sorted().toList();
-      return new Home(delaySeconds, declarationFactor, times.subList(0, times.size() - 1), times.get(times.size() - 1), offlineSeconds, isInOutage);
+      List<Double> times =
+          Stream.concat(draftSeconds.stream(), Stream.of(submitSeconds, seconds)).sorted().toList();
+      return new Home(
+          delaySeconds,
+          declarationFactor,
+          times.subList(0, times.size() - 1),
+          times.get(times.size() - 1),
+          offlineSeconds,
+          isInOutage);
     }
   }
 
@@ -117,7 +125,8 @@ public record FieldConditions(
         homes,
         outageShare > 0 ? Optional.of(outage) : Optional.empty(),
         random.nextDouble(7, 20),
-        drawDeviceFaults(random), revisesUntilCutoff);
+        drawDeviceFaults(random),
+        revisesUntilCutoff);
   }
 
   /** In a third of the seeds, up to 2% of the homes revise 1 to 4 more times before the cutoff. */
@@ -126,8 +135,11 @@ public record FieldConditions(
       return false;
     }
     double endSeconds = computeCutoffSeconds(0) - 1;
-    for (int agent : random.ints(1 + random.nextInt(homes.size() / 50 + 1), 0, homes.size()).toArray()) {
-      random.doubles(random.nextInt(1, 5), 0, endSeconds).forEach(seconds -> homes.set(agent, homes.get(agent).addRevision(seconds)));
+    for (int agent :
+        random.ints(1 + random.nextInt(homes.size() / 50 + 1), 0, homes.size()).toArray()) {
+      random
+          .doubles(random.nextInt(1, 5), 0, endSeconds)
+          .forEach(seconds -> homes.set(agent, homes.get(agent).addRevision(seconds)));
     }
     return true;
   }
@@ -171,9 +183,12 @@ public record FieldConditions(
 
   /** Returns the time of the last return or submission, unless homes revise until the cutoff. */
   OptionalDouble findLastArrivalSeconds() {
-    return revisesUntilCutoff ? OptionalDouble.empty() : OptionalDouble.of(Math.max(
-        outage.map(Outage::endSeconds).orElse(0.0),
-        homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0)));
+    return revisesUntilCutoff
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(
+            Math.max(
+                outage.map(Outage::endSeconds).orElse(0.0),
+                homes.stream().mapToDouble(Home::submitSeconds).max().orElse(0)));
   }
 
   /** Returns the figures that tell one seed's conditions from another's. */
@@ -183,14 +198,20 @@ public record FieldConditions(
     figures.put(
         "late",
         homes.stream()
-            .filter(home -> home.draftSeconds().stream().findFirst().orElse(home.submitSeconds()) > 0)
+            .filter(
+                home -> home.draftSeconds().stream().findFirst().orElse(home.submitSeconds()) > 0)
             .count());
     figures.put("in_outage", homes.stream().filter(Home::isInOutage).count());
     outage.ifPresent(
         interval -> figures.put("outage_start_s", Math.round(interval.startSeconds())));
     outage.ifPresent(interval -> figures.put("outage_end_s", Math.round(interval.endSeconds())));
-    figures.put("revising", homes.stream().filter(home -> !home.draftSeconds().isEmpty() && home.submitSeconds() > 0).count());
-    findLastArrivalSeconds().ifPresent(seconds -> figures.put("last_arrival_s", Math.round(seconds)));
+    figures.put(
+        "revising",
+        homes.stream()
+            .filter(home -> !home.draftSeconds().isEmpty() && home.submitSeconds() > 0)
+            .count());
+    findLastArrivalSeconds()
+        .ifPresent(seconds -> figures.put("last_arrival_s", Math.round(seconds)));
     return figures;
   }
 

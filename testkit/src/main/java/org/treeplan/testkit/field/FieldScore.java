@@ -45,19 +45,28 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
     int[] invalid = findFreeAgents(agent -> !isCandidate(agent, result.instructions()[agent]));
     if (invalid.length > 0) {
       throw new IllegalStateException(
-          "the instructions of %s homes (first: %s) are none of their last plans".formatted(invalid.length, invalid[0]));
+          "the instructions of %s homes (first: %s) are none of their last plans"
+              .formatted(invalid.length, invalid[0]));
     }
     double bound =
         PeakBound.computeBound(
             streamAgents()
-                .mapToObj(agent -> isFixed.test(agent) ? new int[][] {last[agent]} : Workload.listWatts(plans.get(agent)))
+                .mapToObj(
+                    agent ->
+                        isFixed.test(agent)
+                            ? new int[][] {last[agent]}
+                            : Workload.listWatts(plans.get(agent)))
                 .toList());
     long defaultPeak = computePeak(agent -> FieldConditions.getDefaultWatts(plans.get(agent)));
-    ToDoubleFunction<IntFunction<int[]>> computeGap = loads -> (computePeak(loads) - bound) / (defaultPeak - bound);
-    double gap = computeGap.applyAsDouble(agent -> isFixed.test(agent) ? last[agent] : result.instructions()[agent]);
+    ToDoubleFunction<IntFunction<int[]>> computeGap =
+        loads -> (computePeak(loads) - bound) / (defaultPeak - bound);
+    double gap =
+        computeGap.applyAsDouble(
+            agent -> isFixed.test(agent) ? last[agent] : result.instructions()[agent]);
     Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("gap_percent", (float) (100 * gap));
-    figures.put("committed_gap_percent", (float) (100 * computeGap.applyAsDouble(agent -> last[agent])));
+    figures.put(
+        "committed_gap_percent", (float) (100 * computeGap.applyAsDouble(agent -> last[agent])));
     if (gap <= TARGET_GAP && lastArrivalSeconds.isPresent()) {
       int[][] first = result.loadRound().apply(0);
       figures.put(
@@ -67,10 +76,14 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
               Math.max(commitSeconds[0], lastArrivalSeconds.getAsDouble()),
               number -> {
                 int[][] round = result.loadRound().apply(number);
-                return computeGap.applyAsDouble(agent -> predictInstruction(agent, first[agent], round[agent])) <= TARGET_GAP;
+                return computeGap.applyAsDouble(
+                        agent -> predictInstruction(agent, first[agent], round[agent]))
+                    <= TARGET_GAP;
               }));
     }
-    figures.put("not_counted_exactly", findFreeAgents(agent -> !Arrays.equals(last[agent], result.instructions()[agent])).length);
+    figures.put(
+        "not_counted_exactly",
+        findFreeAgents(agent -> !Arrays.equals(last[agent], result.instructions()[agent])).length);
     figures.put("bound_watts", (long) bound);
     figures.put("committed_peak_watts", computePeak(agent -> last[agent]));
     figures.put("followed_peak_watts", computePeak(agent -> result.instructions()[agent]));
@@ -80,7 +93,11 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
 
   /** Takes the number of polls that each home has answered. */
   Map<String, Number> summarizePolls(int[] pollCounts) {
-    int[] sorted = Arrays.stream(findFreeAgents(agent -> true)).map(agent -> pollCounts[agent]).sorted().toArray();
+    int[] sorted =
+        Arrays.stream(findFreeAgents(agent -> true))
+            .map(agent -> pollCounts[agent])
+            .sorted()
+            .toArray();
     Map<String, Number> figures = new LinkedHashMap<>();
     figures.put("polls_mean", (float) Arrays.stream(sorted).average().orElseThrow());
     figures.put("polls_p95", sorted[sorted.length * 95 / 100]);
@@ -121,14 +138,20 @@ record FieldScore(List<PlanSet> plans, IntPredicate isFixed) {
             Comparator.comparingDouble(
                 watts ->
                     IntStream.range(0, watts.length)
-                        .mapToDouble(slot -> watts[slot] - defaultWatts[slot] - countedWatts[slot] + initialWatts[slot])
+                        .mapToDouble(
+                            slot ->
+                                watts[slot]
+                                    - defaultWatts[slot]
+                                    - countedWatts[slot]
+                                    + initialWatts[slot])
                         .map(difference -> difference * difference)
                         .sum()))
         .orElseThrow();
   }
 
   private boolean isCandidate(int agent, int[] watts) {
-    return Arrays.stream(Workload.listWatts(plans.get(agent))).anyMatch(plan -> Arrays.equals(plan, watts));
+    return Arrays.stream(Workload.listWatts(plans.get(agent)))
+        .anyMatch(plan -> Arrays.equals(plan, watts));
   }
 
   private int[] findFreeAgents(IntPredicate condition) {

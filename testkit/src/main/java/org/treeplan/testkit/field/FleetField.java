@@ -1,7 +1,5 @@
 package org.treeplan.testkit.field;
 
-import java.util.concurrent.TimeUnit;
-import java.util.OptionalDouble;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.treeplan.cli.local.LocalRun;
@@ -99,14 +99,18 @@ final class FleetField {
     TimeUnit.MILLISECONDS.sleep(Duration.between(Instant.now(), status.cutoff()).toMillis());
     Map<String, int[]> instructions = cluster.fetchInstructions(submitter.date());
     faults.clearFaults();
-    
-    
+
     Map<String, Number> figures =
-        computeFigures(run, status,
-            conditions.findLastArrivalSeconds().stream().map(seconds -> Math.max(seconds, lastSubmissionSeconds)).findAny(),
+        computeFigures(
+            run,
+            status,
+            conditions.findLastArrivalSeconds().stream()
+                .map(seconds -> Math.max(seconds, lastSubmissionSeconds))
+                .findAny(),
             instructions);
     figures.put("failed_queries", failedQueryCount);
-    figures.put("scoring_s", Duration.between(status.cutoff().toInstant(), Instant.now()).toSeconds());
+    figures.put(
+        "scoring_s", Duration.between(status.cutoff().toInstant(), Instant.now()).toSeconds());
     return figures;
   }
 
@@ -182,20 +186,33 @@ final class FleetField {
   }
 
   private Map<String, Number> computeFigures(
-      LocalRun run, RunView status, OptionalDouble lastArrivalSeconds, Map<String, int[]> instructions)
+      LocalRun run,
+      RunView status,
+      OptionalDouble lastArrivalSeconds,
+      Map<String, int[]> instructions)
       throws IOException, InterruptedException {
     List<RoundView> rounds = run.fetchRounds();
     double firstSeconds = toSeconds(Objects.requireNonNull(status.startedAt()).toInstant());
     Set<String> fixedIds = new HashSet<>(faults.getOfflineAgentIds());
     fixedIds.addAll(deviceFaults.keySet());
-    FieldScore score = new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)));
+    FieldScore score =
+        new FieldScore(submitter.plans(), agent -> fixedIds.contains(agentIds.get(agent)));
     Map<String, Number> figures =
         score.computeFigures(
             new FieldScore.Result(
-                rounds.stream().mapToDouble(round -> firstSeconds + round.elapsedMs() / 1e3).toArray(),
-                number -> fetchSelections(run, rounds.get(number)).stream().map(HostSelections.AgentEntry::watts).toArray(int[][]::new),
+                rounds.stream()
+                    .mapToDouble(round -> firstSeconds + round.elapsedMs() / 1e3)
+                    .toArray(),
+                number ->
+                    fetchSelections(run, rounds.get(number)).stream()
+                        .map(HostSelections.AgentEntry::watts)
+                        .toArray(int[][]::new),
                 IntStream.range(0, agentIds.size())
-                    .mapToObj(agent -> instructions.getOrDefault(agentIds.get(agent), FieldConditions.getDefaultWatts(submitter.plans().get(agent))))
+                    .mapToObj(
+                        agent ->
+                            instructions.getOrDefault(
+                                agentIds.get(agent),
+                                FieldConditions.getDefaultWatts(submitter.plans().get(agent))))
                     .toArray(int[][]::new)),
             lastArrivalSeconds);
     figures.putAll(score.summarizePolls(cluster.fetchPollCounts()));

@@ -45,7 +45,7 @@ record PlanSubmitter(
                 submissions.add(new Submission(home.draftSeconds().get(index), agent, index, true));
               }
               submissions.add(new Submission(home.submitSeconds(), agent, draftCount, false));
-});
+            });
     submissions.sort(Comparator.comparingDouble(Submission::seconds));
     int[] nextIndexes = new int[plans.size()];
     return Collections.max(

@@ -1,8 +1,5 @@
 package org.treeplan.testkit.field;
 
-import org.treeplan.protocol.runtime.Peers;
-import org.treeplan.protocol.message.Message;
-import org.treeplan.testkit.simulation.Observer;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -13,11 +10,14 @@ import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedHost;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation;
@@ -104,23 +104,36 @@ public final class SimulatedField {
   }
 
   private int[] getInstructedWatts(int agent) {
-    return simulation.getHosts().get(agent)
+    return simulation
+        .getHosts()
+        .get(agent)
         .findInstruction(simulation.getPopulation().getIdentity(agent), request.date())
         .map(instruction -> instruction.plan().watts())
         .orElseThrow();
   }
 
   private Map<String, Number> computeFigures(RunTruth run) {
-    Violation.require(run.isFinal(), Violation.Invariant.LIVE, () -> "run " + run.getId() + " is not final at its cutoff");
+    Violation.require(
+        run.isFinal(),
+        Violation.Invariant.LIVE,
+        () -> "run " + run.getId() + " is not final at its cutoff");
     List<RunTruth.CommittedRound> rounds = run.getRounds();
-    FieldScore score = new FieldScore(plans,
-        agent -> conditions.homes().get(agent).offlineSeconds().isPresent() || simulation.getDeviceFaults().isFaulty(agent));
+    FieldScore score =
+        new FieldScore(
+            plans,
+            agent ->
+                conditions.homes().get(agent).offlineSeconds().isPresent()
+                    || simulation.getDeviceFaults().isFaulty(agent));
     Map<String, Number> figures =
         score.computeFigures(
             new FieldScore.Result(
-                rounds.stream().mapToDouble(round -> (double) (round.commitNanos() - toNanos(0)) / SECOND).toArray(),
+                rounds.stream()
+                    .mapToDouble(round -> (double) (round.commitNanos() - toNanos(0)) / SECOND)
+                    .toArray(),
                 number -> rounds.get(number).watts(),
-                IntStream.range(0, plans.size()).mapToObj(this::getInstructedWatts).toArray(int[][]::new)),
+                IntStream.range(0, plans.size())
+                    .mapToObj(this::getInstructedWatts)
+                    .toArray(int[][]::new)),
             conditions.findLastArrivalSeconds());
     figures.putAll(score.summarizePolls(pollCounts));
     run.getLatestRound()
@@ -154,8 +167,13 @@ public final class SimulatedField {
     simulation.getAgentFaults().setPermanentDelay(agent, (long) (home.delaySeconds() * SECOND));
     for (int index = 0; index < home.draftSeconds().size(); index++) {
       int draftIndex = index;
-      schedule(home.draftSeconds().get(index),
-          () -> simulation.submitPlans(agent, request.date(), FieldConditions.createDraft(plans.get(agent), agent, draftIndex)));
+      schedule(
+          home.draftSeconds().get(index),
+          () ->
+              simulation.submitPlans(
+                  agent,
+                  request.date(),
+                  FieldConditions.createDraft(plans.get(agent), agent, draftIndex)));
     }
     schedule(
         home.submitSeconds(),

@@ -1,8 +1,5 @@
 package org.treeplan.testkit.fleet;
 
-import org.treeplan.protocol.message.Message;
-import java.util.function.UnaryOperator;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ConcurrentCalls;
@@ -23,6 +22,7 @@ import org.treeplan.node.http.Json;
 import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.transport.EventLoopScheduler;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
@@ -94,7 +94,9 @@ final class Fleet {
   /** Passes each message that a running home sends through {@code damage}. */
   void setOutputFault(String agentId, UnaryOperator<Message> damage) {
     AtomicInteger pollCount = getPollCount(agentId);
-    getHome(agentId).getTransport().injectOutputFault(
+    getHome(agentId)
+        .getTransport()
+        .injectOutputFault(
             message -> {
               if (message instanceof Message.MemberAnswer) {
                 pollCount.incrementAndGet();

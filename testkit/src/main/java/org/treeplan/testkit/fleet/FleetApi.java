@@ -1,6 +1,5 @@
 package org.treeplan.testkit.fleet;
 
-import org.treeplan.node.http.DirectRoute;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.Gauge;
@@ -22,8 +21,8 @@ import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.fault.AgentFaultInjector;
 import org.treeplan.node.fault.LinkFaultInjector;
-import org.treeplan.node.hostapi.HostApi;
 import org.treeplan.node.hostapi.HostSelections;
+import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.process.HostRuntime;
@@ -55,7 +54,13 @@ final class FleetApi implements HttpApi {
   @Override
   public void registerRoutes(RoutesConfig routes) {
     for (String path :
-        List.of("/v1/runs/*", "/v1/faults/*", "/v1/homes", "/v1/transferred-bytes", "/v1/poll-counts", "/v1/instructions/*")) {
+        List.of(
+            "/v1/runs/*",
+            "/v1/faults/*",
+            "/v1/homes",
+            "/v1/transferred-bytes",
+            "/v1/poll-counts",
+            "/v1/instructions/*")) {
       routes.before(
           path,
           context ->

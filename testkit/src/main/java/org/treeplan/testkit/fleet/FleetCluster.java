@@ -1,6 +1,5 @@
 package org.treeplan.testkit.fleet;
 
-import org.treeplan.node.http.Json;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -23,6 +22,7 @@ import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ConcurrentCalls;
 import org.treeplan.cli.local.HostShare;
 import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.http.Json;
 import org.treeplan.testkit.simulation.device.DeviceFault;
 
 /**
@@ -189,16 +189,20 @@ public class FleetCluster extends ClusterClient {
 
   /** Returns how many polls each home has answered, in the order of the roster. */
   public int[] fetchPollCounts() {
-    return callHosts((fleet, client) -> client.sendJson("GET", "/v1/poll-counts", null, int[].class)).stream()
-        .flatMapToInt(Arrays::stream).toArray();
+    return callHosts(
+            (fleet, client) -> client.sendJson("GET", "/v1/poll-counts", null, int[].class))
+        .stream()
+        .flatMapToInt(Arrays::stream)
+        .toArray();
   }
 
   /** Returns the watts of each running home's instruction for {@code date}, by agent id. */
   public Map<String, int[]> fetchInstructions(LocalDate date) {
     return callHosts((fleet, client) -> client.getJson("/v1/instructions/" + date)).stream()
         .flatMap(answer -> answer.get("instructions").valueStream())
-        .collect(Collectors.toMap(
-            instruction -> instruction.get("agent_id").asText(),
-            instruction -> Json.MAPPER.convertValue(instruction.get("values"), int[].class)));
+        .collect(
+            Collectors.toMap(
+                instruction -> instruction.get("agent_id").asText(),
+                instruction -> Json.MAPPER.convertValue(instruction.get("values"), int[].class)));
   }
 }

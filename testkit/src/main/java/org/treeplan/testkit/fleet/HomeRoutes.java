@@ -25,14 +25,18 @@ record HomeRoutes(Fleet fleet) {
     routes.delete(HostApi.OPT_OUT_PATH, context -> getApi(context).setOptOut(context, false));
     routes.get(
         "/v1/instructions/{date}",
-        context -> context.json(listInstructions(Requests.parseDate("date", context.pathParam("date")))));
+        context ->
+            context.json(listInstructions(Requests.parseDate("date", context.pathParam("date")))));
   }
 
   DirectRoute createInstructionRoute() {
     return new DirectRoute(
         HostApi.INSTRUCTION_PATH,
         (token, parameters, executor) ->
-            fleet.getHome(Objects.requireNonNull(parameters.get("agent"))).getApi().getInstruction(token, parameters, executor));
+            fleet
+                .getHome(Objects.requireNonNull(parameters.get("agent")))
+                .getApi()
+                .getInstruction(token, parameters, executor));
   }
 
   private HostApi getApi(Context context) {
@@ -49,7 +53,9 @@ record HomeRoutes(Fleet fleet) {
   /** A home with a wrong secret refuses to give an instruction. */
   private static Optional<InstructionView> findInstruction(HostRuntime home, LocalDate date) {
     try {
-      return home.getApi().getInstructions().findInstruction(home.getConfig().agents().get(0), date);
+      return home.getApi()
+          .getInstructions()
+          .findInstruction(home.getConfig().agents().get(0), date);
     } catch (RefusedException refused) {
       return Optional.empty();
     }

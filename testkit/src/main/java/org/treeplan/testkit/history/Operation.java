@@ -116,7 +116,8 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
   /**
    * The selections of one host, reduced on receipt.
    *
-   * @param unresolvedCount agents that have lost their plans, and are absent from {@code sum}, and estimates that were read before the profiles of round 0
+   * @param unresolvedCount agents that have lost their plans, and are absent from {@code sum}, and
+   *     estimates that were read before the profiles of round 0
    * @param wattsHashesByAgent empty except in a host's first complete answer for a final round
    * @param errors the first differences from the roster and the plan files
    */
@@ -149,7 +150,10 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       List<Long> watts,
       long localCost,
       int agentCount,
-      int standardProfileCount, int estimateCount, int movedCount, long hash,
+      int standardProfileCount,
+      int estimateCount,
+      int movedCount,
+      long hash,
       List<Long> slotHashes) {}
 
   @Override

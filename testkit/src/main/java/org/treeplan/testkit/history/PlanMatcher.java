@@ -30,15 +30,22 @@ record PlanMatcher(RunState run, boolean hasPrices, int[] daySlots) {
    * Finds a plan whose difference from its default plan equals that of {@code watts} from an
    * anchor: {@code profileWatts}, or the default plan of another version.
    */
-  Optional<Match> findShift(List<List<Plan>> versions, Optional<long[]> profileWatts, long[] watts) {
+  Optional<Match> findShift(
+      List<List<Plan>> versions, Optional<long[]> profileWatts, long[] watts) {
     for (List<Plan> plans : versions) {
       List<long[]> anchors = new ArrayList<>(profileWatts.stream().toList());
-      versions.stream().filter(other -> !other.equals(plans)).forEach(other -> anchors.add(extendPlan(other, 0)));
+      versions.stream()
+          .filter(other -> !other.equals(plans))
+          .forEach(other -> anchors.add(extendPlan(other, 0)));
       long[] defaultWatts = extendPlan(plans, 0);
       for (int index = 0; index < plans.size(); index++) {
         long[] selected = extendPlan(plans, index);
         for (long[] anchor : anchors) {
-          if (isEqual(watts, IntStream.range(0, daySlots.length).mapToLong(slot -> anchor[slot] + selected[slot] - defaultWatts[slot]).toArray())) {
+          if (isEqual(
+              watts,
+              IntStream.range(0, daySlots.length)
+                  .mapToLong(slot -> anchor[slot] + selected[slot] - defaultWatts[slot])
+                  .toArray())) {
             return Optional.of(new Match(index, plans.get(index).localCost()));
           }
         }
@@ -50,7 +57,9 @@ record PlanMatcher(RunState run, boolean hasPrices, int[] daySlots) {
   private long[] extendPlan(List<Plan> plans, int index) {
     int[] own = plans.get(index).watts();
     int[] morning = plans.get(hasPrices ? 0 : index).watts();
-    return IntStream.range(0, daySlots.length).mapToLong(slot -> slot < own.length ? own[slot] : morning[daySlots[slot]]).toArray();
+    return IntStream.range(0, daySlots.length)
+        .mapToLong(slot -> slot < own.length ? own[slot] : morning[daySlots[slot]])
+        .toArray();
   }
 
   private boolean isEqual(long[] watts, long[] expected) {

@@ -32,7 +32,9 @@ final class SelectionReducer {
       List<Entry> selections,
       List<String> unresolvedAgentIds) {}
 
-  /** {@code planIndex} is null unless it is counted as a plan. {@code watts} includes the lookahead. */
+  /**
+   * {@code planIndex} is null unless it is counted as a plan. {@code watts} includes the lookahead.
+   */
   record Entry(String agentId, @Nullable Integer planIndex, boolean isEstimate, long[] watts) {
     Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
       this(agentId, planIndex, false, watts);
@@ -42,12 +44,14 @@ final class SelectionReducer {
     static Entry create(
         @JsonProperty("agent_id") String agentId,
         @JsonProperty("counted_as") String countedAs,
-@JsonProperty("plan_index") @Nullable Integer planIndex,
+        @JsonProperty("plan_index") @Nullable Integer planIndex,
         @JsonProperty("watts") long[] watts,
         @JsonProperty("lookahead_watts") long @Nullable [] lookaheadWatts) {
       return new Entry(
           agentId,
-          planIndex, "estimate".equals(countedAs), lookaheadWatts == null
+          planIndex,
+          "estimate".equals(countedAs),
+          lookaheadWatts == null
               ? watts
               : LongStream.concat(Arrays.stream(watts), Arrays.stream(lookaheadWatts)).toArray());
     }
@@ -84,7 +88,11 @@ final class SelectionReducer {
             [response.selections.stream().mapToInt(entry -> entry.watts.length).max().orElse(0)];
     long[] slotHashes = new long[watts.length];
     RunState first = findFirstRun(run);
-    PlanMatcher matcher = new PlanMatcher(run, first.cost().equals("price"), IntStream.range(0, watts.length).map(run::toDaySlot).toArray());
+    PlanMatcher matcher =
+        new PlanMatcher(
+            run,
+            first.cost().equals("price"),
+            IntStream.range(0, watts.length).map(run::toDaySlot).toArray());
     boolean knowsProfiles = baselineRunsAndHosts.contains(List.of(first.id(), host));
     int unverifiedCount = 0;
     int estimateCount = 0;
@@ -109,7 +117,8 @@ final class SelectionReducer {
         List<List<Plan>> versions = catalog.getVersions(run.date(), entry.agentId);
         Optional<PlanMatcher.Match> match =
             index == null
-                ? matcher.findShift(versions, Optional.ofNullable(profileWatts.get(profileKey)), entry.watts)
+                ? matcher.findShift(
+                    versions, Optional.ofNullable(profileWatts.get(profileKey)), entry.watts)
                 : matcher.findPlan(versions, index, entry.watts);
         estimateCount += index == null ? 1 : 0;
         if (match.isPresent()) {
@@ -118,7 +127,8 @@ final class SelectionReducer {
         } else if (index != null) {
           errors.add("agent " + entry.agentId + " differs from plan " + index + " of its file");
         } else if (knowsProfiles) {
-          errors.add("the estimate of agent " + entry.agentId + " is no anchor plus a shift of its files");
+          errors.add(
+              "the estimate of agent " + entry.agentId + " is no anchor plus a shift of its files");
         } else {
           unverifiedCount++;
         }
@@ -143,10 +153,13 @@ final class SelectionReducer {
             Arrays.stream(watts).boxed().toList(),
             localCost,
             response.selections.size(),
-            profiles.size(), estimateCount, movedCount,
+            profiles.size(),
+            estimateCount,
+            movedCount,
             hash,
             Arrays.stream(slotHashes).boxed().toList()),
-        incompleteCount, reducedProfiles,
+        incompleteCount,
+        reducedProfiles,
         response.isFinal
                 && incompleteCount == 0
                 && itemizedRunsAndHosts.add(List.of(run.id(), host))

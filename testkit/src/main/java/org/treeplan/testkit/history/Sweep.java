@@ -1,6 +1,5 @@
 package org.treeplan.testkit.history;
 
-import java.util.TreeMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -82,7 +82,9 @@ final class Sweep {
   private static int[] selectRounds(int latestRound, int roundCount) {
     int count = Math.min(roundCount, latestRound + 1);
     return IntStream.range(0, count)
-        .map(index -> latestRound - index * latestRound / Math.max(1, count - 1)).sorted().toArray();
+        .map(index -> latestRound - index * latestRound / Math.max(1, count - 1))
+        .sorted()
+        .toArray();
   }
 
   /** Returns an empty body once {@code server} has been unavailable for the retry timeout. */

@@ -1,10 +1,10 @@
 package org.treeplan.testkit.simulation;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -41,15 +41,13 @@ public final class SimulatedNetwork {
     boolean dropsMessage(int from, int to, Message message);
   }
 
-  
-
   private final Simulation simulation;
   private final EventQueue events;
   private final RandomGenerator random;
   private final ClusterShape shape;
   private final List<Integer> replicas;
   private final long[] uplinkFreeNanos;
-  
+
   private final List<Filter> filters = new ArrayList<>();
   private final Map<Integer, ProcessorModel> processorsByPeer = new HashMap<>();
   private Noise noise = Noise.NONE;
@@ -196,20 +194,22 @@ public final class SimulatedNetwork {
       if (Peers.isHost(receiver.getPeer())) {
         return OptionalLong.empty();
       }
-      long earliestNanos = departureNanos
+      long earliestNanos =
+          departureNanos
               + (processor == null ? 0 : random.nextLong(MAX_LOOKUP_NANOS))
               + HANDSHAKE_ROUND_TRIPS * link.roundTripNanos()
               + link.roundTripNanos() / 2;
       lastArrivalNanos = new long[] {earliestNanos, earliestNanos};
       connections.put(lower, lastArrivalNanos);
-}
+    }
     int uplink = sender.getPeer() + shape.replicaCount();
     uplinkFreeNanos[uplink] =
         Math.max(departureNanos, uplinkFreeNanos[uplink])
             + (sender.getPeer() < 0 ? LinkModel.DATA_CENTER : link)
                 .computeTransmissionNanos(byteCount);
     long arrivalNanos =
-        Math.max(lastArrivalNanos[direction],
+        Math.max(
+            lastArrivalNanos[direction],
             uplinkFreeNanos[uplink]
                 + link.roundTripNanos() / 2
                 + (jitterNanos > 0 && link.equals(shape.link()) ? random.nextLong(jitterNanos) : 0)

@@ -1,18 +1,18 @@
 package org.treeplan.testkit.field;
 
-import org.treeplan.protocol.run.TreeSettings;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.LongStream;
-import java.util.OptionalDouble;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.TreeSettings;
 
 class FieldTest {
   private static final int[] EARLY = {1000, 0};
@@ -25,7 +25,8 @@ class FieldTest {
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
     Map<String, Number> figures = new SimulatedField(3, plans).execute();
     assertThat(figures.get("slow").intValue()).isGreaterThan(100);
-    assertThat(figures.get("not_counted_exactly").intValue()).isLessThan(TreeSettings.DEFAULT_MIN_MOVERS);
+    assertThat(figures.get("not_counted_exactly").intValue())
+        .isLessThan(TreeSettings.DEFAULT_MIN_MOVERS);
     assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);
@@ -39,18 +40,27 @@ class FieldTest {
         .containsEntry("gap_percent", 100f)
         .containsEntry("not_counted_exactly", 1)
         .doesNotContainKey("time_to_1_percent_s");
-    assertThat(computeFigures(List.of(withProfile, withProfile, spread), spread)).containsEntry("time_to_1_percent_s", 20f);
+    assertThat(computeFigures(List.of(withProfile, withProfile, spread), spread))
+        .containsEntry("time_to_1_percent_s", 20f);
   }
 
   @Test
   void creditsAShiftFromTheProfileBeforeItsOffsetIsOpened() {
-    List<int[][]> rounds = List.of(new int[][] {EARLY, {700, 200}}, new int[][] {EARLY, {-300, 1200}}, new int[][] {EARLY, LATE});
-    assertThat(computeFigures(rounds, new int[][] {EARLY, LATE})).containsEntry("time_to_1_percent_s", 5f);
+    List<int[][]> rounds =
+        List.of(
+            new int[][] {EARLY, {700, 200}},
+            new int[][] {EARLY, {-300, 1200}},
+            new int[][] {EARLY, LATE});
+    assertThat(computeFigures(rounds, new int[][] {EARLY, LATE}))
+        .containsEntry("time_to_1_percent_s", 5f);
   }
 
   @Test
   void refusesAnInstructionThatIsNoCandidate() {
-    assertThatThrownBy(() -> computeFigures(List.<int[][]>of(new int[][] {EARLY, LATE}), new int[][] {EARLY, {0, 999}}))
+    assertThatThrownBy(
+            () ->
+                computeFigures(
+                    List.<int[][]>of(new int[][] {EARLY, LATE}), new int[][] {EARLY, {0, 999}}))
         .hasMessageContaining("1 homes (first: 1)");
   }
 
@@ -58,16 +68,26 @@ class FieldTest {
   void aThirdOfTheSeedsRevisesUntilTheCutoff() {
     List<PlanSet> plans = Collections.nCopies(1000, HOME);
     List<FieldConditions> revising =
-        LongStream.range(0, 300).mapToObj(seed -> FieldConditions.draw(seed, plans)).filter(FieldConditions::revisesUntilCutoff).toList();
-    assertThat(revising).hasSizeBetween(80, 120).allMatch(conditions -> conditions.findLastArrivalSeconds().isEmpty());
-    assertThat(revising).flatExtracting(FieldConditions::homes).anyMatch(home -> home.submitSeconds() > FieldConditions.WINDOW_SECONDS);
+        LongStream.range(0, 300)
+            .mapToObj(seed -> FieldConditions.draw(seed, plans))
+            .filter(FieldConditions::revisesUntilCutoff)
+            .toList();
+    assertThat(revising)
+        .hasSizeBetween(80, 120)
+        .allMatch(conditions -> conditions.findLastArrivalSeconds().isEmpty());
+    assertThat(revising)
+        .flatExtracting(FieldConditions::homes)
+        .anyMatch(home -> home.submitSeconds() > FieldConditions.WINDOW_SECONDS);
   }
 
   /** Scores two homes whose rounds are 15 s apart, and whose last plans arrive after 10 s. */
   private static Map<String, Number> computeFigures(List<int[][]> rounds, int[][] instructions) {
     return new FieldScore(List.of(HOME, HOME), agent -> false)
         .computeFigures(
-            new FieldScore.Result(IntStream.range(0, rounds.size()).mapToDouble(round -> 15 * round).toArray(), rounds::get, instructions),
+            new FieldScore.Result(
+                IntStream.range(0, rounds.size()).mapToDouble(round -> 15 * round).toArray(),
+                rounds::get,
+                instructions),
             OptionalDouble.of(10));
   }
 }

@@ -1,24 +1,24 @@
 package org.treeplan.testkit.fleet;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.treeplan.node.http.Json;
-import org.treeplan.cli.client.ApiClient;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ClusterSpec;
 import org.treeplan.cli.local.ExitCleanup;
 import org.treeplan.cli.local.LocalRun;
 import org.treeplan.cli.local.PlanDirectory;
 import org.treeplan.node.enrollment.HostSpec;
+import org.treeplan.node.http.Json;
 import org.treeplan.testkit.local.TestClusters;
 
 class FleetIT {
@@ -43,12 +43,16 @@ class FleetIT {
 
       LocalRun run = TestRuns.openRun(cluster, spec);
       TestRuns.assertAllHomesCounted(run, plans);
-      assertThat(Arrays.stream(cluster.fetchPollCounts())).hasSize(HOME_COUNT).allMatch(count -> count > 1);
-      assertHomeRoutes(cluster, spec.day().date(), plans.agents().get(0).id(), plans.agents().get(1).id());
+      assertThat(Arrays.stream(cluster.fetchPollCounts()))
+          .hasSize(HOME_COUNT)
+          .allMatch(count -> count > 1);
+      assertHomeRoutes(
+          cluster, spec.day().date(), plans.agents().get(0).id(), plans.agents().get(1).id());
     }
   }
 
-  private static void assertHomeRoutes(FleetCluster cluster, LocalDate date, String id, String otherId) throws Exception {
+  private static void assertHomeRoutes(
+      FleetCluster cluster, LocalDate date, String id, String otherId) throws Exception {
     String instructionPath = "/v1/agents/" + id + "/instruction/" + date;
     String optOutPath = "/v1/agents/" + id + "/opt-out/" + date;
     ApiClient home = cluster.getHomeClient(id);
@@ -57,10 +61,12 @@ class FleetIT {
     assertThat(home.getJson(optOutPath).get("opted_out").asBoolean()).isTrue();
     JsonNode instruction = home.getJson(instructionPath);
     assertThat(instruction.get("default").asBoolean()).isTrue();
-    assertThat(cluster.fetchInstructions(date)).hasSize(HOME_COUNT)
+    assertThat(cluster.fetchInstructions(date))
+        .hasSize(HOME_COUNT)
         .containsEntry(id, Json.MAPPER.convertValue(instruction.get("values"), int[].class));
     for (String path : List.of(instructionPath, optOutPath, "/v1/instructions/" + date)) {
-      assertThatThrownBy(() -> cluster.getHomeClient(otherId).getJson(path)).hasMessageContaining("token");
+      assertThatThrownBy(() -> cluster.getHomeClient(otherId).getJson(path))
+          .hasMessageContaining("token");
     }
   }
 }

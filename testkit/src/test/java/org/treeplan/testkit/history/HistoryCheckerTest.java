@@ -217,13 +217,15 @@ class HistoryCheckerTest {
   void requiresAnEstimateToBeTheProfilePlusAShift(long first, long second, boolean isValid) {
     checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}));
     readSelections(1, A_DEFAULT, new Entry("b", null, true, new long[] {first, second}));
-    assertThat(checkHistory(Set.of())).isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
+    assertThat(checkHistory(Set.of()))
+        .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
   }
 
   /** The shift of the revision's second plan is -400 W and +400 W. */
   @ParameterizedTest
   @CsvSource({"1600, 900, 0", "1700, 800, 1", "600, 1400, 1"})
-  void requiresAnEstimateToBeTheEarlierDefaultPlanPlusAShift(long first, long second, int errorCount) throws IOException {
+  void requiresAnEstimateToBeTheEarlierDefaultPlanPlusAShift(
+      long first, long second, int errorCount) throws IOException {
     Path original = Files.createDirectory(directory.resolve("2030-01-01"));
     Files.copy(directory.resolve("agent_b.plans"), original.resolve("agent_b.plans"));
     Path revised = Files.createDirectory(directory.resolve("2030-01-01-revised"));
