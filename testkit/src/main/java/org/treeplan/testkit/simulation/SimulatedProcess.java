@@ -1,7 +1,6 @@
 package org.treeplan.testkit.simulation;
 
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.treeplan.protocol.runtime.Scheduler;
 
 /**
@@ -12,7 +11,8 @@ final class SimulatedProcess implements Scheduler {
    * Per connected process of a lower peer number, the latest arrival time of a message from it and
    * of one to it.
    */
-  final Map<SimulatedProcess, long[]> arrivalNanosByConnection = new IdentityHashMap<>(2);
+  final IdentityHashMap<SimulatedProcess, long[]> arrivalNanosByConnection =
+      new IdentityHashMap<>(2);
 
   private final EventQueue events;
   private final long clockOriginNanos;
