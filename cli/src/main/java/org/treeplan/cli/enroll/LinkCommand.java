@@ -1,9 +1,6 @@
 package org.treeplan.cli.enroll;
 
-import com.google.zxing.BarcodeFormat;
 import com.google.zxing.WriterException;
-import com.google.zxing.common.BitMatrix;
-import com.google.zxing.qrcode.QRCodeWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
@@ -23,12 +20,6 @@ import picocli.CommandLine.Spec;
     name = "link",
     description = "At a home: print a link and a QR code that sign in to the household's page.")
 final class LinkCommand implements Callable<Integer> {
-  /** Indexed by two vertically adjacent modules, the upper one in bit 0. */
-  private static final String HALF_BLOCKS = " ▀▄█";
-
-  private static final String BLACK_ON_WHITE = "\u001b[30;107m";
-  private static final String RESET_COLORS = "\u001b[0m";
-
   @Spec private CommandSpec spec = CommandSpec.create();
 
   @Option(
@@ -52,22 +43,10 @@ final class LinkCommand implements Callable<Integer> {
     PageAddress page = PageAddress.find(Objects.requireNonNullElse(address, config.apiAddress()));
     PrintWriter output = spec.commandLine().getOut();
     if (spec.commandLine().getColorScheme().ansi().enabled()) {
-      printQrCode(output, page.listUrls(fragment).get(0));
+      QrCode.printCode(output, page.listUrls(fragment).get(0));
     }
     page.printInstructions(output, configDirectory, fragment);
     output.println("Keep the link private: it reads and changes your plans.");
     return 0;
-  }
-
-  private static void printQrCode(PrintWriter output, String text) throws WriterException {
-    BitMatrix modules = new QRCodeWriter().encode(text, BarcodeFormat.QR_CODE, 0, 0);
-    for (int row = 0; row < modules.getHeight(); row += 2) {
-      var line = new StringBuilder(BLACK_ON_WHITE);
-      for (int column = 0; column < modules.getWidth(); column++) {
-        boolean isLowerDark = row + 1 < modules.getHeight() && modules.get(column, row + 1);
-        line.append(HALF_BLOCKS.charAt((modules.get(column, row) ? 1 : 0) + (isLowerDark ? 2 : 0)));
-      }
-      output.println(line.append(RESET_COLORS));
-    }
   }
 }

@@ -73,10 +73,10 @@ function renderHistory({ history, date }) {
 
 /** Each choice has its own button, so a repeated tap changes nothing. Disabling one would drop the focus. */
 function renderOptOut(overview) {
-  const { agentId, today, date, isOptedOut } = overview;
+  const { status, agentId, today, date, day, isOptedOut } = overview;
   const request = session.optOutRequest;
   const isUnconfirmed = request?.agentId === agentId && request.date === date && request.isOptedOut !== isOptedOut;
-  getElement("choice").hidden = date < today;
+  getElement("choice").hidden = date < today || (status.refusal === "revoked" && !day);
   getElement("take-part").ariaPressed = String(!isOptedOut);
   getElement("opt-out").ariaPressed = String(isOptedOut);
   getElement("opt-out-note").classList.toggle("failure", isUnconfirmed && Boolean(request.failure));

@@ -110,7 +110,11 @@ function createAmendmentNotice(overview) {
   const { day, status } = overview;
   if (!day?.previous_values) return [];
   const introduction = `The cooperative adjusted this day ${formatMoment(day.instruction.confirmed_at, status)}`;
-  if (!isChangedByAmendment(day)) return [`${introduction}. Your plan stayed the same.`];
+  if (!isChangedByAmendment(day)) {
+    // After an opt-out or new plans, both curves come from plans that the amendment did not have.
+    const isComparable = !day.opted_out && day.instruction.source === "selection";
+    return isComparable ? [`${introduction}. Your plan stayed the same.`] : [];
+  }
   return [
     createElement("strong", {}, `${introduction}, and your plan changed.`),
     createElement("ul", {}, ...createList(describeDifferences(overview, day.previous_values, "planned before"))),

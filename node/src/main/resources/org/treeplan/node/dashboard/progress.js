@@ -43,6 +43,7 @@ function describeProgress(overview) {
   const { planning, day, status, date, today } = overview;
   const run = planning.open_run;
   const deadline = findDeadline(overview);
+  if (status.refusal && !day?.instruction.final) return "Your home takes no part in the planning of this day.";
   if (run && !status.refusal && isFuture(run.cutoff, status)) {
     const end = formatMoment(run.cutoff, status);
     if (planning.final) return `The cooperative is adjusting this day. Any change reaches you ${end} at the latest.`;

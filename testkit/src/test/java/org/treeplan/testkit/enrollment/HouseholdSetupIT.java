@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,18 @@ class HouseholdSetupIT {
       browser.saveScreenshot("household-removed");
       assertThat(browser.scriptErrors).isEmpty();
     }
+  }
+
+  @Test
+  void csvHasALetterPerHome() throws IOException {
+    Files.writeString(root.resolve("homes.csv"), "agent_id,daily_kwh\n100%s,5\n");
+    deployment.runAsOperator("enroll invite --csv ~/homes.csv --output ~/letters.csv --letter");
+
+    CSVFormat format = CSVFormat.DEFAULT.builder().setHeader().get();
+    assertThat(CSVParser.parse(Files.readString(root.resolve("letters.csv")), format).getRecords())
+        .singleElement()
+        .satisfies(
+            row -> assertThat(row.get("letter")).contains("100%s", "--token " + row.get("token")));
   }
 
   /** The home requires 32 movers, and the run has 2. */

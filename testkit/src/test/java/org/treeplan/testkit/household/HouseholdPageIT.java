@@ -121,6 +121,7 @@ class HouseholdPageIT {
     browser.page.press("#opt-out", "Enter");
     browser.assertText("#opt-out-note", "was not counted");
     assertFocus(browser, "#opt-out");
+    assertThat(browser.page.isVisible("#amendment")).isFalse();
     browser.saveScreenshot("household-opt-out-late");
 
     cluster.runUntilFinal(cluster.today);
