@@ -1,5 +1,10 @@
 package org.treeplan.testkit.household;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -91,6 +96,23 @@ class MqttIT {
     Polling.waitUntil(
         "a wrong secret makes the plan unavailable",
         () -> "offline".equals(broker.readPayloads().get(topic)));
+  }
+
+  @Test
+  void publishesTheSetpointOfACarThatChargesByYesterdaysPlan() throws Exception {
+    LocalDate yesterday = cluster.today.minusDays(1);
+    ObjectNode plan = (ObjectNode) cluster.sendRequest("GET", "plans/" + cluster.today, null).at("/plans/0");
+    plan.put("start", OffsetDateTime.parse(plan.get("start").asText()).minusDays(1).toString())
+        .put("duration", "P2D")
+        .putPOJO("values", Collections.nCopies(48, 400))
+        .putPOJO("payload", Map.of("P_deferrable0", Collections.nCopies(192, 300)));
+    cluster.sendRequest("PUT", "plans/" + yesterday, Map.of("plans", List.of(plan)));
+
+    restartHost("mqtt://127.0.0.1:" + broker.plainPort, Mosquitto.PASSWORD, null);
+    broker.restartBroker();
+    waitForState(POWER, "400");
+
+    assertThat(Json.MAPPER.readTree(readTopic(POWER, "json_attributes_topic")).at("/setpoints/P_deferrable0").asInt()).isEqualTo(300);
   }
 
   @Test
