@@ -51,8 +51,8 @@ public record HostSelections(
   }
 
   /**
-   * {@code planIndex} is null for an agent that is counted at its standard profile. {@code watts}
-   * and {@code lookaheadWatts} are its parts of the round's total.
+   * {@code planIndex} is null unless the agent is counted at one of its plans. {@code watts} and
+   * {@code lookaheadWatts} are its parts of the round's total.
    */
   public record AgentEntry(
       String agentId,

@@ -28,14 +28,19 @@ public record SelectedPlan(
     String unit,
     int[] values,
     @JsonRawValue @Nullable String payload) {
-  /** Describes the plan that a round counts. */
-  static SelectedPlan describe(Selection selection, PlanStore store, RunRequest request) {
+  /** Describes what a round counts. Values that are none of the agent's plans have no index. */
+  static SelectedPlan describe(Selection resolved, PlanStore store, RunRequest request) {
+    Selection selection =
+        resolved.kind() == Selection.Kind.PLAN
+            ? resolved
+            : new Selection(
+                resolved.agent(), resolved.kind(), -1, resolved.countedWatts(), Optional.empty());
     Optional<PlanVersion> version =
         selection.plans().flatMap(set -> store.findVersion(selection.agent(), request.date(), set));
     return create(
         selection,
         version,
-        hasNewerPlans(selection, store, request.date()),
+        hasNewerPlans(resolved, store, request.date()),
         getStart(request),
         request.slotSeconds(),
         selection.watts(),

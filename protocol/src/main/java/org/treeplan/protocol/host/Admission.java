@@ -9,7 +9,10 @@ public enum Admission {
   AT_START,
   /** The run already counts the agent at these plans. */
   COUNTED,
-  /** The run has started. The home shifts among the plans at once, and their default plan is counted with the next batch. */
+  /**
+   * The run has started. The home shifts among the plans at once, and their default plan is counted
+   * with the next batch.
+   */
   IF_COST_ALLOWS,
   /** The run will not count these plans. A repeat run would. */
   NEXT_RUN,

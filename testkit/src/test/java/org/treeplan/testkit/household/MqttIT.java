@@ -1,16 +1,15 @@
 package org.treeplan.testkit.household;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +100,8 @@ class MqttIT {
   @Test
   void publishesTheSetpointOfACarThatChargesByYesterdaysPlan() throws Exception {
     LocalDate yesterday = cluster.today.minusDays(1);
-    ObjectNode plan = (ObjectNode) cluster.sendRequest("GET", "plans/" + cluster.today, null).at("/plans/0");
+    ObjectNode plan =
+        (ObjectNode) cluster.sendRequest("GET", "plans/" + cluster.today, null).at("/plans/0");
     plan.put("start", OffsetDateTime.parse(plan.get("start").asText()).minusDays(1).toString())
         .put("duration", "P2D")
         .putPOJO("values", Collections.nCopies(48, 400))
@@ -112,7 +112,12 @@ class MqttIT {
     broker.restartBroker();
     waitForState(POWER, "400");
 
-    assertThat(Json.MAPPER.readTree(readTopic(POWER, "json_attributes_topic")).at("/setpoints/P_deferrable0").asInt()).isEqualTo(300);
+    assertThat(
+            Json.MAPPER
+                .readTree(readTopic(POWER, "json_attributes_topic"))
+                .at("/setpoints/P_deferrable0")
+                .asInt())
+        .isEqualTo(300);
   }
 
   @Test
