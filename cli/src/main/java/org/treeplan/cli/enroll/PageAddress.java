@@ -18,11 +18,11 @@ import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.registry.Fingerprints;
 
 /** The addresses at which a browser reaches the household's page, the most likely one first. */
-record PageAddress(List<Endpoint> endpoints) {
+record PageAddress(Endpoint apiAddress, List<Endpoint> endpoints) {
   /** Replaces a wildcard in {@code apiAddress} with this machine's private addresses. */
   static PageAddress find(Endpoint apiAddress) throws SocketException {
     if (!isWildcard(apiAddress)) {
-      return new PageAddress(List.of(apiAddress));
+      return new PageAddress(apiAddress, List.of(apiAddress));
     }
     List<NetworkInterface> devices = Collections.list(NetworkInterface.getNetworkInterfaces());
     // Physical devices are registered before container bridges and VPNs.
@@ -39,6 +39,7 @@ record PageAddress(List<Endpoint> endpoints) {
       }
     }
     return new PageAddress(
+        apiAddress,
         endpoints.isEmpty() ? List.of(Endpoint.createLoopback(apiAddress.port())) : endpoints);
   }
 
@@ -53,11 +54,14 @@ record PageAddress(List<Endpoint> endpoints) {
   void printInstructions(PrintWriter output, Path configDirectory, String fragment)
       throws IOException {
     output.printf("Your page is at %s%n", String.join(" or ", listUrls(fragment)));
-    Endpoint first = endpoints.get(0);
-    if (CertificateAuthority.LOOPBACK_NAMES.contains(first.host())) {
+    if (CertificateAuthority.LOOPBACK_NAMES.contains(endpoints.get(0).host())) {
       output.printf(
-          "Only this computer reaches that address. For a phone, set api_address in host.json to 0.0.0.0:%d and restart the host.%n",
-          first.port());
+          "Only this computer reaches that address. For a phone, %s.%n",
+          isWildcard(apiAddress)
+              ? "connect this computer to your home network; it has no private IPv4 address"
+              : "set api_address in host.json to 0.0.0.0:"
+                  + apiAddress.port()
+                  + " and restart the host");
     }
     output.printf(
         "The browser warns about the certificate. Continue if its SHA-256 fingerprint is%n  %s%n",
