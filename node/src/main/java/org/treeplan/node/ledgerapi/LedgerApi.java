@@ -36,6 +36,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   private final RunRoutes runRoutes;
   private final EnrollmentRoutes enrollmentRoutes;
   private final RunScheduler scheduler;
+  private final ErasureScheduler erasureScheduler;
   private final RunLogger runLogger;
   private final LedgerMetrics metrics;
   private final Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas;
@@ -59,6 +60,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     this.runRoutes = new RunRoutes(ledger, cluster, clock);
     this.enrollmentRoutes = new EnrollmentRoutes(ledger, cluster, authority, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
+    this.erasureScheduler = new ErasureScheduler(ledger);
     this.runLogger = new RunLogger(clock.instant());
     this.metrics = new LedgerMetrics(ledger, scheduler, clock);
     this.pollReplicas = pollReplicas;
@@ -123,6 +125,7 @@ public final class LedgerApi implements HttpApi, Closeable {
         replay = checkHealth();
       } else if (replay.isDone()) {
         runLogger.logChanges(ledger.getLocalState(), clock.instant());
+        erasureScheduler.eraseIfDue(clock.instant());
       }
       if (ledger.isLeader()) {
         scheduler.openDueRun();

@@ -1,5 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
+import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.http.TestServer.assertProblem;
 import static org.treeplan.node.http.TestServer.readSuccess;
@@ -73,6 +75,48 @@ class EnrollmentRoutesTest {
           .isEqualTo(secondKeys.getPublic());
     }
     assertProblem(renewFirstKey(firstKeys, Certificates.generateKeyPair()), 403, "revoked");
+  }
+
+  @Test
+  void erasesARemovedHomeOnceNoRetainedRunListsIt() throws IOException {
+    enrollAndRemoveHome();
+
+    replica.advanceClock("2027-02-15T09:00:00+01:00");
+    assertThat(replica.sendRequest("GET", "/v1/runs/2027-01-12-1/agents.csv", "").body())
+        .contains("\nhome,");
+
+    replica.advanceClock("2027-02-18T09:00:00+01:00");
+    assertThat(new String(replica.captureSnapshot(), StandardCharsets.ISO_8859_1))
+        .contains("host-0-0", "feeder")
+        .doesNotContain("home");
+    replica.restartFromSnapshot();
+    assertProblem(replica.sendRequest("DELETE", "/v1/agents/home", ""), 404, "home");
+    readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
+  }
+
+  @Test
+  void keepsTheGridNodeOfAnErasedHomeThatIsEnrolledAgain() {
+    enrollAndRemoveHome();
+    readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
+
+    replica.advanceClock("2027-02-18T09:00:00+01:00");
+
+    assertThat(replica.getJson("/v1/grid").at("/nodes/0/home_count").asInt()).isOne();
+  }
+
+  /** Leaves a removed home that is in the grid and in the final run for 2027-01-12. */
+  private void enrollAndRemoveHome() {
+    readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    readSuccess(
+        replica.sendRequest(
+            "PUT",
+            "/v1/grid",
+            "{'nodes': [{'node_id': 'feeder', 'import_limit_watts': 1, 'export_limit_watts': 1, 'agent_ids': ['home']}]}"));
+    readSuccess(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '2027-01-12', 'cutoff': '2027-01-11T15:00:00+01:00'}"));
+    replica.advanceClock("2027-01-11T15:00:00+01:00");
+    readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
   }
 
   @Test

@@ -155,12 +155,17 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
         host -> false);
   }
 
-  void restartFromSnapshot() throws IOException {
+  byte[] captureSnapshot() throws IOException {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     ledger.getLocalState().captureSnapshot().writeTo(snapshot);
+    return snapshot.toByteArray();
+  }
+
+  void restartFromSnapshot() throws IOException {
+    byte[] snapshot = captureSnapshot();
     close();
     LedgerState restored = new LedgerState(new Registry(), HOST_COUNT);
-    restored.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+    restored.readSnapshot(new ByteArrayInputStream(snapshot));
     startApi(restored);
   }
 

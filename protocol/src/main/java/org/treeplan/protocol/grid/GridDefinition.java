@@ -1,5 +1,6 @@
 package org.treeplan.protocol.grid;
 
+import java.util.Set;
 import java.util.List;
 import org.treeplan.core.grid.Grid;
 
@@ -29,6 +30,18 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount, boolean enforc
 
   public GridDefinition(List<Entry> nodes, int minHomeCount) {
     this(nodes, minHomeCount, true);
+  }
+
+  public GridDefinition withoutAgents(Set<String> agentIds) {
+    return new GridDefinition(
+        nodes.stream()
+            .map(
+                entry ->
+                    new Entry(
+                        entry.node(),
+                        entry.agentIds().stream().filter(id -> !agentIds.contains(id)).toList()))
+            .toList(),
+        minHomeCount, enforcesPublishedNodes);
   }
 
   public List<Grid.Node> listNodes() {

@@ -342,6 +342,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       runs.getByKey(claim.run()).claimEpoch(claim);
     } else if (command instanceof Command.RecordAttendance report) {
       runs.getByKey(report.run()).recordAttendance(report.update(), nowMillis);
+    } else if (command instanceof Command.EraseRemovedAgents) {
+      runs.applyRetention(nowMillis);
+      grid = grid.withoutAgents(registry.eraseRemovedAgents(runs.findListedAgents()));
     } else if (command instanceof Command.MarkRestored) {
       runs.markRestored();
     } else if (command instanceof Command.StoreBackups store) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.BitSet;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
@@ -252,6 +253,13 @@ final class RunCatalog {
         run.discardSelections();
       }
     }
+  }
+
+  /** Returns the numbers of the agents in any retained roster. */
+  BitSet findListedAgents() {
+    BitSet numbers = new BitSet();
+    getAll().forEach(run -> run.getSpec().roster().streamAgents().forEach(numbers::set));
+    return numbers;
   }
 
   /** Throws {@link RefusedException} if {@code request} cannot open a run. */

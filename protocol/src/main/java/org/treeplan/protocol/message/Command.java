@@ -127,6 +127,9 @@ public sealed interface Command extends Request {
   /** The entry that a restore appends to a backup's log. It abandons every active run. */
   record MarkRestored() implements Command {}
 
+  /** Applies the retention periods, and erases the removed agents that no retained run lists. */
+  record EraseRemovedAgents() implements Command {}
+
   /** {@link OpenRun} in a log of ledger format 3. */
   record Format3Open(RunRequest request) implements Command {}
 

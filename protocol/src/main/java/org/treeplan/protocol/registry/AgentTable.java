@@ -1,5 +1,6 @@
 package org.treeplan.protocol.registry;
 
+import java.util.ArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +43,25 @@ public record AgentTable(
 
   AgentTable withFallback(int[] hourlyWatts) {
     return new AgentTable(ids, publicKeys, dailyWattHours, hourlyWatts);
+  }
+
+  /**
+   * Erases the rows at {@code indexes}, except for their public keys, which a host of other agents
+   * still compares with its secrets.
+   */
+  AgentTable withErasedRows(int[] indexes) {
+    List<String> keptIds = new ArrayList<>(ids);
+    long[] keptWattHours = dailyWattHours.clone();
+    for (int index : indexes) {
+      keptIds.set(index, AgentRecord.ERASED_ID);
+      keptWattHours[index] = 0;
+    }
+    AgentTable erased = new AgentTable(keptIds, publicKeys, keptWattHours, fallbackWatts);
+    return erased.isErased() ? erased.withFallback(new int[0]) : erased;
+  }
+
+  boolean isErased() {
+    return ids.stream().allMatch(AgentRecord.ERASED_ID::equals);
   }
 
   byte[] getPublicKey(int index) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.registry;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,15 @@ final class InvitationStore {
     Predicate<Invitation> isExpired = invitation -> invitation.expiresAtMillis() <= nowMillis;
     invitationsByHash.values().stream().filter(isExpired).forEach(this::closeInvitation);
     invitationsByHash.values().removeIf(isExpired);
+  }
+
+  /** Erases the homes' data from the closed invitations of {@code agentIds}. */
+  void eraseAgents(Set<String> agentIds) {
+    invitationsByHash.replaceAll(
+        (hash, invitation) ->
+            agentIds.contains(invitation.agentId()) && !isPending(invitation)
+                ? new Invitation(hash, AgentRecord.ERASED_ID, 0, invitation.expiresAtMillis(), false)
+                : invitation);
   }
 
   List<Invitation> listPending(String agentId) {

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.registry;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -113,6 +115,47 @@ public final class Registry {
     } else {
       credentials.revokeCredential(((RegistryCommand.RevokeCredential) command).tokenHash());
     }
+  }
+
+  /** Returns whether a removed agent is not erased yet. */
+  public boolean hasErasableAgents() {
+    return streamErasableAgents().findAny().isPresent();
+  }
+
+  /**
+   * Erases the id and the energy of each removed agent whose number is not in {@code listedAgents}.
+   * Returns the erased ids that are neither enrolled nor invited again.
+   */
+  public Set<String> eraseRemovedAgents(BitSet listedAgents) {
+    List<AgentRecord> agents =
+        streamErasableAgents().filter(agent -> !listedAgents.get(agent.number())).toList();
+    agents.stream().collect(Collectors.groupingBy(AgentRecord::host)).forEach(this::eraseAgents);
+    Set<String> ids = agents.stream().map(AgentRecord::id).collect(Collectors.toSet());
+    invitations.eraseAgents(ids);
+    return ids.stream()
+        .filter(id -> !agentsById.containsKey(id) && invitations.listPending(id).isEmpty())
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<AgentRecord> streamErasableAgents() {
+    return removedAgents.stream()
+        .mapToObj(this::getAgent)
+        .filter(agent -> !agent.id().equals(AgentRecord.ERASED_ID));
+  }
+
+  /** An enrolled home's host has its agent's id as its name. */
+  private void eraseAgents(int host, List<AgentRecord> agents) {
+    HostEntry entry = hosts.get(host);
+    AgentTable table =
+        entry
+            .agents()
+            .withErasedRows(
+                agents.stream().mapToInt(agent -> agent.number() - entry.firstAgent()).toArray());
+    HostRecord record =
+        table.isErased()
+            ? new HostRecord(host, AgentRecord.ERASED_ID, Optional.empty(), Optional.empty())
+            : entry.host();
+    hosts.set(host, new HostEntry(record, entry.firstAgent(), table));
   }
 
   /** Returns all agents that are not removed. */
