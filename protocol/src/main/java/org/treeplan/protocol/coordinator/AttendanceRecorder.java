@@ -1,5 +1,7 @@
 package org.treeplan.protocol.coordinator;
 
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.attendance.SoftwareInventory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,11 +39,12 @@ final class AttendanceRecorder {
   private final Supplier<TreeHealth> health;
 
   /**
-   * When this recorder first saw joins in the ledger. From then on, hosts probe their gateway
+   * When this recorder first saw a round in the ledger. From then on, hosts probe their gateway
    * often.
    */
   private OptionalLong startedNanos = OptionalLong.empty();
 
+  private long silenceTimeoutNanos;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
   AttendanceRecorder(CoordinatedRun run, Supplier<TreeHealth> health) {
@@ -82,15 +85,19 @@ final class AttendanceRecorder {
             .listHostGroups(run.environment.wallClockMillis().getAsLong());
     RunAttendance committed = run.getState().getAttendance(run.spec.id());
     long nowNanos = run.scheduler.getNanoTime();
-    if (startedNanos.isEmpty() && committed.countAgents(AgentStatus.SELECTED) > 0) {
+    if (startedNanos.isEmpty() && run.getState().getRun(run.spec.id()).latestRound().isPresent()) {
       startedNanos = OptionalLong.of(nowNanos);
     }
+    // Hosts probe less often the more of them there are.
+    silenceTimeoutNanos =
+        Timeouts.MAX_LATENCY_NANOS
+            + Timeouts.computeQueueingNanos(run.getState().readRegistry(Registry::getHostCount));
     Map<Observation, IntStream.Builder> changedAgents = new LinkedHashMap<>();
     SoftwareReport.HostGroup group = null;
     for (int agent = 0; agent < run.rosterPolicy.roster().getSize(); agent++) {
       AgentCondition previous = stored.getCondition(agent);
       if (agent == 0 || run.getHost(agent) != run.getHost(agent - 1)) {
-        group = findGroup(groups, run.getHost(agent));
+        group = SoftwareInventory.findGroup(groups, run.getHost(agent)).orElse(null);
       }
       AgentCondition condition =
           group == null || group.isCompatible()
@@ -117,21 +124,9 @@ final class AttendanceRecorder {
     return changes;
   }
 
-  /** Returns the last group with {@code host}, preferring an incompatible one. */
-  private static SoftwareReport.@Nullable HostGroup findGroup(
-      List<SoftwareReport.HostGroup> groups, int host) {
-    SoftwareReport.HostGroup found = null;
-    for (SoftwareReport.HostGroup group : groups) {
-      if (group.hosts().get(host) && (found == null || found.isCompatible())) {
-        found = group;
-      }
-    }
-    return found;
-  }
-
   /** An idle root polls no settled member, and a dead connection stays open for minutes. */
   private boolean isHostSilent(int agent, long nowNanos) {
-    long sinceNanos = nowNanos - Timeouts.MAX_LATENCY_NANOS;
+    long sinceNanos = nowNanos - silenceTimeoutNanos;
     return startedNanos.orElse(nowNanos) - sinceNanos < 0
         && !run.routes.isActiveSince(run.getHost(agent), sinceNanos);
   }

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import org.treeplan.protocol.run.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -63,6 +64,22 @@ class AttendanceTest {
     simulation.getEvents().runFor(25 * SECOND);
 
     assertOfflineCountStays(AGENT_COUNT / 25, 70);
+  }
+
+  @Test
+  void countsNoConnectedHomeAsOfflineWhileAnAmendmentAwaitsItsStart() {
+    cluster.openRunWithPlans(request);
+    simulation.startMachines();
+    simulation.getEvents().runFor(200 * SECOND);
+    cluster.openRun(
+        cluster
+            .createRequest(request.tree(), request.search(), 600 * SECOND, 700 * SECOND, false)
+            .withFixedStart()
+            .withAmendment(Amendment.REQUESTED),
+        0);
+    simulation.getEvents().runFor(5 * SECOND);
+
+    assertOfflineCountStays(0, 200);
   }
 
   private void assertOfflineCountStays(int expectedCount, int seconds) {
