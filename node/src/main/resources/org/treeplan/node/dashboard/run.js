@@ -44,9 +44,10 @@ function describeAmendedLoad({ amended_load: change, amends }, display) {
     : ["Moved by the amendment", reduced, `against run ${amends}, with ${added} more in other slots`];
 }
 
-function describeNodes(nodes) {
+function describeNodes({ nodes, unchecked_node_ids: uncheckedIds }) {
   const violatedCount = nodes.filter((node) => node.violations.length > 0).length;
-  const detail = `of ${formatCount(nodes.length, "enforced node")}`;
+  const unchecked = uncheckedIds.length > 0 ? `; ${formatNumber(uncheckedIds.length)} not checked` : "";
+  const detail = `of ${formatCount(nodes.length, "enforced node")}${unchecked}`;
   return violatedCount > 0
     ? ["Over a limit", formatNumber(violatedCount), detail, "problem"]
     : ["Within limits", formatNumber(nodes.length), detail];
@@ -82,7 +83,7 @@ function listTiles(run, rounds, display) {
     describeTiming(run, latest, display.nowMillis),
     ...(run.amended_load ? [describeAmendedLoad(run, display)] : []),
     ...(latest ? describeLimits(run, display) : []),
-    ...(run.nodes.length > 0 && latest ? [describeNodes(run.nodes)] : []),
+    ...(run.nodes.length > 0 && latest ? [describeNodes(run)] : []),
   ];
 }
 
