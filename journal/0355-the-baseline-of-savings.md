@@ -11,8 +11,8 @@ One class, `Baselines`, now gives the curve to the run, the dashboard, the savin
 | Subtract the previous result's lookahead minus its round 0 | Exact if every plan is long. Wrong for a mixed roster: a short plan is extended with its own morning, so its shift appears in the lookahead too. In `CarriedLoadTest` it gives 570 W for 70 W |
 | The same, minus the repeated share of the morning's shift | Chosen. Shifts conserve energy, so the energy that the horizon gained is the repeated part |
 
-The chosen rule is exact if all plans are long, or if only short plans shift in the morning. Battery losses and late plans break the conservation,
-and misplace at most that much energy. `OvernightSavingsIT` gets all 96 slots to the watt on real processes.
+The chosen rule is exact if all plans are long, or if only short plans shift in the morning. Otherwise it has the right energy but not the exact shape.
+Battery losses and late plans break the conservation, and misplace that much energy. `OvernightSavingsIT` gets all 96 slots to the watt on real processes.
 
 **A wrong guess.** I meant to show how many homes an amendment changed, by comparing its tokens with its base's. Movers and non-movers
 both get fresh tokens, so that would count the polled homes. A true count needs another word in every reply. The dashboard shows the energy that

@@ -1,12 +1,12 @@
 package org.treeplan.node.ledgerapi;
 
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.http.TestServer.assertProblem;
 import static org.treeplan.node.http.TestServer.readSuccess;
 
+import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.util.List;

@@ -1,7 +1,5 @@
 package org.treeplan.protocol.coordinator;
 
-import org.treeplan.protocol.registry.Registry;
-import org.treeplan.protocol.attendance.SoftwareInventory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -12,14 +10,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.attendance.AgentCondition;
-import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.attendance.SoftwareInventory;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.MemberStatus;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.schema.Codec;

@@ -1,7 +1,7 @@
 package org.treeplan.protocol.grid;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.treeplan.core.grid.Grid;
 
 /**
@@ -41,7 +41,8 @@ public record GridDefinition(List<Entry> nodes, int minHomeCount, boolean enforc
                         entry.node(),
                         entry.agentIds().stream().filter(id -> !agentIds.contains(id)).toList()))
             .toList(),
-        minHomeCount, enforcesPublishedNodes);
+        minHomeCount,
+        enforcesPublishedNodes);
   }
 
   public List<Grid.Node> listNodes() {

@@ -1,6 +1,5 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.BitSet;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package org.treeplan.protocol.registry;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -65,7 +65,8 @@ final class InvitationStore {
     invitationsByHash.replaceAll(
         (hash, invitation) ->
             agentIds.contains(invitation.agentId()) && !isPending(invitation)
-                ? new Invitation(hash, AgentRecord.ERASED_ID, 0, invitation.expiresAtMillis(), false)
+                ? new Invitation(
+                    hash, AgentRecord.ERASED_ID, 0, invitation.expiresAtMillis(), false)
                 : invitation);
   }
 

@@ -1,7 +1,5 @@
 package org.treeplan.protocol.registry;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,7 +14,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.topology.Roster;

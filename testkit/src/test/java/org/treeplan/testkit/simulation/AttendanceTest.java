@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.protocol.run.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -14,6 +13,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
