@@ -13,7 +13,10 @@ function formatSavedShare(beforeWatts, afterWatts) {
 function describeTiming(run, latest, nowMillis) {
   if (run.state === "final") {
     const detail = `round ${latest.round}, iteration ${latest.iteration}`;
-    return ["Time to last round", formatDuration(latest.elapsed_ms), detail];
+    // An amendment commits round 0 with its first result, so its elapsed time omits that search.
+    return run.amends
+      ? ["Final at", formatClockTime(Date.parse(run.finalized_at), run.time_zone), detail]
+      : ["Time to last round", formatDuration(latest.elapsed_ms), detail];
   }
   if (run.state === "abandoned") return ["Abandoned", "No result", "by a restore; repeat the run"];
   const remainingMillis = Date.parse(run.cutoff) - nowMillis;
