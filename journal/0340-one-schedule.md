@@ -46,4 +46,4 @@ A version that a reply has named may be in any committed round, and those stay r
 | --- | --- |
 | Keep the newest 16 and those of the latest tokens | Earlier rounds become unresolved, and a deferred round may still name an evicted version |
 | Ask the ledger for every round after the close | Exact, but revisions that keep arriving are committed about as often as they are offered. Not built |
-| **Never refuse; stop offering beyond 16 MiB** | Chosen. Six plans with setpoints take about 6 kB, so that is over 2,000 offered revisions. Opt-outs have their own budget |
+| **Never refuse; stop offering beyond 16 MiB** | Chosen. Six plans with setpoints take about 6 kB (calculated), so that is over 2,000 offered revisions. Opt-outs have their own budget |
