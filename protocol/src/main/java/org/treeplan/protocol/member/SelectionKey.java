@@ -105,15 +105,20 @@ final class SelectionKey {
 
   /**
    * Returns the nonce and ciphertext of the final selection. The nonce is a keyed hash of the
-   * plaintext, so even a ledger whose disks were rolled back cannot cause its reuse.
+   * plaintext, so even a ledger whose disks were rolled back cannot cause its reuse. The watts are
+   * padded to {@code minSlotCount}, which hides the plan's length.
    *
    * <pre>
-   * | slots by which the run has extended the plan (2) | plan index (2) | watts (4 each) |
+   * | slots after the plan's end (2) | plan index (2) | watts (4 each) |
    * </pre>
    */
-  byte[] encryptBackup(Selection selection) {
-    int extensionCount = Math.max(0, selection.countedWatts().length - selection.watts().length);
-    int[] watts = extensionCount > 0 ? selection.countedWatts() : selection.watts();
+  byte[] encryptBackup(Selection selection, int minSlotCount) {
+    int[] longer =
+        selection.countedWatts().length > selection.watts().length
+            ? selection.countedWatts()
+            : selection.watts();
+    int[] watts = Arrays.copyOf(longer, Math.max(longer.length, minSlotCount));
+    int extensionCount = watts.length - selection.watts().length;
     ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * (1 + watts.length));
     plaintext
         .putShort((short) extensionCount)

@@ -3,6 +3,8 @@ package org.treeplan.protocol.member;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
@@ -58,7 +60,17 @@ public final class SelectionReader {
 
   /** Encrypts the agent's selection in the last round; never call it for another round. */
   public byte[] encryptBackup(Selection selection) {
-    return key.encryptBackup(selection);
+    return key.encryptBackup(selection, computeMaxPlanSlotCount());
+  }
+
+  /** A plan with a calendar can go on until the end of the next day. */
+  private int computeMaxPlanSlotCount() {
+    if (request.lookahead().isEmpty()) {
+      return request.getSlotCount();
+    }
+    DeliveryDay day = request.getHorizon().day();
+    long nextDaySeconds = DeliveryDay.computeDaySeconds(day.date().plusDays(1), day.timeZone());
+    return Horizon.ofSeconds(day, nextDaySeconds).getSlotCount();
   }
 
   /** An agent has only one backup per run, so the result is cached. */

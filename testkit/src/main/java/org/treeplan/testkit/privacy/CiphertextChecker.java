@@ -43,6 +43,7 @@ final class CiphertextChecker {
   private final Map<Integer, ByteBuffer> backupsByAgent = new HashMap<>();
   private final Map<Sample, BitCounts> bitCounts = new HashMap<>();
   private final Set<Integer> replyLengths = new HashSet<>();
+  private final Set<Integer> backupLengths = new HashSet<>();
 
   void checkReply(boolean isDryRun, Token polled, Message.MemberAnswer answer, ReplyTruth truth) {
     int agent = truth.agent();
@@ -100,6 +101,11 @@ final class CiphertextChecker {
 
   /** A backup has a constant nonce, so its key must encrypt only one plaintext. */
   void checkBackup(Command.Backup backup) {
+    backupLengths.add(backup.ciphertext().length);
+    require(
+        backupLengths.size() == 1,
+        PRIVATE,
+        () -> "the backup of agent " + backup.agent() + " differs from others in its length");
     require(
         isOnlyValue(backupsByAgent, backup.agent(), ByteBuffer.wrap(backup.ciphertext())),
         PRIVATE,
