@@ -41,8 +41,8 @@ public interface CostFunction {
     return false;
   }
 
-  /** For a peak, returns by how much each slot may exceed the level that the others share. */
-  default double[] computeLevelOffsets(double[] watts, double smoothing) {
-    return new double[watts.length];
+  /** For a peak, returns the gradient that is nearest to {@code prices}, which it may overwrite. */
+  default double[] projectPeakPrices(double[] prices) {
+    return PeakCost.projectOnSimplex(prices, 0, prices.length, 1);
   }
 }

@@ -52,8 +52,15 @@ final class LookaheadPeakCost implements CostFunction {
   }
 
   @Override
-  public double[] computeLevelOffsets(double[] watts, double smoothing) {
-    return addToLookahead(new double[watts.length], computeExcess(watts, smoothing));
+  public double[] projectPeakPrices(double[] prices) {
+    double[] nearest = peak.projectPeakPrices(prices.clone());
+    double dayShare = 1.0 / DAY_SHARE_DIVISOR;
+    if (Arrays.stream(copyDay(nearest)).sum() >= dayShare) {
+      return nearest;
+    }
+    int daySlotCount = prices.length - lookaheadSlotCount;
+    PeakCost.projectOnSimplex(prices, 0, daySlotCount, dayShare);
+    return PeakCost.projectOnSimplex(prices, daySlotCount, prices.length, 1 - dayShare);
   }
 
   @Override

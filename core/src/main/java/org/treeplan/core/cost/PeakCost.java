@@ -46,6 +46,35 @@ final class PeakCost implements CostFunction {
     return true;
   }
 
+  /**
+   * Replaces the values from {@code start} until {@code end} with the nearest ones that are not
+   * negative and add up to {@code sum}, and returns {@code values}.
+   */
+  static double[] projectOnSimplex(double[] values, int start, int end, double sum) {
+    double max = values[start];
+    for (int slot = start; slot < end; slot++) {
+      max = values[slot] > max ? values[slot] : max;
+    }
+    double level = -sum;
+    for (double last = Double.NEGATIVE_INFINITY; level > last; ) {
+      last = level;
+      double sumAbove = 0;
+      int count = 0;
+      for (int slot = start; slot < end; slot++) {
+        if (values[slot] - max > last) {
+          sumAbove += values[slot] - max;
+          count++;
+        }
+      }
+      level = (sumAbove - sum) / count;
+    }
+    for (int slot = start; slot < end; slot++) {
+      double excess = values[slot] - max - level;
+      values[slot] = excess > 0 ? excess : 0;
+    }
+    return values;
+  }
+
   /** Returns e^x for x <= 0 within 1e-10. Reproducible like StrictMath.exp, and faster. */
   private static double approximateExp(double exponent) {
     if (exponent < MIN_EXPONENT) {

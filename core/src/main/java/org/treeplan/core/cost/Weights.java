@@ -48,6 +48,11 @@ public record Weights(double alpha, double beta, double unitWatts, int agentCoun
     double divisor = (double) agentCount * Aggregate.LOCAL_COST_SCALE;
     double mean = localCost / divisor;
     double unfairness = Math.sqrt(Math.max(0, squaredLocalCost / divisor - mean * mean));
+    return weighLocalTerms(unfairness, mean);
+  }
+
+  /** Like {@link #computeLocalTerms}, given the unfairness and the mean local cost. */
+  public double weighLocalTerms(double unfairness, double mean) {
     return (alpha * unfairness + beta * mean) / Math.max(1 - alpha - beta, MIN_GLOBAL_WEIGHT);
   }
 

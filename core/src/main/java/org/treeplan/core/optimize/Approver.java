@@ -3,46 +3,49 @@ package org.treeplan.core.optimize;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** The decisions of a collector. Stateless and thread-safe. */
+/** The decisions of a collector below the root. Stateless and thread-safe. */
 public final class Approver {
-  private final SearchStrategy strategy;
+  /** The proposals that the root should receive, and the limits for one collector. */
+  private static final int ROOT_PROPOSAL_COUNT = 160;
+
+  private static final int MIN_FORWARDED_COUNT = 13;
+  private static final int MAX_FORWARDED_COUNT = 48;
+
+  private final SearchSettings settings;
 
   public Approver(SearchSettings settings) {
-    strategy = SearchStrategy.create(settings);
-  }
-
-  /** Returns {@code signal} without what only collectors need, so that members can be sent it. */
-  public Signal createPublicSignal(Signal signal) {
-    return strategy.createPublicSignal(signal);
-  }
-
-  /**
-   * Returns the signal for one cohort's members. Cohorts get different prices, so that the root has
-   * different proposals to combine.
-   *
-   * @param subtreeDelta the approved change of the cohort's subtree; zeros if it is not awaited
-   * @param randomSeed differs between iterations
-   */
-  public MemberSignal createMemberSignal(
-      Signal signal, ZoneSignal zone, long[] subtreeDelta, int cohort, long randomSeed) {
-    return strategy.createMemberSignal(signal, zone, subtreeDelta, cohort, randomSeed);
+    this.settings = settings;
   }
 
   /**
    * Returns disjoint groups of indexes into {@code deltas}. Each group is summed and goes up as one
-   * proposal; the root applies all of them. Only the root rejects deltas, because only it sees
-   * which of them compensate each other, and it returns one group per approved delta. Other
-   * collectors merge adjacent deltas, which answer the same prices, if there are too many. In a
-   * classic run, every collector returns its best subset as one group.
+   * proposal. Only the root rejects deltas, because only it sees which of them compensate each
+   * other. Other collectors merge adjacent deltas, which answer the same prices, if there are too
+   * many. In a classic run, every collector returns its best subset as one group.
    *
    * @param deltas in ascending order of cohort
    * @param zones the zone of each delta. No group spans two zones
-   * @param rosterShare the share of the roster in this collector's subtree; 1 at the root
+   * @param rosterShare the share of the roster in this collector's subtree
    */
-  public List<int[]> approve(
-      Signal signal, GridPenalty penalty, List<long[]> deltas, int[] zones, double rosterShare) {
-    return strategy.approve(signal, penalty, deltas, zones, rosterShare).stream()
+  public List<int[]> approve(Signal signal, List<long[]> deltas, int[] zones, double rosterShare) {
+    if (settings.isClassic()) {
+      return splitByZone(
+          ExactSubsetSearch.findSubset(settings.objective(), signal.total(), deltas), zones);
+    }
+    int maxGroupCount =
+        Math.max(
+            MIN_FORWARDED_COUNT,
+            Math.min(MAX_FORWARDED_COUNT, (int) (ROOT_PROPOSAL_COUNT * rosterShare)));
+    int groupCount = Math.min(deltas.size(), maxGroupCount);
+    return IntStream.range(0, groupCount)
+        .mapToObj(
+            group ->
+                IntStream.range(
+                        group * deltas.size() / groupCount,
+                        (group + 1) * deltas.size() / groupCount)
+                    .toArray())
         .flatMap(group -> splitByZone(group, zones).stream())
         .toList();
   }

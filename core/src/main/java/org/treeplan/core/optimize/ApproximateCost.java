@@ -1,31 +1,44 @@
 package org.treeplan.core.optimize;
 
+import java.util.Comparator;
+import java.util.function.Function;
 import org.treeplan.core.cost.CostFunction;
-import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
 import org.treeplan.core.plan.Aggregate;
 
-/** An objective as one floating-point number, in the unit of its exact global cost. */
-record ApproximateCost(CostFunction function, Weights weights, Limits limits) {
-  /** Exceeds every cost, so that a total within the limits is better than any other. */
-  private static final double COST_PER_VIOLATION_WATT = 1e100;
+/**
+ * The cost of a total in floating point. It is compared like the exact cost, without the last term.
+ *
+ * @param value the global cost plus the weighted local terms, in the unit of the exact global cost
+ */
+public record ApproximateCost(long nodeViolationWatts, long limitViolationWatts, double value)
+    implements Comparable<ApproximateCost> {
+  private static final Comparator<ApproximateCost> ORDER =
+      Comparator.comparingLong(ApproximateCost::nodeViolationWatts)
+          .thenComparingLong(ApproximateCost::limitViolationWatts)
+          .thenComparingDouble(ApproximateCost::value);
 
-  static ApproximateCost of(Objective objective) {
-    return new ApproximateCost(
-        objective.getCostFunction(), objective.weights(), objective.limits());
+  /** Returns the function from an {@link Aggregate} to its cost without a grid. */
+  public static Function<long[], ApproximateCost> createFunction(Objective objective) {
+    CostFunction function = objective.getCostFunction();
+    Weights weights = objective.weights();
+    return total ->
+        new ApproximateCost(
+            0,
+            objective.limits().computeViolationWatts(total),
+            function.computeValue(Vectors.convertWatts(total))
+                + function.getScale(Aggregate.getSlotCount(total), weights.unitWatts())
+                    * weights.computeLocalTerms(
+                        Aggregate.getLocalCost(total), Aggregate.getSquaredLocalCost(total)));
   }
 
-  double computeCost(long[] aggregate) {
-    return COST_PER_VIOLATION_WATT * limits.computeViolationWatts(aggregate)
-        + function.computeValue(Vectors.convertWatts(aggregate))
-        + getScale(Aggregate.getSlotCount(aggregate))
-            * weights.computeLocalTerms(
-                Aggregate.getLocalCost(aggregate), Aggregate.getSquaredLocalCost(aggregate));
+  public boolean meetsLimits() {
+    return nodeViolationWatts == 0 && limitViolationWatts == 0;
   }
 
-  /** Returns the cost of one unit of {@link Weights#computeLocalTerms}. */
-  double getScale(int slotCount) {
-    return function.getScale(slotCount, weights.unitWatts());
+  @Override
+  public int compareTo(ApproximateCost other) {
+    return ORDER.compare(this, other);
   }
 }

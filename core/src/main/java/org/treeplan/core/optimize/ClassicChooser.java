@@ -1,5 +1,6 @@
 package org.treeplan.core.optimize;
 
+import java.util.function.Function;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 
@@ -8,28 +9,27 @@ public final class ClassicChooser {
 
   private ClassicChooser() {}
 
-  static MemberChooser.UnboundChooser createUnbound(Objective objective) {
-    return plans ->
-        (signal, workingIndex, privateRandomSeed, statistics) -> {
-          long[] otherTotal = signal.total().clone();
-          plans.addTo(otherTotal, workingIndex, -1);
-          statistics[0] = 0;
-          return choosePlan(objective, plans, otherTotal);
-        };
+  static MemberChooser create(PlanSet plans, Objective objective) {
+    return (signal, workingIndex, inheritedIndex, privateRandomSeed, statistics) -> {
+      long[] otherTotal = signal.total().clone();
+      plans.addTo(otherTotal, workingIndex, -1);
+      statistics[0] = 0;
+      return choosePlan(objective, plans, otherTotal);
+    };
   }
 
   /** Returns the best plan to add to {@code otherTotal}; the lowest index wins a tie. */
   public static int choosePlan(Objective objective, PlanSet plans, long[] otherTotal) {
-    ApproximateCost cost =
-        ApproximateCost.of(
+    Function<long[], ApproximateCost> computeCost =
+        ApproximateCost.createFunction(
             objective.withWeights(objective.weights().applyOwnBeta(plans.getBeta())));
     int bestIndex = 0;
-    double bestCost = Double.POSITIVE_INFINITY;
+    ApproximateCost bestCost = null;
     for (int index = 0; index < plans.getPlanCount(); index++) {
       long[] total = otherTotal.clone();
       plans.addTo(total, index, 1);
-      double value = cost.computeCost(total);
-      if (value < bestCost) {
+      ApproximateCost value = computeCost.apply(total);
+      if (bestCost == null || value.compareTo(bestCost) < 0) {
         bestCost = value;
         bestIndex = index;
       }

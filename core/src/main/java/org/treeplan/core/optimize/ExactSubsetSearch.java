@@ -2,7 +2,9 @@ package org.treeplan.core.optimize;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
 
 /** A collector's approval in plain I-EPOS. */
 final class ExactSubsetSearch {
@@ -12,10 +14,11 @@ final class ExactSubsetSearch {
   private ExactSubsetSearch() {}
 
   /** Returns the indexes of the best subset of {@code deltas}, decided block by block. */
-  static int[] findSubset(ApproximateCost cost, long[] baseTotal, List<long[]> deltas) {
+  static int[] findSubset(Objective objective, long[] baseTotal, List<long[]> deltas) {
+    Function<long[], ApproximateCost> computeCost = ApproximateCost.createFunction(objective);
     IntStream.Builder indexes = IntStream.builder();
     long[] bestTotal = baseTotal;
-    double bestCost = cost.computeCost(baseTotal);
+    ApproximateCost bestCost = computeCost.apply(baseTotal);
     for (int start = 0; start < deltas.size(); start += BLOCK_SIZE) {
       int size = Math.min(BLOCK_SIZE, deltas.size() - start);
       long[] total = bestTotal.clone();
@@ -26,10 +29,10 @@ final class ExactSubsetSearch {
         long[] delta = deltas.get(start + Integer.numberOfTrailingZeros(step));
         int sign = (mask & Integer.lowestOneBit(step)) == 0 ? -1 : 1;
         Arrays.setAll(total, word -> total[word] + sign * delta[word]);
-        double value = cost.computeCost(total);
+        ApproximateCost value = computeCost.apply(total);
+        int order = value.compareTo(bestCost);
         // Changes at equal cost lead off the plateaus of integer data.
-        if (value < bestCost
-            || (value == bestCost && Integer.bitCount(mask) > Integer.bitCount(bestMask))) {
+        if (order < 0 || (order == 0 && Integer.bitCount(mask) > Integer.bitCount(bestMask))) {
           bestCost = value;
           bestTotal = total.clone();
           bestMask = mask;

@@ -1,13 +1,11 @@
 package org.treeplan.core.optimize;
 
-import org.treeplan.core.plan.PlanSet;
-
-/** A strategy's implementation of {@link PlanChooser}. */
+/** The implementation of {@link PlanChooser} for one {@link SearchSettings.Method}. */
 interface MemberChooser {
-  /** Keeps plan sets out of the types that the root and the collectors use. */
-  interface UnboundChooser {
-    MemberChooser bindPlans(PlanSet plans);
-  }
-
-  int choosePlan(MemberSignal signal, int workingIndex, long privateRandomSeed, long[] statistics);
+  int choosePlan(
+      MemberSignal signal,
+      int workingIndex,
+      int inheritedIndex,
+      long privateRandomSeed,
+      long[] statistics);
 }

@@ -1,24 +1,57 @@
 package org.treeplan.core.optimize;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.treeplan.core.plan.Aggregate;
+
 /**
- * What a collector sends to each member of its cohort in one iteration.
+ * What the members of one cohort answer in one iteration.
  *
  * @param prices per watt in each slot, at most 2^20 in magnitude
- * @param damping the penalty on a change, in the unit of the prices
- * @param dampingPerWatt additional damping per watt of the member's amplitude
- * @param localCostPrice per millionth of local cost
  * @param boundWeights see {@link Signal}
- * @param localTermPrice per unit of {@link org.treeplan.core.cost.Weights#computeLocalTerms}
- * @param total in a classic run the working total plus the subtree's change; with an alpha the
- *     working total without its slots; otherwise empty
- * @param choiceNoise see {@link Signal}; in the unit of the prices
+ * @param total in a classic run the working total plus the subtree's change; otherwise empty
  */
 public record MemberSignal(
     int[] prices,
-    float damping,
-    float dampingPerWatt,
-    float localCostPrice,
     int[] boundWeights,
-    float localTermPrice,
-    long[] total,
-    float choiceNoise) {}
+    ChoiceRule rule,
+    LocalCostPrices localCostPrices,
+    long[] total) {
+  /** Keeps the price of a plan of 1,440 slots of 10^9 W below 2^61. */
+  private static final int MAX_PRICE = 1 << 20;
+
+  /**
+   * Returns the signal of {@code cohort}.
+   *
+   * @param subtreeDelta the approved change of the cohort's subtree, which only a classic run uses
+   * @param randomSeed differs between iterations
+   */
+  public static MemberSignal create(
+      Signal signal, ZoneSignal zone, long[] subtreeDelta, int cohort, long randomSeed) {
+    SplittableRandom random =
+        new SplittableRandom(
+            new SplittableRandom(randomSeed).nextLong() + cohort / signal.cohortsPerDraw());
+    double[] prices =
+        Vectors.createVector(
+            signal.prices().length,
+            slot ->
+                (double) signal.prices()[slot]
+                    + (zone.prices().length == 0 ? 0 : zone.prices()[slot])
+                    + signal.priceNoise() * random.nextDouble(-1, 1));
+    double maxPrice = Arrays.stream(prices).map(Math::abs).max().orElse(0);
+    double scale = maxPrice > 0 ? MAX_PRICE / maxPrice : 1;
+    int[] weights = signal.boundWeights().clone();
+    for (int slot = 0; slot < zone.boundWeights().length; slot++) {
+      weights[slot] += zone.boundWeights()[slot];
+    }
+    return new MemberSignal(
+        Arrays.stream(prices).mapToInt(price -> (int) Math.round(scale * price)).toArray(),
+        weights,
+        zone.rule().multiplyPrices(scale),
+        signal.localCostPrices().multiplyPrices(scale),
+        signal.total().length == 0
+            ? signal.total()
+            : Aggregate.sum(List.of(signal.total(), subtreeDelta)));
+  }
+}

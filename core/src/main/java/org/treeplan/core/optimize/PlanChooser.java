@@ -4,18 +4,38 @@ import org.treeplan.core.plan.PlanSet;
 
 /** A member's choice among its own plans. Thread-safe. */
 public final class PlanChooser {
-  /** The only statistic is the member's regret at the bound weights: see {@link Certifier}. */
+  /**
+   * The only statistic is the member's regret: the most by which it can lower its weighted load.
+   */
   public static final int STATISTIC_COUNT = 1;
+
+  /** A regret is reported in this unit, rounded up. */
+  public static final int REGRET_UNIT = 1 << 10;
+
+  public static final int NO_PLAN = -1;
 
   private final MemberChooser chooser;
 
   public PlanChooser(PlanSet plans, SearchSettings settings) {
-    chooser = SearchStrategy.create(settings).createChooser().bindPlans(plans);
+    chooser =
+        settings.isClassic()
+            ? ClassicChooser.create(plans, settings.objective())
+            : new PriceChooser(plans, settings.objective().weights());
   }
 
-  /** Returns the index of the plan to propose, and overwrites the start of {@code statistics}. */
+  /**
+   * Returns the index of the plan to propose, and overwrites the start of {@code statistics}.
+   *
+   * @param inheritedIndex the plan in the result that an amendment starts from, or {@link
+   *     #NO_PLAN}. A member that has left that load never returns to it, so the homes that differ
+   *     between the two results include all movers of an opened sum. The regret still covers it
+   */
   public int choosePlan(
-      MemberSignal signal, int workingIndex, long privateRandomSeed, long[] statistics) {
-    return chooser.choosePlan(signal, workingIndex, privateRandomSeed, statistics);
+      MemberSignal signal,
+      int workingIndex,
+      int inheritedIndex,
+      long privateRandomSeed,
+      long[] statistics) {
+    return chooser.choosePlan(signal, workingIndex, inheritedIndex, privateRandomSeed, statistics);
   }
 }

@@ -3,7 +3,6 @@ package org.treeplan.core.optimize;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.treeplan.core.cost.Weights;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 
 /**
@@ -24,9 +23,6 @@ final class PriceChooser implements MemberChooser {
   private final PlanSet plans;
   private final Weights ownWeights;
 
-  /** The largest difference, in watts, between a plan and the first plan in one slot. */
-  private final int amplitude;
-
   /**
    * The start index of each plan's entries, then the entries: {@code difference << SLOT_BITS |
    * slot} for every nonzero difference from the first plan, and a 0 after each plan. Empty if the
@@ -43,7 +39,7 @@ final class PriceChooser implements MemberChooser {
   @SuppressWarnings("UnusedVariable")
   private int prefetchSink;
 
-  private PriceChooser(PlanSet plans, Weights weights) {
+  PriceChooser(PlanSet plans, Weights weights) {
     ownWeights = weights.applyOwnBeta(plans.getBeta());
     this.plans = plans;
     int planCount = plans.getPlanCount();
@@ -63,13 +59,13 @@ final class PriceChooser implements MemberChooser {
       }
       length++;
     }
-    amplitude = maxDifference;
+
     localCosts = new long[planCount];
     Arrays.setAll(localCosts, plans::getLocalCost);
     boolean isCached =
         planCount <= MAX_CACHED_PLAN_COUNT
             && length < buffer.length
-            && amplitude <= Integer.MAX_VALUE >> SLOT_BITS;
+            && maxDifference <= Integer.MAX_VALUE >> SLOT_BITS;
     entries = Arrays.copyOf(buffer, isCached ? length : 0);
     squaredDistances = new float[isCached ? getPairIndex(planCount, 0) : 0];
     for (int plan = 1; isCached && plan < planCount; plan++) {
@@ -79,30 +75,30 @@ final class PriceChooser implements MemberChooser {
     }
   }
 
-  static UnboundChooser createUnbound(Weights weights) {
-    return plans -> new PriceChooser(plans, weights);
-  }
-
-  /** The damping is randomized, so the probability of a move grows with its gain. */
   @Override
   public int choosePlan(
-      MemberSignal signal, int workingIndex, long privateRandomSeed, long[] statistics) {
+      MemberSignal signal,
+      int workingIndex,
+      int inheritedIndex,
+      long privateRandomSeed,
+      long[] statistics) {
     prefetchCache();
     SplittableRandom random = new SplittableRandom(privateRandomSeed);
-    double damping =
-        (MIN_DAMPING_FACTOR + random.nextDouble())
-            * ((double) signal.damping() / amplitude + signal.dampingPerWatt());
-    double noise = signal.choiceNoise();
-    // The maximum of noise * norm - damping * norm^2 over all norms of a change.
-    double maxNoiseGain = noise == 0 ? 0 : noise * noise / (4 * damping);
+    ChoiceRule rule = signal.rule();
+    double dampingFactor = MIN_DAMPING_FACTOR + random.nextDouble();
+    double threshold = dampingFactor * rule.threshold();
+    double damping = dampingFactor * rule.damping();
+    // The maximum of (noise - threshold) * norm - damping * norm^2 over all norms of a change.
+    double slope = rule.noise() - threshold;
+    double maxNoiseGain = slope <= 0 ? 0 : slope * slope / (4 * damping);
     int[] prices = signal.prices();
-    boolean needsRegret = signal.boundWeights().length > 0;
-    int[] weights = needsRegret ? signal.boundWeights() : prices;
+    int[] weights = signal.boundWeights();
     long workingPrice = 0;
     long workingWeight = 0;
     long regret = 0;
     int bestIndex = workingIndex;
-    double bestScore = 0;
+    boolean isInherited = hasSameWatts(workingIndex, inheritedIndex);
+    double bestScore = isInherited ? -rule.inheritedPlanPrice() : 0;
     int plan = workingIndex;
     do {
       // Both sums are exact up to a constant, and share one loop because its exit is mispredicted.
@@ -127,20 +123,15 @@ final class PriceChooser implements MemberChooser {
       }
       regret = Math.max(regret, workingWeight - weight);
       double score =
-          (double) (price - workingPrice)
-              + (double) signal.localCostPrice() * (localCosts[plan] - localCosts[workingIndex]);
-      if (!ownWeights.isZero()) {
-        score +=
-            signal.localTermPrice() * computeLocalTermChange(signal.total(), workingIndex, plan);
-      }
+          (double) (price - workingPrice) + computeLocalCostPrice(signal, workingIndex, plan);
       if (plan != workingIndex && score - maxNoiseGain < bestScore) {
-        float distance =
-            entries.length > 0
-                ? squaredDistances[getPairIndex(plan, workingIndex)]
-                : computeSquaredDistance(plan, workingIndex);
-        score += damping * distance + noise * Math.sqrt(distance) * (2 * random.nextDouble() - 1);
+        float distance = getSquaredDistance(plan, workingIndex);
+        score +=
+            damping * distance
+                + Math.sqrt(distance) * (threshold + rule.noise() * random.nextDouble(-1, 1));
         // A mover with unchanged watts would count toward min_movers without hiding any other.
         if (distance > 0
+            && !hasSameWatts(plan, inheritedIndex)
             && (score < bestScore || (score == bestScore && plan == plans.getDefaultIndex()))) {
           bestScore = score;
           bestIndex = plan;
@@ -148,17 +139,31 @@ final class PriceChooser implements MemberChooser {
       }
       plan = plan + 1 == localCosts.length ? 0 : plan + 1;
     } while (plan != workingIndex);
-    statistics[0] = needsRegret ? Certifier.encodeRegret(regret) : 0;
+    statistics[0] = -Math.floorDiv(-regret, PlanChooser.REGRET_UNIT);
     return bestIndex;
   }
 
-  private double computeLocalTermChange(long[] total, int workingIndex, int plan) {
-    long sum = total.length == 0 ? 0 : Aggregate.getLocalCost(total);
-    double squareSum = total.length == 0 ? 0 : Aggregate.getSquaredLocalCost(total);
-    return ownWeights.computeLocalTerms(
-            sum + plans.getLocalCost(plan) - plans.getLocalCost(workingIndex),
-            squareSum + (plans.getSquaredLocalCost(plan) - plans.getSquaredLocalCost(workingIndex)))
-        - ownWeights.computeLocalTerms(sum, squareSum);
+  private boolean hasSameWatts(int plan, int other) {
+    return other != PlanChooser.NO_PLAN && (plan == other || getSquaredDistance(plan, other) == 0);
+  }
+
+  private float getSquaredDistance(int plan, int other) {
+    return entries.length > 0
+        ? squaredDistances[getPairIndex(plan, other)]
+        : computeSquaredDistance(plan, other);
+  }
+
+  private double computeLocalCostPrice(MemberSignal signal, int workingIndex, int plan) {
+    long squareChange =
+        ownWeights.alpha() == 0
+            ? 0
+            : plans.getSquaredLocalCost(plan) - plans.getSquaredLocalCost(workingIndex);
+    return signal
+        .localCostPrices()
+        .computePrice(
+            ownWeights,
+            (double) (localCosts[plan] - localCosts[workingIndex]),
+            (double) squareChange);
   }
 
   /** Loads each cache line once, so that the misses overlap instead of following each other. */

@@ -7,8 +7,9 @@ import org.treeplan.core.validation.Arguments;
 /**
  * What a run minimizes, how, and for how long.
  *
- * @param maxIterations the iteration limit, counted from the start or the last resumption
- * @param comfortPhase whether to lower the local costs once the peak is nearly optimal
+ * @param maxIterations the iteration limit, counted from the start or the last resumption of a
+ *     stopped search
+ * @param comfortPhase whether local costs have a price in a search for the lowest peak
  * @param burdenWeight each agent rests on a share of the days: this times its recent {@link
  *     org.treeplan.core.plan.Burden}. At 0.1, about 1% or fewer of the homes are burdened on every
  *     day of a month, instead of 13% to 66%. It is 0 by default because that costs 1% to 7% of the

@@ -1,45 +1,27 @@
 package org.treeplan.core.optimize;
 
-import java.util.Optional;
+import org.treeplan.core.plan.Aggregate;
 
 /**
- * What the root sends to every collector in one iteration. Vectors have one value per slot.
+ * What the root publishes in one iteration. Vectors have one value per slot. Outside a classic run,
+ * nothing in it determines the working total.
  *
- * @param total the working total, in the {@link org.treeplan.core.plan.Aggregate} layout
- * @param approvalOffset watts that are added to the total when proposals are compared
- * @param approvalSmoothing the surrogate's temperature, in watts, when proposals are compared
- * @param forecast the total, in watts, whose gradient the members receive as prices
- * @param forecastNoise the standard deviation, in watts, of each cohort's change to the forecast
- * @param cohortsPerForecast the number of adjacent cohorts that draw the same change
- * @param smoothing the surrogate's temperature, in watts, at the forecast
- * @param damping relative to the mean magnitude of the prices
- * @param amplitudeGain the relative increase of the damping per watt of a member's amplitude
- * @param localCostPrice surrogate units per millionth of local cost
- * @param boundWeights the prices of the certificate; empty if this iteration computes none
- * @param limitPenalty present if the objective has limits
- * @param choiceNoise the range of a member's private noise on the score of a change, per watt of
- *     the change's norm and relative to the mean magnitude of the prices. It makes identical
- *     members propose different changes
- * @param approvalSmoothingPerGain the increase of {@code approvalSmoothing} per watt that all
- *     proposals together save at {@code boundWeights}, so that valuable large changes are approved
+ * @param total in a classic run the working total, as an {@link Aggregate}; otherwise empty
+ * @param prices in cost per watt; empty in a classic run
+ * @param priceNoise the largest random change that a cohort adds to a price, so that the root has
+ *     different proposals to combine
+ * @param cohortsPerDraw the number of adjacent cohorts that draw the same change
+ * @param boundWeights the integer prices at which members report their regret
  */
 public record Signal(
     long[] total,
-    float[] approvalOffset,
-    double approvalSmoothing,
-    float[] forecast,
-    double forecastNoise,
-    int cohortsPerForecast,
-    double smoothing,
-    double damping,
-    double amplitudeGain,
-    double localCostPrice,
+    float[] prices,
+    float priceNoise,
+    int cohortsPerDraw,
     int[] boundWeights,
-    Optional<LimitPenalty> limitPenalty,
-    double choiceNoise,
-    double approvalSmoothingPerGain) {
-  static Signal createUnpriced(long[] total) {
-    return new Signal(
-        total, new float[0], 0, new float[0], 0, 1, 0, 0, 0, 0, new int[0], Optional.empty(), 0, 0);
+    LocalCostPrices localCostPrices) {
+  /** Returns the signal of a classic run. */
+  public static Signal createUnpriced(long[] total) {
+    return new Signal(total, new float[0], 0, 1, new int[0], LocalCostPrices.NONE);
   }
 }

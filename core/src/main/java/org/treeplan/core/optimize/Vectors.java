@@ -1,14 +1,17 @@
 package org.treeplan.core.optimize;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
 
 /** Arithmetic on vectors with one value per slot. */
-final class Vectors {
+public final class Vectors {
   private Vectors() {}
 
-  static double[] convertWatts(long[] aggregate) {
+  public static double[] convertWatts(long[] aggregate) {
     double[] watts = new double[Aggregate.getSlotCount(aggregate)];
     for (int slot = 0; slot < watts.length; slot++) {
       watts[slot] = (double) aggregate[slot];
@@ -16,7 +19,7 @@ final class Vectors {
     return watts;
   }
 
-  static float[] toFloats(double[] values) {
+  public static float[] toFloats(double[] values) {
     float[] result = new float[values.length];
     for (int slot = 0; slot < values.length; slot++) {
       result[slot] = (float) values[slot];
@@ -25,22 +28,22 @@ final class Vectors {
   }
 
   /** Like {@link #toFloats}, but returns an empty array if all values are 0. */
-  static float[] compactVector(double[] values) {
+  public static float[] compactVector(double[] values) {
     return Arrays.stream(values).allMatch(value -> value == 0) ? new float[0] : toFloats(values);
   }
 
   /** Reverses {@link #compactVector}. */
-  static double[] expandVector(float[] values, int slotCount) {
+  public static double[] expandVector(float[] values, int slotCount) {
     return createVector(slotCount, slot -> values.length == 0 ? 0 : values[slot]);
   }
 
-  static double[] createVector(int slotCount, IntToDoubleFunction generator) {
+  public static double[] createVector(int slotCount, IntToDoubleFunction generator) {
     double[] result = new double[slotCount];
     Arrays.setAll(result, generator);
     return result;
   }
 
-  static double computeDot(double[] left, double[] right) {
+  public static double computeDot(double[] left, double[] right) {
     double sum = 0;
     for (int slot = 0; slot < left.length; slot++) {
       sum += left[slot] * right[slot];
@@ -48,25 +51,67 @@ final class Vectors {
     return sum;
   }
 
-  static double computeWeightedDot(double[] left, double[] right, double[] weights) {
+  public static double computeSquaredDistance(double[] left, double[] right) {
     double sum = 0;
-    for (int slot = 0; slot < weights.length; slot++) {
-      sum += left[slot] * right[slot] * weights[slot];
+    for (int slot = 0; slot < left.length; slot++) {
+      sum += (left[slot] - right[slot]) * (left[slot] - right[slot]);
     }
     return sum;
   }
 
-  static double computeNorm(double[] values, double[] weights) {
-    return Math.sqrt(computeWeightedDot(values, values, weights));
+  public static double sumMagnitudes(double[] values) {
+    return Arrays.stream(values).map(Math::abs).sum();
   }
 
-  static void addScaled(double[] sum, double factor, double[] addend) {
+  public static double computeMeanMagnitude(double[] values) {
+    return sumMagnitudes(values) / values.length;
+  }
+
+  public static double computeMeanDeviation(double[] values) {
+    double mean = Arrays.stream(values).average().orElseThrow();
+    return Arrays.stream(values).map(value -> Math.abs(value - mean)).average().orElseThrow();
+  }
+
+  public static double[][] convertAllWatts(List<long[]> aggregates) {
+    return aggregates.stream().map(Vectors::convertWatts).toArray(double[][]::new);
+  }
+
+  public static double[] sumRows(double[][] rows, BitSet indexes) {
+    double[] sum = new double[rows[0].length];
+    for (int row = indexes.nextSetBit(0); row >= 0; row = indexes.nextSetBit(row + 1)) {
+      addScaled(sum, 1, rows[row]);
+    }
+    return sum;
+  }
+
+  /** Keeps 5 significant bits, so that a published scalar does not follow single homes. */
+  public static double roundCoarsely(double value) {
+    int exponent = Math.getExponent(value) - 4;
+    return Math.scalb(Math.rint(Math.scalb(value, -exponent)), exponent);
+  }
+
+  public static double[][] interpolateRows(double[][] from, double[][] to, double share) {
+    return IntStream.range(0, from.length)
+        .mapToObj(row -> interpolate(from[row], to[row], share))
+        .toArray(double[][]::new);
+  }
+
+  /** Returns the point that is {@code share} of the way from {@code from} to {@code to}. */
+  public static double[] interpolate(double[] from, double[] to, double share) {
+    double[] result = new double[from.length];
+    for (int slot = 0; slot < from.length; slot++) {
+      result[slot] = from[slot] + share * (to[slot] - from[slot]);
+    }
+    return result;
+  }
+
+  public static void addScaled(double[] sum, double factor, double[] addend) {
     for (int slot = 0; slot < sum.length; slot++) {
       sum[slot] += factor * addend[slot];
     }
   }
 
-  static double findMax(double[] values) {
+  public static double findMax(double[] values) {
     return Arrays.stream(values).max().orElseThrow();
   }
 }

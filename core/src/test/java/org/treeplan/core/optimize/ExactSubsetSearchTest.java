@@ -7,8 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 
 class ExactSubsetSearchTest {
-  private static final ApproximateCost DISTANCE_FROM_ZERO =
-      ApproximateCost.of(Objective.of("target", 0));
+  private static final Objective DISTANCE_FROM_ZERO = Objective.of("target", 0);
 
   @Test
   void findsASubsetOfWhichNoSingleDeltaOrPairImproves() {

@@ -16,6 +16,8 @@ import org.treeplan.core.plan.PlanSet;
 class PlanChooserTest {
   private static final SearchSettings PEAK = SearchSettings.create(Objective.of("peak"));
 
+  private static final int NO_PLAN = PlanChooser.NO_PLAN;
+
   private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
 
   /** The ranges include plan sets on both sides of every limit of the cache. */
@@ -37,8 +39,10 @@ class PlanChooserTest {
     int choice =
         new PlanChooser(new PlanSet(watts, new long[planCount], 0), PEAK)
             .choosePlan(
-                new MemberSignal(prices, 0, 0, 0, weights, 0, new long[0], 0),
+                new MemberSignal(
+                    prices, weights, ChoiceRule.NONE, LocalCostPrices.NONE, new long[0]),
                 working,
+                NO_PLAN,
                 seed,
                 statistics);
 
@@ -48,39 +52,35 @@ class PlanChooserTest {
   }
 
   @Test
-  void dampingAndLocalCostCanOutweighAPriceGain() {
+  void thresholdDampingAndLocalCostCanOutweighAPriceGain() {
     PlanChooser chooser =
         new PlanChooser(new PlanSet(new int[][] {{10, 0}, {0, 10}}, new long[] {0, 100}, 0), PEAK);
-    int[] prices = {2, 1};
-    assertThat(
-            chooser.choosePlan(
-                new MemberSignal(prices, 0.1f, 0, 0, new int[0], 0, new long[0], 0),
-                0,
-                1,
-                statistics))
-        .isOne();
-    assertThat(
-            chooser.choosePlan(
-                new MemberSignal(prices, 10, 0, 0, new int[0], 0, new long[0], 0),
-                0,
-                1,
-                statistics))
-        .isZero();
-    assertThat(
-            chooser.choosePlan(
-                new MemberSignal(prices, 0, 0, 1, new int[0], 0, new long[0], 0), 1, 1, statistics))
-        .isZero();
-    assertThat(statistics).containsOnly(0);
+
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 0.1f, 0.01f, 0), 0, 0, NO_PLAN)).isOne();
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 10, 0, 0), 0, 0, NO_PLAN)).isZero();
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 1, 0), 0, 0, NO_PLAN)).isZero();
+    assertThat(choosePlan(chooser, ChoiceRule.NONE, 1, 1, NO_PLAN)).isZero();
   }
 
   @Test
   void prefersTheDefaultAmongEqualPlansAndNeverMovesWithoutChangingWatts() {
     int[][] watts = {{0, 10}, {10, 0}, {0, 10}, {0, 10}};
     PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[] {0, 0, 0, 5}, 0), PEAK);
-    MemberSignal signal =
-        new MemberSignal(new int[] {2, 1}, 0.1f, 0, 1, new int[0], 0, new long[0], 0);
-    assertThat(chooser.choosePlan(signal, 1, 1, statistics)).isZero();
-    assertThat(chooser.choosePlan(signal, 3, 1, statistics)).isEqualTo(3);
+    ChoiceRule rule = new ChoiceRule(0, 0, 0.01f, 0);
+
+    assertThat(choosePlan(chooser, rule, 1, 1, NO_PLAN)).isZero();
+    assertThat(choosePlan(chooser, rule, 1, 3, NO_PLAN)).isEqualTo(3);
+  }
+
+  @Test
+  void leavesTheInheritedPlanOnlyForItsPriceAndNeverReturnsToThatLoad() {
+    int[][] watts = {{10, 0}, {0, 10}, {5, 5}, {0, 10}};
+    PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[4], 0), PEAK);
+
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 9), 0, 0, 0)).isOne();
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 0)).isZero();
+    assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 1)).isEqualTo(2);
+    assertThat(statistics).as("the regret covers the inherited plan").containsOnly(10);
   }
 
   @Test
@@ -88,9 +88,35 @@ class PlanChooserTest {
     int[][] watts = {{1000, 0}, {990, 10}, {0, 1000}};
     PlanChooser chooser = new PlanChooser(new PlanSet(watts, new long[3], 0), PEAK);
     MemberSignal signal =
-        new MemberSignal(new int[] {1, 1}, 0, 1, 0, new int[0], 0, new long[0], 100);
-    assertThat(IntStream.range(0, 100).map(seed -> chooser.choosePlan(signal, 0, seed, statistics)))
+        new MemberSignal(
+            new int[] {1, 1},
+            new int[2],
+            new ChoiceRule(100, 0, 1, 0),
+            LocalCostPrices.NONE,
+            new long[0]);
+
+    assertThat(
+            IntStream.range(0, 100)
+                .map(seed -> chooser.choosePlan(signal, 0, NO_PLAN, seed, statistics)))
         .containsOnly(0, 1);
+  }
+
+  /** The first slot costs 2 and the second 1. */
+  private int choosePlan(
+      PlanChooser chooser,
+      ChoiceRule rule,
+      float comfortPrice,
+      int workingIndex,
+      int inheritedIndex) {
+    int[] weights = {2 * PlanChooser.REGRET_UNIT, PlanChooser.REGRET_UNIT};
+    MemberSignal signal =
+        new MemberSignal(
+            new int[] {2, 1},
+            weights,
+            rule,
+            new LocalCostPrices(comfortPrice, 0, 0, 0),
+            new long[0]);
+    return chooser.choosePlan(signal, workingIndex, inheritedIndex, 1, statistics);
   }
 
   private static long computeMinPrice(int[] prices, int[]... plans) {

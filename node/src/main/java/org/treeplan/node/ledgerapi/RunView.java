@@ -26,6 +26,7 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param peakBeforeWatts the peak of the date without optimization; see {@link BaselineView}
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of
  *     the whole horizon. Null for an amendment, whose round 0 is already optimized
+ * @param stopReason why the search has ended; null unless the run is final
  * @param upperLimitWatts empty without a limit, and null in a slot that has none
  * @param replacedBy the later, final run that stands for this date
  * @param statusCounts the number of homes by {@link AgentView#status}; empty past retention
@@ -61,6 +62,8 @@ public record RunView(
     @Nullable Long lowerBoundWatts,
     @Nullable Double certifiedGap,
     List<Limits.Violation> limitViolations,
+    @Nullable String stopReason,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<InfeasibleLimit> infeasibleLimits,
     TreeSettings settings,
     Tree tree,
     List<@Nullable Long> lowerLimitWatts,
@@ -73,6 +76,14 @@ public record RunView(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> uncheckedNodeIds) {
   /** The response of {@code GET /v1/runs} and {@code GET /v1/current-runs}. */
   public record Listing(List<RunView> runs) {}
+
+  /**
+   * A limit that no selection of the connected homes meets.
+   *
+   * @param nodeId null for the run's limits on the total
+   * @param minShortfallWatts every selection is at least this far outside the limit in some slot
+   */
+  public record InfeasibleLimit(@Nullable String nodeId, long minShortfallWatts) {}
 
   /**
    * The tree as its root last reported it.

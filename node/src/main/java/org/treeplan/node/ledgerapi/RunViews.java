@@ -138,6 +138,10 @@ final class RunViews {
             ? null
             : computeGap(computeCost(request, baseline), computeCost(request, latest), bound),
         violations,
+        run.findStopReport()
+            .map(report -> report.reason().name().toLowerCase(Locale.ROOT))
+            .orElse(null),
+        listInfeasibleLimits(run),
         request.tree(),
         state.readRegistry(registry -> createTreeView(run, attendance, registry)),
         listLimits(limits.lowerWatts()),
@@ -148,6 +152,18 @@ final class RunViews {
         nodes,
         run.runGrid().omittedNodeIds(),
         run.runGrid().listUncheckedNodeIds());
+  }
+
+  private static List<RunView.InfeasibleLimit> listInfeasibleLimits(RunStatus run) {
+    List<Grid.Node> nodes = run.runGrid().grid().nodes();
+    return run.findStopReport().stream()
+        .flatMap(report -> report.proofs().stream())
+        .map(
+            proof ->
+                new RunView.InfeasibleLimit(
+                    proof.nodeIndex() == Grid.NO_NODE ? null : nodes.get(proof.nodeIndex()).id(),
+                    proof.minShortfallWatts()))
+        .toList();
   }
 
   private static LoadChange computeChange(RunStatus base, Round round) {

@@ -658,7 +658,7 @@ components:
         seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
         burden_weight: {type: number, minimum: 0, maximum: 1, description: "Each agent rests on a share of the days: this times its recent burden. Default: that of the amended run, otherwise 0."}
         comfort_phase: {type: boolean, description: Prefer low local costs among near-optimal peaks.}
-        subtree_feedback: {type: boolean, description: Members decide after their subtree.}
+        subtree_feedback: {type: boolean, description: Members decide after their subtree. It has an effect only in classic mode.}
         holder_count: {type: integer, maximum: 8, description: "Mask holders per cohort, at least 3 with enrolled homes. 0 selects 3, or 2 on up to four stand-in hosts."}
         relays: {type: boolean, deprecated: true, description: "Has no effect, because every gateway is a relay."}
         close_fraction: {type: number, maximum: 1, description: Share of replies that ends a step.}
@@ -796,6 +796,21 @@ components:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.
         limit_violations: {$ref: "#/components/schemas/Round/properties/limit_violations"}
+        stop_reason:
+          type: [string, "null"]
+          enum: [optimal, stalled, limit_infeasible, budget, deadline, null]
+          description: Why the search has ended. Null unless the run is final.
+        infeasible_limits:
+          type: array
+          description: The limits that no selection of the connected homes meets. Empty unless the run is final.
+          items:
+            type: object
+            properties:
+              node_id: {type: [string, "null"], description: Null for the run's limits on the total.}
+              min_shortfall_watts:
+                type: integer
+                format: int64
+                description: Every selection is at least this far outside the limit in some slot.
         nodes:
           type: array
           description: The enforced nodes. `parent_id` is the nearest enforced ancestor.

@@ -124,7 +124,8 @@ final class Committer {
               createContent(round, next.tokens()),
               round.iterationCount(),
               round.certificate(),
-              round.checkpoint()));
+              round.checkpoint(),
+              round.stopReport()));
       baseId = next.id();
       baseTokens = next.tokens();
     } else if (!isInFlight && action != null) {

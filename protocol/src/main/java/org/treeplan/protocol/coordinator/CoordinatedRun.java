@@ -18,7 +18,6 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.RosterPolicy;
-import org.treeplan.protocol.privacy.SmallPoolGate;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -47,7 +46,6 @@ final class CoordinatedRun {
   final OpeningPolicy openingPolicy;
   final Attendance attendance;
   final ZoneIndex zones;
-  final SmallPoolGate poolGate;
 
   /** Per zone. */
   final List<JoinCover> joinCovers;
@@ -80,7 +78,7 @@ final class CoordinatedRun {
     openingPolicy = spec.request().tree().toOpeningPolicy();
     hosts = IntStream.range(0, roster.getSize()).map(roster::getHost).toArray();
     zones = spec.createZoneIndex();
-    poolGate = new SmallPoolGate(spec.request().tree(), zones);
+
     attendance = new Attendance(this, hosts.length);
     joinCovers =
         Stream.generate(() -> new JoinCover(openingPolicy)).limit(zones.getZoneCount()).toList();

@@ -1,10 +1,12 @@
 package org.treeplan.protocol.coordinator;
 
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.timing.Timeouts;
@@ -20,7 +22,9 @@ final class DecisionChecker {
       RunSpec spec, RoleTask.Decide task, boolean hasRounds, RoleResult.Decision decision) {
     if (decision
         .round()
-        .filter(round -> round.checkpoint().length > MAX_CHECKPOINT_BYTES)
+        .filter(
+            round ->
+                round.checkpoint().length > MAX_CHECKPOINT_BYTES || !hasKnownNodes(spec, round))
         .isPresent()) {
       return false;
     }
@@ -59,12 +63,21 @@ final class DecisionChecker {
         && !(order.redraws() && request.tree().toOpeningPolicy().isPrivate())
         && order
             .signal()
-            .map(signal -> hasExpectedLengths(signal, request) && signal.cohortsPerForecast() > 0)
+            .map(signal -> hasExpectedLengths(signal, request) && signal.cohortsPerDraw() > 0)
             .orElse(!hasRounds);
   }
 
+  private static boolean hasKnownNodes(RunSpec spec, RoundProposal round) {
+    return round.stopReport().stream()
+        .flatMap(report -> report.proofs().stream())
+        .allMatch(
+            proof ->
+                proof.nodeIndex() >= Grid.NO_NODE
+                    && proof.nodeIndex() < spec.getGrid().nodes().size());
+  }
+
   private static boolean hasValidZoneSignals(RunSpec spec, Order order) {
-    int slotCount = order.signal().map(signal -> signal.forecast().length).orElse(0);
+    int slotCount = order.signal().map(signal -> signal.prices().length).orElse(0);
     return order.zoneSignals().isEmpty()
         || (order.zoneSignals().size() == spec.getGrid().getZoneCount()
             && order.zoneSignals().stream().allMatch(zone -> zone.hasSlotCount(slotCount)));
@@ -72,11 +85,10 @@ final class DecisionChecker {
 
   private static boolean hasExpectedLengths(Signal signal, RunRequest request) {
     int slotCount = request.getSlotCount() - request.search().objective().frozenSlotCount();
-    int pricedSlotCount = request.search().isClassic() ? 0 : slotCount;
-    return signal.total().length == Aggregate.getWidth(slotCount)
-        && signal.forecast().length == pricedSlotCount
-        && signal.approvalOffset().length == pricedSlotCount
-        && (signal.boundWeights().length == 0 || signal.boundWeights().length == slotCount);
+    boolean isClassic = request.search().isClassic();
+    return signal.total().length == (isClassic ? Aggregate.getWidth(slotCount) : 0)
+        && signal.prices().length == (isClassic ? 0 : slotCount)
+        && signal.boundWeights().length == signal.prices().length;
   }
 
   private static boolean isInRange(long nanos, long maxNanos) {

@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.core.optimize.Approver;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.ledger.RunHead;
@@ -222,8 +221,7 @@ final class Epoch {
             order.kind(),
             layout.getNumber(),
             hasRounds,
-            order.signal().map(new Approver(run.spec.request().search())::createPublicSignal),
-            order.minGainWatts(),
+            order.signal(),
             joinGate.createCovers(order.kind(), hasRounds, new LateJoiners(run, tokens)));
     IterationContext context =
         new IterationContext(

@@ -20,7 +20,7 @@ import org.treeplan.protocol.topology.CohortTree;
  * poll members -> check lists -> release masks -> collect reports, level by level -> root
  * </pre>
  *
- * With subtree feedback, each level of the tree takes these steps after the level below it.
+ * In a classic run, each level of the tree takes these steps after the level below it.
  */
 final class Iteration {
   private final IterationContext context;
@@ -50,9 +50,8 @@ final class Iteration {
     tree = context.layout().getTree();
     IterationKind kind = context.poll().kind();
     awaitsSubtrees =
-        run.spec.request().tree().subtreeFeedback()
-            && (kind == IterationKind.MOVE
-                || (kind == IterationKind.JOIN && !run.openingPolicy.isPrivate()));
+        run.spec.request().search().isClassic()
+            && (kind == IterationKind.MOVE || kind == IterationKind.JOIN);
   }
 
   void start() {
@@ -159,9 +158,7 @@ final class Iteration {
         run.openingPolicy.formPools(
             batches,
             batch -> batch.size().moverCount(),
-            context.tokens().getSize(),
-            tree.getCohortCount(),
-            context.layout().getOpeningCount()));
+            context.getZoneSignal(batches.get(0).sum().cohort()).poolMoverCount()));
   }
 
   private int findNode(int cohort) {
@@ -171,18 +168,7 @@ final class Iteration {
   private Optional<Pool> planPool(List<Batch> batches, int node) {
     return reports
         .findCollector(node)
-        .map(collector -> new Pool(batches, node, collector, admitDelta(batches), List.of()));
-  }
-
-  /** An amendment moves as few homes as it can, so its pools are not withheld. */
-  private boolean admitDelta(List<Batch> batches) {
-    int cohort = batches.get(0).sum().cohort();
-    return getKind() != IterationKind.MOVE
-        || run.spec.request().findBase().isPresent()
-        || run.poolGate.admitPool(
-            context.layout().getZoneCohorts().getZone(cohort),
-            context.getZoneSignal(cohort),
-            Batch.sumSizes(batches).moverCount());
+        .map(collector -> new Pool(batches, node, collector, /* opensDelta= */ true, List.of()));
   }
 
   private void releaseMasks(int height, List<Pool> plannedPools) {

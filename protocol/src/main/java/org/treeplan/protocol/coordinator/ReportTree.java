@@ -60,7 +60,10 @@ final class ReportTree {
       }
       IntStream.range(0, replacedProfiles.length)
           .forEach(slot -> words[slot] -= replacedProfiles[slot]);
-      node.checksums().add(new RoleTask.PoolChecksum(pool.getNumber(), checksum));
+      node.checksums()
+          .add(
+              new RoleTask.PoolChecksum(
+                  pool.getNumber(), checksum, Batch.sumSizes(pool.batches()).moverCount()));
     } else {
       ReplyLayout.clearDeltaSection(words);
     }

@@ -179,7 +179,10 @@ final class AgentRoles {
                           .map(
                               sums ->
                                   Collector.collect(
-                                      context, sums, current.getGridPenalty(), onFaulty)))
+                                      context,
+                                      sums,
+                                      Optional.of(current::approveProposals),
+                                      onFaulty)))
                   : new RoleResult.Declined());
     }
     return Optional.ofNullable(lastDecision).filter(response -> response.id() == id);

@@ -284,7 +284,8 @@ final class RunRecord {
     limitWatts = nextLimitWatts;
     checkpoint = command.checkpoint();
     Round round =
-        createRound(next, command.iterationCount(), totals, command.certificate(), nowMillis);
+        createRound(next, command.iterationCount(), totals, command.certificate(), nowMillis)
+            .withStopReport(command.stopReport());
     appendRound(
         new RunHistory.Entry(
             round,
@@ -432,7 +433,8 @@ final class RunRecord {
                 latest.flatMap(Round::certificate),
                 checkpoint,
                 spec.runGrid().packTotals(totals),
-                spec.getGrid().isEmpty() ? new long[0] : blindings),
+                spec.getGrid().isEmpty() ? new long[0] : blindings,
+                latest.flatMap(Round::stopReport)),
             latest.isEmpty() && inheritance.isPresent()),
         history.findLatest().map(RunHistory.Entry::id).orElse(0L),
         tokens,
@@ -592,7 +594,8 @@ final class RunRecord {
         certificate,
         table.getSize(),
         table.getSize() - table.countJoined(),
-        spec.runGrid().packTotals(totals));
+        spec.runGrid().packTotals(totals),
+        Optional.empty());
   }
 
   void require(boolean condition, String cause) {

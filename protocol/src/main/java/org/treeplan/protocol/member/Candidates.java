@@ -24,16 +24,13 @@ final class Candidates {
     int getRank(int index) {
       return Arrays.binarySearch(indexes, index);
     }
-
-    int choosePlan(MemberSignal signal, int workingIndex, long seed, long[] statistics) {
-      return indexes[chooser.choosePlan(signal, getRank(workingIndex), seed, statistics)];
-    }
   }
 
   private final PlanSet plans;
   private final SearchSettings search;
   private final int[] inheritedWatts;
   private final Subset agreeing;
+  private final int inheritedRank;
   private @Nullable Subset changed;
 
   /**
@@ -46,6 +43,11 @@ final class Candidates {
     this.search = search;
     this.inheritedWatts = inheritedWatts;
     agreeing = createSubset(indexes);
+    inheritedRank =
+        IntStream.range(0, indexes.length)
+            .filter(rank -> isInherited(indexes[rank]))
+            .findFirst()
+            .orElse(PlanChooser.NO_PLAN);
   }
 
   Candidates withIndexes(int[] indexes) {
@@ -57,20 +59,12 @@ final class Candidates {
   }
 
   /** The {@code statistics} cover the inherited plan too, so that a bound holds for all plans. */
-  int chooseMove(
-      MemberSignal signal, double minGainWatts, int workingIndex, long seed, long[] statistics) {
-    int index = agreeing.choosePlan(signal, workingIndex, seed, statistics);
-    if (index == workingIndex) {
-      return index;
-    }
-    if (isInherited(workingIndex)) {
-      return minGainWatts > 0 && computeGainWatts(signal, workingIndex, index) < minGainWatts
-          ? workingIndex
-          : index;
-    }
-    return isInherited(index)
-        ? getChangedPlans().choosePlan(signal, workingIndex, seed, statistics.clone())
-        : index;
+  int chooseMove(MemberSignal signal, int workingIndex, long seed, long[] statistics) {
+    return agreeing
+        .indexes()[
+        agreeing
+            .chooser()
+            .choosePlan(signal, agreeing.getRank(workingIndex), inheritedRank, seed, statistics)];
   }
 
   /** Returns the persistent cover for {@code directionSeed}, or else random cover. */
@@ -123,19 +117,5 @@ final class Candidates {
     return IntStream.range(0, watts.length)
         .mapToLong(slot -> Math.abs(watts[slot] - inheritedWatts[slot]))
         .sum();
-  }
-
-  /** Returns what a move saves, in watts for one slot at the highest price. */
-  private double computeGainWatts(MemberSignal signal, int workingIndex, int nextIndex) {
-    int[] prices = signal.prices();
-    int[] working = agreeing.plans().getWatts(agreeing.getRank(workingIndex));
-    int[] next = agreeing.plans().getWatts(agreeing.getRank(nextIndex));
-    double gain = 0;
-    int maxPrice = 1;
-    for (int slot = 0; slot < prices.length; slot++) {
-      gain += (double) prices[slot] * (working[slot] - next[slot]);
-      maxPrice = Math.max(maxPrice, Math.abs(prices[slot]));
-    }
-    return gain / maxPrice;
   }
 }

@@ -325,9 +325,7 @@ public final class Member {
                     computeOwnCoverShare(poll, set),
                     randomness.seed(),
                     findCoverSeed(poll))
-            : set.candidates()
-                .chooseMove(
-                    signal, poll.minGainWatts(), current.index(), randomness.seed(), statistics);
+            : set.candidates().chooseMove(signal, current.index(), randomness.seed(), statistics);
     Plan next = new Plan(set, set.source().toEligibleIndex(index));
     if (getCover(poll).lookaheadFactor() == 0 && next.movesLookaheadFrom(current)) {
       next = current;
@@ -405,7 +403,6 @@ public final class Member {
           .candidates()
           .chooseMove(
               poll.signal().get(),
-              0,
               latest.plans().getDefaultIndex(),
               randomness.seed(),
               new long[PlanChooser.STATISTIC_COUNT]);

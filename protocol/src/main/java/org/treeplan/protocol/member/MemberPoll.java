@@ -2,7 +2,6 @@ package org.treeplan.protocol.member;
 
 import java.util.List;
 import java.util.Optional;
-import org.treeplan.core.optimize.Approver;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.CohortPoll;
@@ -26,7 +25,7 @@ public record MemberPoll(
   /** Derives the cohort's signal from the root's. */
   public static MemberPoll create(RunRequest request, Poll poll, CohortPoll cohort) {
     long[] feedback =
-        request.tree().subtreeFeedback() && cohort.feedback().length > 0
+        request.search().isClassic() && cohort.feedback().length > 0
             ? cohort.feedback()
             : new long[Aggregate.getWidth(request.getSlotCount())];
     long seed = request.tree().seed() ^ poll.iteration();
@@ -39,12 +38,11 @@ public record MemberPoll(
         poll.signal()
             .map(
                 signal ->
-                    new Approver(request.getUnfrozenSearch())
-                        .createMemberSignal(
-                            signal,
-                            cohort.zoneSignal(),
-                            request.search().objective().dropFrozenSlots(feedback),
-                            cohort.cohort(),
-                            seed)));
+                    MemberSignal.create(
+                        signal,
+                        cohort.zoneSignal(),
+                        request.search().objective().dropFrozenSlots(feedback),
+                        cohort.cohort(),
+                        seed)));
   }
 }

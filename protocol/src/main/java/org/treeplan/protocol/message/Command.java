@@ -3,6 +3,7 @@ package org.treeplan.protocol.message;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -115,8 +116,31 @@ public sealed interface Command extends Request {
       RoundContent content,
       int iterationCount,
       Optional<Certificate> certificate,
-      byte[] checkpoint)
-      implements Fenced {}
+      byte[] checkpoint,
+      Optional<StopReport> stopReport)
+      implements Fenced {
+    /** Creates a round of a search that goes on. */
+    public CommitRound(
+        long run,
+        int epoch,
+        long id,
+        long baseId,
+        RoundContent content,
+        int iterationCount,
+        Optional<Certificate> certificate,
+        byte[] checkpoint) {
+      this(
+          run,
+          epoch,
+          id,
+          baseId,
+          content,
+          iterationCount,
+          certificate,
+          checkpoint,
+          Optional.empty());
+    }
+  }
 
   /** Makes the latest round the last one, so that hosts can back it up before the final entry. */
   record CloseRun(long run, int epoch) implements Fenced {}

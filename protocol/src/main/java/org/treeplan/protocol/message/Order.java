@@ -11,8 +11,6 @@ import org.treeplan.core.optimize.ZoneSignal;
  * @param waitNanos how long slow members and roles are awaited; 0 to close after most have answered
  * @param delayNanos the pause before the iteration
  * @param redraws whether to draw new cohorts first, which only a run without privacy may ask for
- * @param minGainWatts what a move must save for a home to leave its inherited plan, in watts for
- *     one slot at the highest price
  * @param zoneSignals what each zone adds to {@code signal}; empty before round 0
  */
 public record Order(
@@ -21,5 +19,4 @@ public record Order(
     long waitNanos,
     long delayNanos,
     boolean redraws,
-    double minGainWatts,
     List<ZoneSignal> zoneSignals) {}

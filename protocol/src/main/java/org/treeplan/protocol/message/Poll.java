@@ -9,7 +9,6 @@ import org.treeplan.protocol.authority.SignedGrant;
  * What all members are told in one iteration.
  *
  * @param hasRounds whether round 0 is committed. Members then answer any poll with their join
- * @param minGainWatts see {@link Order}
  * @param covers one per zone, or empty if all are {@link ZoneCover#NONE}
  */
 public record Poll(
@@ -19,7 +18,6 @@ public record Poll(
     int layout,
     boolean hasRounds,
     Optional<Signal> signal,
-    double minGainWatts,
     List<ZoneCover> covers) {
   public ZoneCover getCover(int zone) {
     return zone < covers.size() ? covers.get(zone) : ZoneCover.NONE;

@@ -83,7 +83,7 @@ public sealed interface RoleTask {
   record MaskedPool(int pool, long[] words, int memberCount, List<Sealed> masks) {}
 
   /** What the tokens of a pool say that the checksum of its delta section is. */
-  record PoolChecksum(int pool, long checksum) {}
+  record PoolChecksum(int pool, long checksum, int moverCount) {}
 
   /**
    * To the root: the outcome of its previous decision. Deadlines are durations, because a home's

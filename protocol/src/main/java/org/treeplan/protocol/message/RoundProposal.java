@@ -3,6 +3,7 @@ package org.treeplan.protocol.message;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.ZoneTotals;
 
 /**
@@ -10,6 +11,7 @@ import org.treeplan.protocol.run.ZoneTotals;
  *
  * @param blinding the sum of the blinding values in all tokens
  * @param checkpoint the state of the search, which only a root decodes
+ * @param stopReport present if the search has ended at this round
  * @param zoneBlindings each zone's part of {@code blinding}; empty without enforced nodes, like
  *     {@code zoneTotals}
  */
@@ -20,7 +22,8 @@ public record RoundProposal(
     Optional<Certificate> certificate,
     byte[] checkpoint,
     ZoneTotals zoneTotals,
-    long[] zoneBlindings) {
+    long[] zoneBlindings,
+    Optional<StopReport> stopReport) {
   /** Creates a round of a run without enforced nodes. */
   public RoundProposal(
       long[] total,
@@ -28,7 +31,15 @@ public record RoundProposal(
       int iterationCount,
       Optional<Certificate> certificate,
       byte[] checkpoint) {
-    this(total, blinding, iterationCount, certificate, checkpoint, ZoneTotals.NONE, new long[0]);
+    this(
+        total,
+        blinding,
+        iterationCount,
+        certificate,
+        checkpoint,
+        ZoneTotals.NONE,
+        new long[0],
+        Optional.empty());
   }
 
   /** Returns a copy of each zone's total. */

@@ -8,10 +8,11 @@ import org.treeplan.core.optimize.PlanChooser;
 /** A member of a {@link SearchModel}. It is not polled while its reply is in transit. */
 final class ModelMember {
   /** A proposal, which counts in the first poll from {@code arrivalIteration} on. */
-  record Reply(int planIndex, long[] statistics, int arrivalIteration) {}
+  record Reply(int planIndex, long[] statistics, int pollIteration, int arrivalIteration) {}
 
   private final PlanChooser chooser;
   private @Nullable Reply pendingReply;
+  private int inheritedIndex = PlanChooser.NO_PLAN;
 
   ModelMember(PlanChooser chooser) {
     this.chooser = chooser;
@@ -25,13 +26,19 @@ final class ModelMember {
       long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
       reply =
           new Reply(
-              chooser.choosePlan(signal, workingIndex, randomSeed, statistics),
+              chooser.choosePlan(signal, workingIndex, inheritedIndex, randomSeed, statistics),
               statistics,
+              iteration,
               iteration + delayIterations);
     }
     boolean hasArrived = reply.arrivalIteration() <= iteration;
     pendingReply = hasArrived ? null : reply;
     return hasArrived ? Optional.of(reply) : Optional.empty();
+  }
+
+  void inheritPlan(int index) {
+    inheritedIndex = index;
+    discardPendingReply();
   }
 
   void discardPendingReply() {

@@ -15,13 +15,10 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.cost.Cost;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Approver;
-import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.ClassicChooser;
-import org.treeplan.core.optimize.Controller;
-import org.treeplan.core.optimize.Effort;
-import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.SearchSettings;
@@ -29,7 +26,10 @@ import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.privacy.SmallPoolGate;
+import org.treeplan.core.search.IterationOutcome;
+import org.treeplan.core.search.SearchLoop;
+import org.treeplan.core.search.SearchProblem;
+import org.treeplan.core.search.SearchState;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.schema.Codec;
@@ -38,7 +38,7 @@ import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
- * Runs the real controller, approver and plan choosers in one thread, with cohorts, pooling, drops
+ * Runs the real search loop, approver and plan choosers in one thread, with cohorts, pooling, drops
  * and late replies, but without a network, masks or a ledger. Deterministic for a given tree seed.
  */
 public final class SearchModel {
@@ -52,30 +52,32 @@ public final class SearchModel {
 
   private final List<PlanSet> plans;
   private final List<ModelMember> members;
-  private final SearchSettings search;
+
   private final TreeSettings settings;
   private final Grid grid;
   private final ZoneIndex zones;
   private final ZoneCohorts cohorts;
-  private final SmallPoolGate poolGate;
+
   private final CohortTree tree;
   private final Approver approver;
   private final SplittableRandom random;
   private final List<Integer> shuffledAgents;
   private final int[] selections;
   private final int[] proposedSelections;
-  private final List<long[]> totals;
+
   private final long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
-  private Controller controller;
+  private SearchSettings search;
+  private boolean isAmendment;
+  private SearchLoop loop;
   private List<List<Integer>> cohortMembers;
+  private List<long[]> totals;
   private List<long[]> committedTotals;
   private int[] committedSelections;
-  private List<long[]> offeredDeltas = List.of();
-  private int[] offeredZones = {};
+  private List<IterationOutcome.Proposal> proposals = List.of();
   private IntPredicate isAbsent = agent -> false;
   private IntUnaryOperator replyDelays = agent -> 0;
-  private Effort effort = Effort.QUICK;
-  private Optional<Certificate> lastCertificate = Optional.empty();
+
+  private boolean hasLateReplies;
   private int iteration;
   private double dropRate;
   private int joinedCount;
@@ -115,7 +117,7 @@ public final class SearchModel {
     this.grid = grid;
     zones = new ZoneIndex(plans.size(), grid.getZoneCount(), zonesByAgent);
     cohorts = new ZoneCohorts(zones, settings);
-    poolGate = new SmallPoolGate(settings, zones);
+
     tree = new CohortTree(cohorts.countAll(), settings.fanout());
     approver = new Approver(this.search);
     random = new SplittableRandom(settings.seed());
@@ -124,14 +126,14 @@ public final class SearchModel {
     selections = plans.stream().mapToInt(PlanSet::getDefaultIndex).toArray();
     proposedSelections = selections.clone();
     totals = Stream.generate(this::createAggregate).limit(grid.getZoneCount()).toList();
-    if (Controller.createJoinSignal(search, plans.get(0).getSlotCount()).isPresent()) {
+    if (SearchLoop.createJoinSignal(search, plans.get(0).getSlotCount()).isPresent()) {
       Aggregate.add(totals.get(0), joinSubtree(0));
       this.joinedCount = plans.size();
     } else {
       addDefaultPlans(joinedCount);
     }
     commitTotals();
-    controller = createController(Optional.empty());
+    loop = createLoop(Optional.empty());
   }
 
   /** Drops each member, and separately each subtree, with this probability in every iteration. */
@@ -148,44 +150,33 @@ public final class SearchModel {
     this.replyDelays = replyDelays;
   }
 
-  /** Replaces the default, {@link Effort#QUICK}. */
-  public void setEffort(Effort effort) {
-    this.effort = effort;
-    restoreController();
-  }
-
-  /**
-   * Runs an iteration that discards the replies in transit and waits for every agent that is not
-   * absent. Returns its bound, which holds for slow agents too.
-   */
-  public Optional<Certificate> runCertification() {
-    IntUnaryOperator savedDelays = replyDelays;
-    double savedDropRate = dropRate;
-    members.forEach(ModelMember::discardPendingReply);
-    replyDelays = agent -> 0;
-    dropRate = 0;
-    runIteration();
-    replyDelays = savedDelays;
-    dropRate = savedDropRate;
-    return lastCertificate;
-  }
-
   /** Adds the remaining agents to the working and committed totals, and resumes the search. */
   public void joinRemainingAgents() {
     addDefaultPlans(plans.size());
     commitTotals();
-    controller.resume();
+    loop.replaceTotals(totals);
   }
 
-  /** Replaces the controller with one that is restored from its encoded checkpoint. */
-  public void restoreController() {
-    Codec<Controller.Checkpoint> codec = Codec.of(Controller.Checkpoint.class);
-    controller =
-        createController(Optional.of(codec.decode(codec.encode(controller.getCheckpoint()))));
+  /** Starts an amendment of the committed result, which has other {@code limits}. */
+  public void startAmendment(Limits limits) {
+    search = search.withObjective(search.objective().withLimits(limits));
+    isAmendment = true;
+    for (int agent = 0; agent < selections.length; agent++) {
+      selections[agent] = committedSelections[agent];
+      members.get(agent).inheritPlan(selections[agent]);
+    }
+    totals = copyTotals(committedTotals);
+    loop = createLoop(Optional.empty());
   }
 
-  public Controller getController() {
-    return controller;
+  /** Replaces the search loop with one that is restored from its encoded checkpoint. */
+  public void restoreLoop() {
+    Codec<SearchState> codec = Codec.of(SearchState.class);
+    loop = createLoop(Optional.of(codec.decode(codec.encode(loop.getState()))));
+  }
+
+  public SearchLoop getLoop() {
+    return loop;
   }
 
   public long[] getCommittedTotal() {
@@ -204,7 +195,7 @@ public final class SearchModel {
   /** Returns the committed total after each iteration. */
   public List<long[]> runUntilConverged() {
     List<long[]> history = new ArrayList<>();
-    while (!controller.isConverged()) {
+    while (!loop.isStopped()) {
       runIteration();
       history.add(getCommittedTotal());
     }
@@ -215,29 +206,32 @@ public final class SearchModel {
     replyCount = 0;
     moverCount = 0;
     Arrays.fill(statistics, 0);
-    Signal signal = controller.createSignal(totals, committedTotals);
-    List<Batch> approved = runTree(signal, random.nextLong());
+    hasLateReplies = false;
+    if (loop.needsAllReplies()) {
+      members.forEach(ModelMember::discardPendingReply);
+    }
+    List<Batch> approved = runTree(loop.getSignal(), random.nextLong());
     for (Batch batch : approved) {
       Aggregate.add(totals.get(batch.zone()), batch.delta());
       batch.movers().forEach(agent -> selections[agent] = proposedSelections[agent]);
     }
-    IterationOutcome outcome =
+    int activeCount = (int) IntStream.range(0, joinedCount).filter(isAbsent.negate()).count();
+    loop.recordOutcome(
         new IterationOutcome(
-            copyTotals(totals),
-            offeredDeltas,
-            offeredZones,
-            approved.size(),
+            totals,
+            proposals,
             replyCount,
             moverCount,
             statistics.clone(),
-            joinedCount);
-    lastCertificate = controller.computeCertificate(outcome);
-    controller.update(outcome);
+            activeCount,
+            hasLateReplies,
+            /* isPublishable= */ true));
     iteration++;
-    if (controller.needsReshuffle()) {
+    if (loop.needsReshuffle()) {
       drawCohorts(random.nextLong());
     }
-    if (computeCost(totals).compareTo(computeCost(committedTotals)) <= 0) {
+    if (loop.permitsRound(totals)
+        && computeCost(totals).compareTo(computeCost(committedTotals)) <= 0) {
       commitTotals();
     }
   }
@@ -269,7 +263,7 @@ public final class SearchModel {
   private List<Batch> runTree(Signal signal, long seed) {
     List<List<Batch>> offered =
         Stream.<List<Batch>>generate(ArrayList::new).limit(tree.getCohortCount()).toList();
-    boolean awaits = settings.subtreeFeedback();
+    boolean awaits = search.isClassic();
     for (int height = 0; height <= tree.getHeight(0); height++) {
       Map<Integer, Batch> batches = new TreeMap<>();
       for (int cohort = 0; cohort < offered.size(); cohort++) {
@@ -279,21 +273,17 @@ public final class SearchModel {
             approveBatches(cohort, signal, offered.get(cohort))
                 .forEach(batch -> Aggregate.add(subtreeDelta, batch.delta()));
           }
-          ZoneSignal zone = controller.getZoneSignals().get(cohorts.getZone(cohort));
+          ZoneSignal zone = loop.getZoneSignals().get(cohorts.getZone(cohort));
           batches.put(
               cohort,
-              pollMembers(
-                  cohort, approver.createMemberSignal(signal, zone, subtreeDelta, cohort, seed)));
+              pollMembers(cohort, MemberSignal.create(signal, zone, subtreeDelta, cohort, seed)));
         }
       }
       for (List<Integer> pool : formPools(batches)) {
         Batch sum = sumBatches(pool.stream().map(batches::get).toList());
         int memberCount = pool.stream().mapToInt(cohort -> cohortMembers.get(cohort).size()).sum();
         SumSize size = new SumSize(memberCount, sum.movers().size(), 0);
-        if (poolGate.admitPool(
-                sum.zone(), controller.getZoneSignals().get(sum.zone()), size.moverCount())
-            && settings.toOpeningPolicy().canOpenDelta(size, joinedCount)
-            && random.nextDouble() >= dropRate) {
+        if (settings.toOpeningPolicy().canOpenDelta(size, joinedCount) && !isDropped()) {
           offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
         }
       }
@@ -305,7 +295,20 @@ public final class SearchModel {
         }
       }
     }
-    return approveBatches(0, signal, offered.get(0));
+    List<Batch> atRoot = offered.get(0);
+    proposals =
+        atRoot.stream()
+            .map(
+                batch ->
+                    new IterationOutcome.Proposal(
+                        batch.zone(), batch.delta(), batch.movers().size()))
+            .toList();
+    return loop.approveProposals(proposals).stream().mapToObj(atRoot::get).toList();
+  }
+
+  /** An iteration that awaits every agent loses none. */
+  private boolean isDropped() {
+    return dropRate > 0 && !loop.needsAllReplies() && random.nextDouble() < dropRate;
   }
 
   private List<List<Integer>> formPools(Map<Integer, Batch> batches) {
@@ -317,9 +320,7 @@ public final class SearchModel {
                     .formPools(
                         zone,
                         cohort -> Objects.requireNonNull(batches.get(cohort)).movers().size(),
-                        plans.size(),
-                        tree.getCohortCount(),
-                        iteration)
+                        loop.getZoneSignals().get(cohorts.getZone(zone.get(0))).poolMoverCount())
                     .stream())
         .toList();
   }
@@ -337,7 +338,7 @@ public final class SearchModel {
   private Batch pollMembers(int cohort, MemberSignal signal) {
     Batch batch = createBatch(cohorts.getZone(cohort));
     for (int agent : cohortMembers.get(cohort)) {
-      if (agent >= joinedCount || isAbsent.test(agent) || random.nextDouble() < dropRate) {
+      if (agent >= joinedCount || isAbsent.test(agent) || isDropped()) {
         continue;
       }
       Optional<ModelMember.Reply> reply =
@@ -348,12 +349,13 @@ public final class SearchModel {
                   selections[agent],
                   random.nextLong(),
                   iteration,
-                  replyDelays.applyAsInt(agent));
+                  loop.needsAllReplies() ? 0 : replyDelays.applyAsInt(agent));
       if (reply.isEmpty()) {
         continue;
       }
       int choice = reply.get().planIndex();
       replyCount++;
+      hasLateReplies |= reply.get().pollIteration() < iteration;
       Aggregate.add(statistics, reply.get().statistics());
       if (choice != selections[agent]) {
         moverCount++;
@@ -366,15 +368,12 @@ public final class SearchModel {
     return batch;
   }
 
-  /** The root approves last, so {@link #offeredDeltas} ends as its input. */
   private List<Batch> approveBatches(int cohort, Signal signal, List<Batch> offered) {
-    offeredDeltas = offered.stream().map(Batch::delta).toList();
+    List<long[]> deltas = offered.stream().map(Batch::delta).toList();
     double rosterShare = (double) tree.getSubtreeSize(cohort) / tree.getCohortCount();
     List<Batch> approved = new ArrayList<>();
-    offeredZones = offered.stream().mapToInt(Batch::zone).toArray();
-    for (int[] group :
-        approver.approve(
-            signal, controller.getGridPenalty(), offeredDeltas, offeredZones, rosterShare)) {
+    int[] offeredZones = offered.stream().mapToInt(Batch::zone).toArray();
+    for (int[] group : approver.approve(signal, deltas, offeredZones, rosterShare)) {
       approved.add(sumBatches(Arrays.stream(group).mapToObj(offered::get).toList()));
     }
     return approved;
@@ -402,8 +401,10 @@ public final class SearchModel {
     }
   }
 
-  private Controller createController(Optional<Controller.Checkpoint> checkpoint) {
-    return new Controller(
-        search, grid, effort, tree.getCohortCount(), settings.minMovers(), totals, checkpoint);
+  private SearchLoop createLoop(Optional<SearchState> saved) {
+    return new SearchLoop(
+        new SearchProblem(search, grid, tree.getCohortCount(), settings.minMovers(), isAmendment),
+        totals,
+        saved);
   }
 }

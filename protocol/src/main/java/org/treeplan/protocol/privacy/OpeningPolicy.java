@@ -3,7 +3,6 @@ package org.treeplan.protocol.privacy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
-import org.treeplan.core.optimize.PoolSize;
 
 /**
  * Decides which sums may be opened. The coordinator plans by these rules, and each holder enforces
@@ -62,18 +61,11 @@ public record OpeningPolicy(int minMovers) {
 
   /**
    * Splits the sums of a zone's cohorts into pools of consecutive ones. Only a sole pool can have
-   * fewer movers than the {@link PoolSize}.
+   * fewer movers than {@code poolMoverCount}, which the root chooses.
    */
   public <T> List<List<T>> formPools(
-      List<T> sums,
-      ToIntFunction<T> moverCounts,
-      int rosterSize,
-      int cohortCount,
-      int openingCount) {
-    long threshold =
-        isPrivate()
-            ? new PoolSize(minMovers, rosterSize, cohortCount).computeMoverCount(openingCount)
-            : 0;
+      List<T> sums, ToIntFunction<T> moverCounts, int poolMoverCount) {
+    long threshold = isPrivate() ? Math.max(minMovers, poolMoverCount) : 0;
     List<List<T>> pools = new ArrayList<>();
     List<T> remainder = new ArrayList<>();
     int moverCount = 0;

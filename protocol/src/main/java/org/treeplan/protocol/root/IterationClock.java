@@ -2,6 +2,9 @@ package org.treeplan.protocol.root;
 
 /** Estimates how many iterations fit before the final entry, from the mean duration of a move. */
 final class IterationClock {
+  /** The time of this many moves is left for the last bound and the last commit. */
+  private static final int CLOSING_MOVE_COUNT = 3;
+
   private long millisUntilFinal;
   private long moveMillis;
   private int moveCount;
@@ -17,6 +20,6 @@ final class IterationClock {
   int estimateRemainingCount() {
     return moveMillis <= 0
         ? Integer.MAX_VALUE
-        : (int) ((double) millisUntilFinal * moveCount / moveMillis);
+        : (int) ((double) millisUntilFinal * moveCount / moveMillis) - CLOSING_MOVE_COUNT;
   }
 }

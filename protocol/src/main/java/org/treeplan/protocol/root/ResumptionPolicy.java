@@ -11,7 +11,8 @@ import org.treeplan.protocol.timing.Timeouts;
  * traffic and exposure.
  */
 final class ResumptionPolicy {
-  private static final int DAILY_ITERATION_COUNT = 600;
+  /** Limits the backoff after a sum of joins that could not be opened. */
+  private static final int MIN_JOIN_ATTEMPTS_PER_WINDOW = 60;
 
   /** This share of the roster changes the result enough to interrupt a search. */
   private static final double SIGNIFICANT_SHARE = 0.005;
@@ -28,12 +29,16 @@ final class ResumptionPolicy {
 
   private static final long FIRST_BACKOFF_MILLIS = 250;
 
+  private static final long FIRST_RETRY_BACKOFF_MILLIS = 1_000;
   private static final int MAX_REPETITIONS = 2;
 
   private final double significantCount;
   private final long windowMillis;
   private final boolean finalizesWhenConverged;
   private int returnedCount;
+  private long lastResumptionMillis = Long.MAX_VALUE;
+  private long nextRetryMillis = Long.MAX_VALUE;
+  private long retryBackoffMillis;
 
   /** Times are in milliseconds until the final entry, so they fall. */
   private long nextJoinMillis = Long.MAX_VALUE;
@@ -53,11 +58,29 @@ final class ResumptionPolicy {
   boolean shouldResume(RoleTask.Decide task, Search search) {
     returnedCount += task.census().returnedCount();
     boolean resumes =
-        returnedCount >= significantCount || (returnedCount > 0 && isAffordable(task, search));
+        returnedCount >= significantCount || (returnedCount > 0 && isDue(task, search));
+    if (resumes) {
+      lastResumptionMillis = task.millisUntilFinal();
+    }
     if (resumes || !search.isConverged()) {
       returnedCount = 0;
     }
     return resumes;
+  }
+
+  /**
+   * Returns whether a stopped search awaits its silent homes again, with an exponential backoff.
+   */
+  boolean claimRetry(RoleTask.Decide task) {
+    if (task.millisUntilFinal() > nextRetryMillis) {
+      return false;
+    }
+    nextRetryMillis = task.millisUntilFinal() - retryBackoffMillis;
+    retryBackoffMillis =
+        Math.max(
+            FIRST_RETRY_BACKOFF_MILLIS,
+            Math.min(2 * retryBackoffMillis, task.millisUntilFinal() / 2));
+    return true;
   }
 
   boolean shouldAdmit(RoleTask.Decide task, Search search) {
@@ -65,7 +88,7 @@ final class ResumptionPolicy {
     int pendingCount = task.census().countPendingJoins();
     return task.millisUntilFinal() <= nextJoinMillis
         && (pendingCount >= significantCount
-            || (pendingCount > 0 && (isFollowUpDue(task, search) || isAffordable(task, search))));
+            || (pendingCount > 0 && (isFollowUpDue(task, search) || isDue(task, search))));
   }
 
   boolean hasPendingJoins(RoleTask.Decide task) {
@@ -90,10 +113,11 @@ final class ResumptionPolicy {
 
       repetitionCount = 0;
       failedAttemptCount = 0;
+      lastResumptionMillis = task.millisUntilFinal();
       nextJoinMillis = task.millisUntilFinal() - JOIN_INTERVAL_MILLIS;
     } else if (!task.census().canRetryJoin()) {
       long maxBackoffMillis =
-          Math.max(JOIN_INTERVAL_MILLIS, 10 * windowMillis / DAILY_ITERATION_COUNT);
+          Math.max(JOIN_INTERVAL_MILLIS, windowMillis / MIN_JOIN_ATTEMPTS_PER_WINDOW);
       nextJoinMillis =
           task.millisUntilFinal()
               - (long)
@@ -108,21 +132,23 @@ final class ResumptionPolicy {
    * more sum.
    */
   boolean claimRepetition(RoleTask.Decide task, Search search) {
-    return !hasPendingJoins(task)
-        && isAffordable(task, search)
-        && repetitionCount++ < MAX_REPETITIONS;
+    return !hasPendingJoins(task) && isDue(task, search) && repetitionCount++ < MAX_REPETITIONS;
   }
 
   private boolean isFollowUpDue(RoleTask.Decide task, Search search) {
     return task.millisUntilFinal() <= followUpMillis && !search.isDeferred();
   }
 
-  /** Half of the iterations are available at the start, and the rest accrue over the window. */
-  private boolean isAffordable(RoleTask.Decide task, Search search) {
-    double availableShare = 1 - 0.5 * Math.min(1, (double) task.millisUntilFinal() / windowMillis);
+  /**
+   * Returns whether a few homes may resume a stopped search. Past the poll budget, they wait until
+   * half of the time that was left at the last resumption has passed. So each still gets a turn.
+   */
+  private boolean isDue(RoleTask.Decide task, Search search) {
+    double elapsedShare = 1 - Math.min(1, (double) task.millisUntilFinal() / windowMillis);
     return search.isConverged()
         && !search.isDeferred()
         && (finalizesWhenConverged
-            || search.getIterationCount() < availableShare * DAILY_ITERATION_COUNT);
+            || task.millisUntilFinal() <= lastResumptionMillis / 2
+            || search.getLoop().isWithinPollBudget(elapsedShare));
   }
 }

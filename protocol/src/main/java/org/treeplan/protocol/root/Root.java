@@ -1,12 +1,12 @@
 package org.treeplan.protocol.root;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.treeplan.core.optimize.Deadline;
-import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
@@ -43,7 +43,7 @@ public final class Root {
     SEARCHING,
     /** Late joins and revisions. */
     ADMITTING,
-    /** A move that awaits every connected member, so that its bound covers them all. */
+    /** A move that awaits every connected member, so that its proof covers them all. */
     CERTIFYING,
     /** A roll call after convergence. */
     IDLE,
@@ -67,13 +67,13 @@ public final class Root {
   private final RunSpec spec;
   private final StartPolicy start;
   private final ResumptionPolicy resumption;
-  private final CertificationPolicy certification = new CertificationPolicy();
+
   private final ReservePolicy reserve;
   private final IterationClock clock = new IterationClock();
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
-  private boolean expectsJoins;
+
   private boolean idlesAfterLoading;
   private long pauseNanos;
 
@@ -82,7 +82,7 @@ public final class Root {
     start = new StartPolicy(spec);
     resumption = new ResumptionPolicy(spec);
     reserve = new ReservePolicy(spec);
-    search = new Search(spec, baseline);
+    search = new Search(spec, baseline, Optional.empty());
   }
 
   /**
@@ -93,9 +93,9 @@ public final class Root {
     return task.baseline().isPresent() == (state == State.LOADING);
   }
 
-  /** Returns the penalty with which the sums of the last ordered iteration are approved. */
-  public GridPenalty getGridPenalty() {
-    return search.getGridPenalty();
+  /** Returns the indexes of the answers to the last ordered move that the root applies. */
+  public BitSet approveProposals(List<IterationOutcome.Proposal> offered) {
+    return search.getLoop().approveProposals(offered);
   }
 
   /** Takes the outcome of the previous decision, with the root's own approval of its sums. */
@@ -143,12 +143,7 @@ public final class Root {
     if (hasRounds) {
       reserve.recordIteration(task, state == State.ADMITTING);
     }
-    boolean wasPaused = expectsJoins && search.isConverged();
-    expectsJoins = reserve.keepsReserve() || resumption.hasPendingJoins(task);
-    search.setDeadline(new Deadline(clock.estimateRemainingCount(), expectsJoins));
-    if (wasPaused && !expectsJoins) {
-      search.resume();
-    }
+    search.getLoop().setTimeLimit(clock.estimateRemainingCount());
   }
 
   private Optional<RoundProposal> applyOutcome(
@@ -158,12 +153,12 @@ public final class Root {
     switch (state) {
       case LOADING -> {
         hasRounds = task.baseline().orElseThrow().isRound();
-        int iterationCount = search.getIterationCount();
-        search = new Search(spec, task.baseline().orElseThrow());
-        if (idlesAfterLoading) {
-          search.markConverged(iterationCount);
-          idlesAfterLoading = false;
-        }
+        search =
+            new Search(
+                spec,
+                task.baseline().orElseThrow(),
+                Optional.of(search).filter(unused -> idlesAfterLoading));
+        idlesAfterLoading = false;
       }
       case JOINING -> {
         return approved.isEmpty()
@@ -172,17 +167,14 @@ public final class Root {
       }
       case ADMITTING -> {
         resumption.recordJoinAttempt(task, !approved.isEmpty(), search.isDeferred());
-        search.applyJoins(approved);
+        search.applyJoins(approved, task.census());
       }
       case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(
-              sums ->
-                  certification.recordMove(
-                      state == State.CERTIFYING, search.applyMoves(sums, task.census())));
+          outcome.ifPresent(sums -> search.applyMoves(sums, task.census()));
       case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
     }
     if (task.census().returnedCount() > 0) {
-      search.recordReturn();
+      search.getLoop().recordReturn();
     }
     return hasRounds ? search.proposeRound(reserve.keepsReserve()) : Optional.empty();
   }
@@ -199,7 +191,7 @@ public final class Root {
       }
     }
     if (search.isConverged() && search.hasUncommittedJoins() && !search.isDeferred()) {
-      if (search.excludesJoins() || !resumption.claimRepetition(task, search)) {
+      if (!resumption.claimRepetition(task, search)) {
 
         return State.LOADING;
       }
@@ -208,17 +200,19 @@ public final class Root {
     if (resumption.shouldResume(task, search)) {
       search.resume();
     }
+    if (search.getLoop().lacksReplies()
+        && task.census().activeCount() > 0
+        && resumption.claimRetry(task)) {
+      search.getLoop().awaitAllReplies();
+    }
     if (reserve.needsLastJoin() || resumption.shouldAdmit(task, search)) {
       return State.ADMITTING;
     }
     if (!search.isConverged() && task.census().joinedCount() > 0) {
-      return State.SEARCHING;
+      return search.getLoop().needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
     if (search.isDeferred()) {
       return State.IDLE;
-    }
-    if (task.census().activeCount() > 0 && certification.claimAttempt(task.millisUntilFinal())) {
-      return State.CERTIFYING;
     }
     if (spec.request().finalizeWhenConverged() && !resumption.hasPendingJoins(task)) {
       return State.FINISHED;
@@ -284,7 +278,6 @@ public final class Root {
             waitNanos,
             pauseNanos,
             redraws,
-            kind == IterationKind.MOVE ? search.getMinGainWatts() : 0,
-            hasRounds ? search.getZoneSignals() : List.of()));
+            hasRounds ? search.getLoop().getZoneSignals() : List.of()));
   }
 }

@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.optimize.Controller;
+import org.treeplan.core.search.SearchLoop;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.PublicationGuard;
@@ -24,6 +25,7 @@ final class RoundSelector {
   /** Also counts the reserve's round as published. */
   private PublicationGuard reserveGuard;
 
+  private PublicationGuard lastGuard;
   private boolean hasUncommittedJoins;
   private boolean isDeferred;
 
@@ -32,6 +34,7 @@ final class RoundSelector {
     this.guard = guard;
     openingPolicy = spec.request().tree().toOpeningPolicy();
     lastRound = committed;
+    lastGuard = guard;
     reserveGuard = guard;
   }
 
@@ -67,37 +70,54 @@ final class RoundSelector {
 
   /** Returns whether {@code working}, or an earlier working total, has become the last round. */
   boolean offerTotals(
-      WorkingTotals working, Controller controller, boolean mayRaiseCost, boolean keepsReserve) {
+      WorkingTotals working, SearchLoop loop, boolean mayRaiseCost, boolean keepsReserve) {
     boolean isEligible =
         (hasUncommittedJoins || hasUncommittedMoves(working))
-            && (mayRaiseCost || canCommit(working))
+            && (mayRaiseCost
+                || (canCommit(working) && loop.permitsRound(working.copyUnfrozenSlots())))
             && guard.canPublish(openingPolicy);
-    double saving = controller.computeSaving(working.sumUnfrozenSlots());
-    double lastSaving = controller.computeSaving(getLastTotals().sumUnfrozenSlots());
+    double saving = loop.computeSaving(working.copyUnfrozenSlots());
+    double lastSaving = loop.computeSaving(getLastTotals().copyUnfrozenSlots());
     isDeferred =
         isEligible
             && keepsReserve
             && !(hasUncommittedJoins && Reserve.isNegligible(saving, lastSaving));
     if (isDeferred) {
-      return reserveGuard.canPublish(openingPolicy) && deferTotals(working, controller, saving);
+      return reserveGuard.canPublish(openingPolicy) && deferTotals(working, loop, saving);
     }
     if (isEligible) {
       reserve.discardRound();
       guard = guard.addPublication();
       reserveGuard = guard;
-      lastRound = createRound(working, controller, guard);
+      lastRound = createRound(working, loop, guard);
       hasUncommittedJoins = false;
+      lastGuard = guard;
     }
     return isEligible;
   }
 
-  RoundProposal createProposal(int iterationCount, Optional<Certificate> certificate) {
-    return getLastTotals().createRound(iterationCount, certificate, lastRound.checkpoint());
+  RoundProposal createProposal(
+      int iterationCount,
+      Optional<Certificate> certificate,
+      Optional<StopReport> report,
+      SearchLoop loop) {
+    return getLastTotals()
+        .createRound(
+            iterationCount,
+            certificate,
+            report.isPresent()
+                ? RootCheckpoint.CODEC.encode(new RootCheckpoint(loop.getState(), lastGuard))
+                : lastRound.checkpoint(),
+            report);
   }
 
-  private boolean deferTotals(WorkingTotals working, Controller controller, double saving) {
+  boolean canPublish() {
+    return guard.canPublish(openingPolicy);
+  }
+
+  private boolean deferTotals(WorkingTotals working, SearchLoop loop, double saving) {
     PublicationGuard nextGuard = reserveGuard.addPublication();
-    RoundProposal round = createRound(working, controller, nextGuard);
+    RoundProposal round = createRound(working, loop, nextGuard);
     Optional<RoundProposal> earlier = reserve.deferRound(round, saving);
     if (earlier.isPresent()) {
       guard = reserveGuard;
@@ -117,10 +137,11 @@ final class RoundSelector {
   }
 
   private static RoundProposal createRound(
-      WorkingTotals working, Controller controller, PublicationGuard guard) {
+      WorkingTotals working, SearchLoop loop, PublicationGuard guard) {
     return working.createRound(
         0,
         Optional.empty(),
-        RootCheckpoint.CODEC.encode(new RootCheckpoint(controller.getCheckpoint(), guard)));
+        RootCheckpoint.CODEC.encode(new RootCheckpoint(loop.getState(), guard)),
+        Optional.empty());
   }
 }

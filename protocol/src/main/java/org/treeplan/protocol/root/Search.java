@@ -1,23 +1,19 @@
 package org.treeplan.protocol.root;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.optimize.Controller;
-import org.treeplan.core.optimize.Deadline;
-import org.treeplan.core.optimize.Effort;
-import org.treeplan.core.optimize.GridPenalty;
-import org.treeplan.core.optimize.IterationOutcome;
 import org.treeplan.core.optimize.Signal;
-import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.IterationOutcome;
+import org.treeplan.core.search.SearchLoop;
+import org.treeplan.core.search.SearchProblem;
+import org.treeplan.core.search.SearchState;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleTask;
@@ -26,13 +22,10 @@ import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.tree.Collector;
 
-/**
- * The root's working total, the controller that improves it, and the rounds that follow from both.
- */
+/** The root's working total, the loop that improves it, and the rounds that follow from both. */
 final class Search {
   private static final Logger LOG = LoggerFactory.getLogger(Search.class);
 
@@ -41,36 +34,33 @@ final class Search {
   private final ZoneCohorts cohorts;
   private final WorkingTotals totals;
   private final RoundSelector rounds;
-  private Controller controller;
-  private Optional<GainThreshold> threshold;
+  private final SearchLoop loop;
+  private Optional<StopReport> proposedReport;
 
   private int iterationCount;
+  private boolean hasNewPlans;
   private Optional<Certificate> proposedBound;
-  private @Nullable Signal signal;
 
-  /** The best bound that has covered every active member since the last join or return. */
-  private Optional<Certificate> bound;
+  private boolean isInherited;
 
-  /**
-   * Until an amendment's first proposal: the total with all joins, which the search improves on.
-   */
-  private Optional<List<long[]>> initialTotals;
-
-  private boolean isMarkedConverged;
-
-  Search(RunSpec spec, RoleTask.Baseline baseline) {
+  /** Continues with the loop of {@code stopped}, if that is present. */
+  Search(RunSpec spec, RoleTask.Baseline baseline, Optional<Search> stopped) {
     this.spec = spec;
     RoundProposal committed = baseline.round();
     request = spec.request();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), request.tree());
     totals = new WorkingTotals(spec, committed);
-    initialTotals =
-        Optional.of(totals.copyUnfrozenSlots()).filter(unused -> baseline.isInherited());
-    iterationCount = committed.iterationCount();
-    bound = committed.certificate();
-    proposedBound = bound;
+    isInherited = baseline.isInherited();
+    iterationCount = stopped.map(Search::getIterationCount).orElse(committed.iterationCount());
+    proposedBound = committed.certificate();
+    proposedReport = committed.stopReport();
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
-    controller = createController(checkpoint.map(RootCheckpoint::search));
+    loop =
+        stopped
+            .map(search -> search.loop)
+            .orElseGet(() -> createLoop(checkpoint.map(RootCheckpoint::search)));
+    loop.revertTotals(totals.copyUnfrozenSlots());
+
     int zoneCount = spec.getGrid().getZoneCount();
     rounds =
         new RoundSelector(
@@ -80,23 +70,12 @@ final class Search {
                 .map(RootCheckpoint::guard)
                 .filter(saved -> saved.zones().size() == zoneCount)
                 .orElse(PublicationGuard.create(zoneCount, baseline.isInherited())));
-    threshold = createThreshold();
-  }
-
-  private Optional<GainThreshold> createThreshold() {
-    return request
-        .findBase()
-        .map(base -> new GainThreshold(spec, totals.copyUnfrozenSlots(), isInherited()));
-  }
-
-  double getMinGainWatts() {
-    return threshold.map(GainThreshold::getWatts).orElse(0.0);
   }
 
   RoundProposal createJoinRound(List<SealedContent.Proposal> joins) {
     WorkingTotals joined = new WorkingTotals(spec);
     joins.forEach(proposal -> joined.addDelta(getZone(proposal), proposal.words()));
-    return joined.createRound(0, Optional.empty(), new byte[0]);
+    return joined.createRound(0, Optional.empty(), new byte[0], Optional.empty());
   }
 
   int getIterationCount() {
@@ -104,14 +83,12 @@ final class Search {
   }
 
   boolean isConverged() {
-    return isMarkedConverged
-        || controller.isConverged()
-        || threshold.filter(GainThreshold::isStalled).isPresent();
+    return loop.isStopped();
   }
 
   /** Returns whether this is an amendment that has proposed no round yet. */
   boolean isInherited() {
-    return initialTotals.isPresent();
+    return isInherited;
   }
 
   boolean hasUncommittedJoins() {
@@ -130,131 +107,79 @@ final class Search {
     return rounds.hasUncommittedMoves(totals);
   }
 
-  /** Takes over from a search that converged after {@code spentIterationCount} iterations. */
-  void markConverged(int spentIterationCount) {
-    isMarkedConverged = true;
-    iterationCount = spentIterationCount;
-  }
-
-  /** Returns whether the bound proves that no round can admit the uncommitted joins. */
-  boolean excludesJoins() {
-    return controller.isCommitInfeasible();
+  SearchLoop getLoop() {
+    return loop;
   }
 
   boolean needsRedraw() {
-    return controller.needsReshuffle();
+    return loop.needsReshuffle();
   }
 
   /** Returns the signal for the working total. It stays the same until the search advances. */
   Optional<Signal> createSignal() {
-    if (signal == null) {
-      signal =
-          controller.createSignal(
-              totals.copyUnfrozenSlots(),
-              initialTotals.orElseGet(rounds.getLastTotals()::copyUnfrozenSlots));
-    }
-    return Optional.of(signal);
-  }
-
-  /** Returns what each zone adds to {@link #createSignal}. */
-  List<ZoneSignal> getZoneSignals() {
-    createSignal();
-    return controller.getZoneSignals();
-  }
-
-  GridPenalty getGridPenalty() {
-    createSignal();
-    return controller.getGridPenalty();
+    return Optional.of(loop.getSignal());
   }
 
   Optional<Signal> createJoinSignal() {
-    return Controller.createJoinSignal(request.search(), request.getSlotCount());
-  }
-
-  void setDeadline(Deadline deadline) {
-    controller.setDeadline(deadline);
+    return SearchLoop.createJoinSignal(request.search(), request.getSlotCount());
   }
 
   void resume() {
-    isMarkedConverged = false;
-    controller.resume();
-    threshold.ifPresent(GainThreshold::resetStallCount);
-    signal = null;
+    loop.resume();
   }
 
-  /** A bound has treated the returning members as fixed, so they could undercut it. */
-  void recordReturn() {
-    bound = Optional.empty();
-  }
-
-  void applyJoins(List<SealedContent.Proposal> joins) {
+  void applyJoins(List<SealedContent.Proposal> joins, Census census) {
     if (!joins.isEmpty()) {
+      hasNewPlans |= census.openedJoinCount() > 0;
       addProposals(joins);
       rounds.recordJoins();
-      bound = Optional.empty();
-      resume();
-      if (isInherited()) {
-        initialTotals = Optional.of(totals.copyUnfrozenSlots());
-        controller = createController(Optional.empty());
-        threshold = createThreshold();
-      }
+      loop.replaceTotals(totals.copyUnfrozenSlots());
     }
   }
 
-  /** Applies an iteration, and returns whether every active member has answered its signal. */
-  boolean applyMoves(Collector.Outcome sums, Census census) {
+  void applyMoves(Collector.Outcome sums, Census census) {
     SealedContent.Report report = sums.report();
     addProposals(report.proposals());
     iterationCount++;
-    IterationOutcome outcome =
+    loop.recordOutcome(
         new IterationOutcome(
             totals.copyUnfrozenSlots(),
-            sums.offeredDeltas(),
-            sums.offeredZones(),
-            report.proposals().size(),
+            sums.offered(),
             report.memberCount(),
             ReplyLayout.getMoverCount(report.statistics()),
             ReplyLayout.getStatistics(report.statistics()),
-            census.joinedCount());
-    // A late reply's regret belongs to other prices.
-    boolean isComplete =
-        census.lateReplyCount() == 0 && report.memberCount() >= census.activeCount();
-    if (isComplete) {
-      bound =
-          Stream.concat(bound.stream(), controller.computeCertificate(outcome).stream())
-              .max(Comparator.comparingLong(Certificate::lowerBoundWatts));
-    }
-    bound = bound.filter(proof -> proof.coveredAgentCount() >= census.activeCount());
-    if (threshold.isEmpty() || threshold.get().recordOutcome(outcome)) {
-      controller.update(outcome);
-    }
+            census.activeCount(),
+            census.lateReplyCount() > 0,
+            rounds.canPublish()));
     LOG.debug(
         "Iteration {} has a peak of {} W; the last round has {} W",
         iterationCount,
         Aggregate.getPeakWatts(totals.sumUnfrozenSlots()),
         Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots()));
-    signal = null;
-    return isComplete;
   }
 
   /**
-   * Returns the next round, if its total or its bound has changed. An amendment's first joins may
-   * raise the cost, once the search has converged.
+   * Returns the next round, if its total, its bound or its stop report has changed. An amendment's
+   * first joins may raise the cost, once the search has converged.
    */
   Optional<RoundProposal> proposeRound(boolean keepsReserve) {
 
-    boolean mayRaiseCost = isInherited() && hasUncommittedJoins() && isConverged();
-    boolean advances = rounds.offerTotals(totals, controller, mayRaiseCost, keepsReserve);
+    boolean mayRaiseCost = isInherited() && hasNewPlans && isConverged();
+    boolean advances = rounds.offerTotals(totals, loop, mayRaiseCost, keepsReserve);
     long peakWatts = Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots());
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
-        bound.filter(proof -> !hasUncommittedJoins() && proof.lowerBoundWatts() <= peakWatts);
-    if (!advances && certificate.equals(proposedBound)) {
+        loop.getCertificate()
+            .filter(proof -> !hasUncommittedJoins() && proof.lowerBoundWatts() <= peakWatts);
+    Optional<StopReport> report =
+        loop.getStopReport().filter(unused -> !isDeferred() && !hasUncommittedJoins());
+    if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }
-    initialTotals = Optional.empty();
+    isInherited = false;
     proposedBound = certificate;
-    return Optional.of(rounds.createProposal(iterationCount, certificate));
+    proposedReport = report;
+    return Optional.of(rounds.createProposal(iterationCount, certificate, report, loop));
   }
 
   private void addProposals(List<SealedContent.Proposal> proposals) {
@@ -278,8 +203,7 @@ final class Search {
     if (committed.checkpoint().length > 0) {
       try {
         RootCheckpoint checkpoint = RootCheckpoint.CODEC.decode(committed.checkpoint());
-        createController(Optional.of(checkpoint.search()))
-            .createSignal(totals.copyUnfrozenSlots(), totals.copyUnfrozenSlots());
+        createLoop(Optional.of(checkpoint.search())).getSignal();
         return Optional.of(checkpoint);
       } catch (RuntimeException e) {
         LOG.info("Run {} continues without its search checkpoint: {}", spec.id(), e.toString());
@@ -288,22 +212,15 @@ final class Search {
     return Optional.empty();
   }
 
-  private Controller createController(Optional<Controller.Checkpoint> checkpoint) {
-    TreeSettings tree = spec.request().tree();
-    return new Controller(
-        spec.request().getUnfrozenSearch(),
-        spec.getGrid(),
-        selectEffort(spec.request()),
-        cohorts.countAll(),
-        tree.minMovers(),
+  private SearchLoop createLoop(Optional<SearchState> saved) {
+    return new SearchLoop(
+        new SearchProblem(
+            request.getUnfrozenSearch(),
+            spec.getGrid(),
+            cohorts.countAll(),
+            request.tree().minMovers(),
+            request.findBase().isPresent()),
         totals.copyUnfrozenSlots(),
-        checkpoint);
-  }
-
-  private static Effort selectEffort(RunRequest request) {
-    if (request.findBase().isPresent()) {
-      return Effort.INCREMENTAL;
-    }
-    return request.finalizeWhenConverged() ? Effort.QUICK : Effort.THOROUGH;
+        saved);
   }
 }

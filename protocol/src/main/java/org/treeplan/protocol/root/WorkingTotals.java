@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.RunSpec;
@@ -59,7 +60,10 @@ final class WorkingTotals {
   }
 
   RoundProposal createRound(
-      int iterationCount, Optional<Certificate> certificate, byte[] checkpoint) {
+      int iterationCount,
+      Optional<Certificate> certificate,
+      byte[] checkpoint,
+      Optional<StopReport> stopReport) {
     return new RoundProposal(
         Aggregate.sum(totals),
         Arrays.stream(blindings).sum(),
@@ -67,6 +71,7 @@ final class WorkingTotals {
         certificate,
         checkpoint,
         spec.runGrid().packTotals(totals),
-        spec.getGrid().isEmpty() ? new long[0] : blindings.clone());
+        spec.getGrid().isEmpty() ? new long[0] : blindings.clone(),
+        stopReport);
   }
 }

@@ -20,6 +20,9 @@ public record Lookahead(int slotCount, long[] curve, Limits limits) {
    * horizon} or the longest horizon. A curve that covers only the day repeats by local time.
    */
   static Lookahead create(Horizon horizon, Objective objective) {
+    if (horizon.lookaheadSlotCount() == 0) {
+      return new Lookahead(0, new long[0], Limits.NONE);
+    }
     int[] daySlots = horizon.mapToDaySlots();
     Objective part =
         mapCurves(
@@ -28,9 +31,7 @@ public record Lookahead(int slotCount, long[] curve, Limits limits) {
                 IntStream.range(horizon.day().getSlotCount(), daySlots.length)
                     .mapToLong(slot -> values[slot < values.length ? slot : daySlots[slot]])
                     .toArray());
-    if (horizon.lookaheadSlotCount() > 0) {
-      part.validate(horizon.lookaheadSlotCount());
-    }
+    part.validate(horizon.lookaheadSlotCount());
     return new Lookahead(horizon.lookaheadSlotCount(), part.curve(), part.limits());
   }
 

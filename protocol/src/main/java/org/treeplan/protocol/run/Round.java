@@ -3,6 +3,8 @@ package org.treeplan.protocol.run;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReport;
 
 /**
  * The public part of a committed round.
@@ -10,6 +12,7 @@ import org.treeplan.core.optimize.Certificate;
  * @param iteration the number of iterations that led to it
  * @param elapsedMillis time since the commit of round 0
  * @param total an {@link Aggregate} over the whole roster
+ * @param stopReport present if the search has ended at this round
  */
 public record Round(
     String runId,
@@ -21,23 +24,33 @@ public record Round(
     Optional<Certificate> certificate,
     int agentCount,
     int standardProfileCount,
-    ZoneTotals zoneTotals) {
+    ZoneTotals zoneTotals,
+    Optional<StopReport> stopReport) {
   /** Returns one total per zone of the run's grid. */
   public List<long[]> listZoneTotals() {
     return zoneTotals.splitTotal(total);
   }
 
   public Round toFinal() {
+    return copyWith(true, stopReport);
+  }
+
+  public Round withStopReport(Optional<StopReport> report) {
+    return copyWith(isFinal, report);
+  }
+
+  private Round copyWith(boolean newIsFinal, Optional<StopReport> report) {
     return new Round(
         runId,
         number,
         iteration,
-        true,
+        newIsFinal,
         elapsedMillis,
         total,
         certificate,
         agentCount,
         standardProfileCount,
-        zoneTotals);
+        zoneTotals,
+        report);
   }
 }

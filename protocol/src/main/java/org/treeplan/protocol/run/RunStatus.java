@@ -1,6 +1,9 @@
 package org.treeplan.protocol.run;
 
+import java.util.List;
 import java.util.Optional;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 
 /**
  * A run as the operator sees it.
@@ -24,4 +27,13 @@ public record RunStatus(
     Optional<Round> latestRound,
     long startedAtMillis,
     long finalizedAtMillis,
-    RunGrid runGrid) {}
+    RunGrid runGrid) {
+  /** Returns why a final run has ended. It has met its deadline unless its search had stopped. */
+  public Optional<StopReport> findStopReport() {
+    return phase == RunPhase.FINAL
+        ? latestRound
+            .flatMap(Round::stopReport)
+            .or(() -> Optional.of(new StopReport(StopReason.DEADLINE, List.of())))
+        : Optional.empty();
+  }
+}

@@ -12,10 +12,9 @@ import org.treeplan.protocol.privacy.OpeningPolicy;
  * @param minMovers the fewest nonzero deltas in a sum that may be opened
  * @param seed determines cohorts and role holders in a roster of stand-ins, and the noise of the
  *     search
- * @param subtreeFeedback whether members decide after their subtree instead of all in parallel,
- *     which lets them react to its change. Off by default because it doubles an iteration's latency
- *     and saves no iterations of the private search; turn it on for classic runs
- *     (journal/0008-trade-offs.md)
+ * @param subtreeFeedback whether members decide after their subtree instead of all in parallel. A
+ *     classic run requires it. The private search ignores it, because it doubles an iteration's
+ *     latency and saves no iterations (journal/0008-trade-offs.md)
  * @param holderCount mask holders per cohort; 0 for three, or two on up to four stand-in hosts
  * @param closeFraction the share of answers after which a step waits only for a grace period. 1
  *     includes every answer that meets the timeout, but is not the default because stragglers then

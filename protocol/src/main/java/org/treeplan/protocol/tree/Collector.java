@@ -2,6 +2,7 @@ package org.treeplan.protocol.tree;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,8 +14,8 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Approver;
-import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.RunAuthority;
@@ -35,12 +36,13 @@ import org.treeplan.protocol.topology.Topology;
  * collector.
  */
 public final class Collector {
-  /**
-   * The approved proposals, and all deltas that were offered for approval, without the frozen
-   * slots.
-   */
-  public record Outcome(
-      SealedContent.Report report, List<long[]> offeredDeltas, int[] offeredZones) {}
+  /** The approved proposals, and all that were offered for approval, without the frozen slots. */
+  public record Outcome(SealedContent.Report report, List<IterationOutcome.Proposal> offered) {}
+
+  /** The root's approval of moves. It needs the working total, so it stays at the root. */
+  public interface RootApproval {
+    BitSet approveProposals(List<IterationOutcome.Proposal> offered);
+  }
 
   private final AgentContext context;
   private final RoleTask.Collect task;
@@ -48,6 +50,7 @@ public final class Collector {
   private final Topology topology;
   private final int deltaWidth;
   private final Map<Integer, Long> checksumsByPool = new HashMap<>();
+  private final Map<Integer, Integer> moverCountsByPool = new HashMap<>();
   private final List<SealedContent.Proposal> proposals = new ArrayList<>();
   private final long[] statistics = new long[ReplyLayout.STATISTICS_WIDTH];
   private int memberCount;
@@ -58,16 +61,22 @@ public final class Collector {
     this.onFaulty = onFaulty;
     topology = context.getAuthority().getTopology(task.scope().layout());
     deltaWidth = ReplyLayout.getDeltaWidth(context.getRequest().getSlotCount());
-    task.checksums().forEach(pool -> checksumsByPool.put(pool.pool(), pool.checksum()));
+    for (RoleTask.PoolChecksum pool : task.checksums()) {
+      checksumsByPool.put(pool.pool(), pool.checksum());
+      moverCountsByPool.put(pool.pool(), pool.moverCount());
+    }
   }
 
   /** Leaves out damaged input, and passes its senders to {@code onFaulty}. */
   public static Outcome collect(
-      AgentContext context, RoleTask.Collect task, GridPenalty penalty, IntConsumer onFaulty) {
+      AgentContext context,
+      RoleTask.Collect task,
+      Optional<RootApproval> root,
+      IntConsumer onFaulty) {
     Collector collector = new Collector(context, task, onFaulty);
     task.pools().forEach(collector::openPool);
     task.reports().forEach(collector::openReport);
-    return collector.approveProposals(penalty);
+    return collector.approveProposals(root);
   }
 
   /** Returns the sealed report for the parent, or else the feedback for the cohort's members. */
@@ -82,11 +91,11 @@ public final class Collector {
                 parent ->
                     authority.permitsRole(
                         Role.COLLECTOR, scope.layout(), parentCohort, parent.agent()))
-            .orElse(context.getRequest().tree().subtreeFeedback());
+            .orElse(context.getRequest().search().isClassic());
     if (!context.getDrops().check(isPermitted, DropReason.OUT_OF_ROLE)) {
       return new RoleResult.Declined();
     }
-    SealedContent.Report report = collect(context, task, GridPenalty.NONE, onFaulty).report();
+    SealedContent.Report report = collect(context, task, Optional.empty(), onFaulty).report();
     if (task.parent().isPresent()) {
       return new RoleResult.SealedOutput(context.getKey().seal(scope, task.parent().get(), report));
     }
@@ -193,30 +202,45 @@ public final class Collector {
     return topology.getZoneCohorts().getZone(pool);
   }
 
-  private Outcome approveProposals(GridPenalty penalty) {
+  private Outcome approveProposals(Optional<RootApproval> root) {
     proposals.sort(Comparator.comparingInt(proposal -> proposal.pools()[0]));
-    List<long[]> deltas =
-        proposals.stream()
-            .map(proposal -> ReplyLayout.getAggregate(proposal.words()))
-            .map(context.getRequest().search().objective()::dropFrozenSlots)
-            .toList();
-    int[] zones = proposals.stream().mapToInt(proposal -> getZone(proposal.pools()[0])).toArray();
+    List<IterationOutcome.Proposal> offered =
+        proposals.stream().map(this::describeProposal).toList();
     List<SealedContent.Proposal> approved =
-        deltas.isEmpty()
+        offered.isEmpty()
             ? List.of()
-            : selectGroups(penalty, deltas, zones).stream().map(this::mergeProposals).toList();
-    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), deltas, zones);
+            : selectGroups(root, offered).stream().map(this::mergeProposals).toList();
+    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), offered);
   }
 
-  private List<int[]> selectGroups(GridPenalty penalty, List<long[]> deltas, int[] zones) {
+  private IterationOutcome.Proposal describeProposal(SealedContent.Proposal proposal) {
+    return new IterationOutcome.Proposal(
+        getZone(proposal.pools()[0]),
+        context
+            .getRequest()
+            .search()
+            .objective()
+            .dropFrozenSlots(ReplyLayout.getAggregate(proposal.words())),
+        Arrays.stream(proposal.pools()).map(pool -> moverCountsByPool.getOrDefault(pool, 0)).sum());
+  }
+
+  private List<int[]> selectGroups(
+      Optional<RootApproval> root, List<IterationOutcome.Proposal> offered) {
+    int[] zones = offered.stream().mapToInt(IterationOutcome.Proposal::zone).toArray();
     if (task.kind() == IterationKind.JOIN) {
       return Approver.splitByZone(IntStream.range(0, zones.length).toArray(), zones);
     }
+    if (root.isPresent()) {
+      return root.get().approveProposals(offered).stream()
+          .mapToObj(index -> new int[] {index})
+          .toList();
+    }
+    List<long[]> deltas = offered.stream().map(IterationOutcome.Proposal::delta).toList();
     CohortTree tree = topology.getTree();
     double rosterShare =
         (double) tree.getSubtreeSize(task.scope().cohort()) / tree.getCohortCount();
     return new Approver(context.getRequest().getUnfrozenSearch())
-        .approve(task.signal().orElseThrow(), penalty, deltas, zones, rosterShare);
+        .approve(task.signal().orElseThrow(), deltas, zones, rosterShare);
   }
 
   private SealedContent.Proposal mergeProposals(int[] indexes) {

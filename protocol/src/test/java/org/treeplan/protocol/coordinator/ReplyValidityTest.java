@@ -29,7 +29,6 @@ class ReplyValidityTest {
         0,
         false,
         Optional.empty(),
-        0,
         List.of());
   }
 }

@@ -103,7 +103,7 @@ class RelayTest {
     relay.startPoll(
         RecordingNetwork.REPLICA,
         new Message.RelayPoll(
-            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), 0, List.of()),
+            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), List.of()),
             0,
             List.of(createCohort(token)),
             new int[] {HOST},

@@ -107,14 +107,7 @@ class HostedRunTest {
     run.receivePoll(
         new Message.HostPoll(
             new Poll(
-                grant,
-                iteration,
-                IterationKind.ROLL_CALL,
-                0,
-                false,
-                Optional.empty(),
-                0,
-                List.of()),
+                grant, iteration, IterationKind.ROLL_CALL, 0, false, Optional.empty(), List.of()),
             List.of(
                 new CohortPoll(
                     0,

@@ -12,20 +12,18 @@ class OpeningPolicyTest {
   private final OpeningPolicy policy = new OpeningPolicy(32);
 
   @ParameterizedTest
-  @CsvSource({"64, 32", "999, 32", "1000, 64", "2000, 128", "40000, 384"})
-  void poolSizeGrowsWithTheRoster(int rosterSize, int expectedMoverCount) {
+  @CsvSource({"-1, 32", "31, 32", "64, 64", "384, 384"})
+  void poolHasTheOrderedSizeButAtLeastMinMovers(int poolMoverCount, int expectedMoverCount) {
     assertThat(
-            policy
-                .formPools(Collections.nCopies(900, 1), Integer::intValue, rosterSize, 78, 20)
-                .get(0))
+            policy.formPools(Collections.nCopies(900, 1), Integer::intValue, poolMoverCount).get(0))
         .hasSize(expectedMoverCount);
   }
 
   @Test
   void formsPoolsWithoutLeavingARemainder() {
-    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 1_500, 78, 20))
+    assertThat(policy.formPools(List.of(50, 46, 95, 1, 95), Integer::intValue, 96))
         .containsExactly(List.of(50, 46), List.of(95, 1, 95));
-    assertThat(policy.formPools(List.of(16, 15), Integer::intValue, 40_000, 78, 20))
+    assertThat(policy.formPools(List.of(16, 15), Integer::intValue, 384))
         .containsExactly(List.of(16, 15));
   }
 

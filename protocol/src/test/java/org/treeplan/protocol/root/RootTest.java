@@ -52,9 +52,7 @@ class RootTest {
             List.of(joins), new long[ReplyLayout.STATISTICS_WIDTH], AGENT_COUNT);
 
     RoleResult.Decision decision =
-        root.decide(
-            createTask(READY, 0),
-            Optional.of(new Collector.Outcome(report, List.of(), new int[0])));
+        root.decide(createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of())));
 
     assertThat(decision.action()).isEqualTo(RoleResult.Action.RELOAD);
     assertThat(decision.approvedPools()).containsExactly(0, 1);

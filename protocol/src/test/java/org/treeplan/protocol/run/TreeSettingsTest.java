@@ -58,8 +58,7 @@ class TreeSettingsTest {
     TreeSettings settings = TreeSettings.createClassic(4, 1);
 
     assertThatNoException().isThrownBy(() -> settings.requireSupport(CLASSIC_SEARCH));
-    assertThat(
-            settings.toOpeningPolicy().formPools(List.of(1, 1), Integer::intValue, 2_000, 78, 20))
+    assertThat(settings.toOpeningPolicy().formPools(List.of(1, 1), Integer::intValue, 128))
         .containsExactly(List.of(1), List.of(1));
   }
 

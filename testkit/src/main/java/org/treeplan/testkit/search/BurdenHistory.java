@@ -7,7 +7,6 @@ import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
-import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.Burden;
@@ -49,7 +48,6 @@ public final class BurdenHistory {
         }
       }
       var model = new SearchModel(candidates, plans.size(), search, tree);
-      model.setEffort(Effort.THOROUGH);
       model.runUntilConverged();
       selectionsByDay.add(model.getCommittedSelections());
       peakSumWatts += Aggregate.getPeakWatts(model.getCommittedTotal());

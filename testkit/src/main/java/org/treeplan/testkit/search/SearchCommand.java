@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.generate.PlanFileWriter;
 import org.treeplan.core.cost.Objective;
-import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -70,23 +69,15 @@ public final class SearchCommand implements Callable<Integer> {
           "Share of agents that always reply 1 to " + MAX_REPLY_DELAY + " iterations late.")
   private double slowShare;
 
-  @Option(
-      names = "--effort",
-      description = "QUICK as in solve, or THOROUGH as in a run with a cutoff.")
-  private Effort effort = Effort.THOROUGH;
-
   @Option(names = "--no-comfort", description = "Skip the comfort phase.")
   private boolean skipsComfort;
-
-  @Option(names = "--subtree-feedback", description = "Members decide after their subtree.")
-  private boolean subtreeFeedback;
 
   @Override
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     output.println(
-        "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost | limits met |");
-    output.println("| --- ".repeat(10) + "|");
+        "| workload | seed | iterations to 1% | iterations | excess | certificate below bound | mean local cost | moved | cost | limits met | stop reason |");
+    output.println("| --- ".repeat(11) + "|");
     for (Path directory : directories) {
       List<PlanSet> distinct = readPlans(directory);
       double bound =
@@ -118,14 +109,11 @@ public final class SearchCommand implements Callable<Integer> {
         new SearchSettings(
             Objective.of(cost), SearchSettings.DEFAULT_MAX_ITERATIONS, !skipsComfort);
     TreeSettings tree =
-        new TreeSettings(
+        TreeSettings.create(
             TreeSettings.DEFAULT_FANOUT,
             TreeSettings.DEFAULT_COHORT_SIZE,
             TreeSettings.DEFAULT_MIN_MOVERS,
-            seed,
-            subtreeFeedback,
-            0,
-            1);
+            seed);
     RunGrid grid = gridOption.planRun(plans.size(), plans.size() / copyCount, tree);
     SearchModel model =
         new SearchModel(
@@ -135,7 +123,7 @@ public final class SearchCommand implements Callable<Integer> {
             tree,
             grid.grid(),
             grid::getZone);
-    model.setEffort(effort);
+
     model.setDropRate(dropRate);
     SplittableRandom random = new SplittableRandom(seed).split();
     int[] delays =
@@ -156,12 +144,14 @@ public final class SearchCommand implements Callable<Integer> {
         totals.stream().filter(total -> Aggregate.getPeakWatts(total) > targetWatts).count();
     return String.format(
         Locale.ROOT,
-        "%d | %s | %d | %s | %s | %.3f | %s | %s | %d of %d |",
+        "%d | %s | %d | %s | %s | %.3f | %s | %s | %d of %d | %s |",
         seed,
         missCount < totals.size() ? String.valueOf(missCount + 1) : "never",
         totals.size(),
         formatPercent((Aggregate.getPeakWatts(result) - bound) / Math.abs(bound)),
-        (slowShare > 0 ? model.runCertification() : model.getController().getCertificate())
+        model
+            .getLoop()
+            .getCertificate()
             .map(proof -> formatPercent((bound - proof.lowerBoundWatts()) / Math.abs(bound)))
             .orElse("none"),
         (double) Aggregate.getLocalCost(result) / Aggregate.LOCAL_COST_SCALE / plans.size(),
@@ -169,7 +159,8 @@ public final class SearchCommand implements Callable<Integer> {
         search.objective().computeCost(result).terms().get(0),
         grid.grid().nodes().size()
             - grid.grid().findViolations(model.getCommittedZoneTotals(), 0).size(),
-        grid.grid().nodes().size());
+        grid.grid().nodes().size(),
+        model.getLoop().getStopReport().orElseThrow().reason());
   }
 
   private static String formatPercent(double share) {

@@ -218,7 +218,7 @@ final class CohortFixture {
 
   private Optional<MaskedReply> pollMember(
       Member member, IterationKind kind, long iteration, List<Party> polledTeam) {
-    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), 0, List.of());
+    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), List.of());
     CohortPoll cohort =
         new CohortPoll(
             0, polledTeam, new long[0], new int[0], TokenTable.create(0), ZoneSignal.NONE);

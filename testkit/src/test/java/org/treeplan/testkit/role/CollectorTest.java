@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.treeplan.core.optimize.GridPenalty;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
@@ -140,10 +139,10 @@ class CollectorTest {
             Optional.empty(),
             pools,
             reports,
-            List.of(new RoleTask.PoolChecksum(0, checksum)),
+            List.of(new RoleTask.PoolChecksum(0, checksum, 0)),
             Optional.empty());
     return Collector.collect(
-            cohort.getContext(ROOT), task, GridPenalty.NONE, cohort.accusedAgents::add)
+            cohort.getContext(ROOT), task, Optional.empty(), cohort.accusedAgents::add)
         .report();
   }
 }

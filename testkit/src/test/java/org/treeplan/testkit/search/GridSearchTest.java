@@ -15,13 +15,15 @@ import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.LimitProof;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.model.SearchModel;
 import org.treeplan.protocol.run.TreeSettings;
 
 /**
  * Each home runs one load in a slot of its choice, by default slot 0. Zone 0 is under a feeder and
  * can use all slots. Zone 1 is directly under the feeder's substation and can use the first half.
- * Sizes of 4,000 use the cycle policy.
  */
 class GridSearchTest {
   private static final int SLOT_COUNT = 8;
@@ -34,7 +36,7 @@ class GridSearchTest {
    */
   @ParameterizedTest
   @CsvSource({"1000, 0.03", "4000, 0.01"})
-  void reachesOptimumThatLimitRaisesWithValidBound(int agentCount, double gap) {
+  void reachesAndCertifiesOptimumThatLimitRaises(int agentCount, double gap) {
     long totalWatts = (long) agentCount * LOAD_WATTS;
     long optimumWatts = totalWatts * 15 / 100;
     long toleranceWatts = (long) (gap * (totalWatts - optimumWatts));
@@ -45,8 +47,8 @@ class GridSearchTest {
     assertThat(findViolations(model, grid)).isEmpty();
     assertThat(Aggregate.getPeakWatts(model.getCommittedTotal()))
         .isBetween(optimumWatts, optimumWatts + toleranceWatts);
-    assertThat(model.getController().getCertificate().orElseThrow().lowerBoundWatts())
-        .isBetween(optimumWatts * 2 / 3, optimumWatts);
+    assertThat(model.getLoop().getCertificate().orElseThrow().lowerBoundWatts())
+        .isBetween(optimumWatts - toleranceWatts, optimumWatts);
   }
 
   @ParameterizedTest
@@ -72,6 +74,11 @@ class GridSearchTest {
     SearchModel model = runModel(agentCount, LOAD_WATTS, PEAK, grid);
 
     assertThat(findViolations(model, grid)).map(Grid.Violation::nodeIndex).containsExactly(1);
+    StopReport report = model.getLoop().getStopReport().orElseThrow();
+    assertThat(report.reason()).isEqualTo(StopReason.LIMIT_INFEASIBLE);
+    assertThat(report.proofs()).map(LimitProof::nodeIndex).containsExactly(1);
+    assertThat(report.proofs().get(0).minShortfallWatts())
+        .isBetween(1L, totalWatts / 10 / SLOT_COUNT);
     assertThat(grid.computeViolationWatts(model.getCommittedZoneTotals(), 0))
         .isEqualTo(totalWatts / 10);
     assertThat(Aggregate.getPeakWatts(model.getCommittedTotal()))
@@ -85,10 +92,10 @@ class GridSearchTest {
     model.setReplyDelays(agent -> agent % 5 == 0 ? agent % 7 : 0);
     model.setDropRate(0.1);
 
-    for (int iteration = 1; !model.getController().isConverged(); iteration++) {
+    for (int iteration = 1; !model.getLoop().isStopped(); iteration++) {
       model.runIteration();
       if (iteration % 15 == 0) {
-        model.restoreController();
+        model.restoreLoop();
       }
     }
 

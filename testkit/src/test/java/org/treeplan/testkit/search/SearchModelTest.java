@@ -16,12 +16,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.Certificate;
-import org.treeplan.core.optimize.Effort;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.model.SearchModel;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.benchmark.PeakBound;
@@ -42,7 +44,7 @@ class SearchModelTest {
 
     assertThat((double) Aggregate.getPeakWatts(totals.get(14))).isLessThan(targetWatts);
     assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
-    Certificate certificate = model.getController().getCertificate().orElseThrow();
+    Certificate certificate = model.getLoop().getCertificate().orElseThrow();
     assertThat((double) certificate.lowerBoundWatts()).isBetween(0.997 * BOUND, getPeak(model));
     assertThat(certificate.coveredAgentCount()).isEqualTo(HOMES.size());
   }
@@ -68,7 +70,7 @@ class SearchModelTest {
       model.setDropRate(0.1);
       for (int iteration = 0; iteration < 10; iteration++) {
         if (iteration == seed + 1) {
-          model.restoreController();
+          model.restoreLoop();
         }
         model.runIteration();
       }
@@ -81,7 +83,7 @@ class SearchModelTest {
     SearchModel model = createModel(HOMES, HOMES.size() * 2 / 3, PEAK);
     model.runUntilConverged();
     model.joinRemainingAgents();
-    assertThat(model.getController().getCertificate()).isEmpty();
+    assertThat(model.getLoop().getCertificate()).isEmpty();
     model.runUntilConverged();
     assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
   }
@@ -93,7 +95,7 @@ class SearchModelTest {
     model.runUntilConverged();
     assertThat(getPeak(model)).isLessThan(1.004 * BOUND);
 
-    Certificate certificate = model.runCertification().orElseThrow();
+    Certificate certificate = model.getLoop().getCertificate().orElseThrow();
     assertThat(certificate.coveredAgentCount()).isEqualTo(HOMES.size());
     assertThat((double) certificate.lowerBoundWatts()).isBetween(0.99 * BOUND, getPeak(model));
   }
@@ -113,16 +115,18 @@ class SearchModelTest {
   }
 
   @Test
-  void thoroughSearchContinuesTheQuickOneAndResumesBriefly() {
-    SearchModel quick = createModel(HOMES, HOMES.size(), PEAK);
-    SearchModel thorough = createModel(HOMES, HOMES.size(), PEAK);
-    thorough.setEffort(Effort.THOROUGH);
-    assertThat(quick.runUntilConverged()).hasSizeLessThan(75);
-    assertThat(thorough.runUntilConverged()).hasSize(PEAK.maxIterations());
-    assertThat(getPeak(thorough)).isLessThanOrEqualTo(getPeak(quick));
+  void stopsAsOptimalWithinSixtyPollsAndResumesBriefly() {
+    List<PlanSet> plans = Collections.nCopies(10, HOMES).stream().flatMap(List::stream).toList();
+    SearchModel model =
+        new SearchModel(plans, plans.size(), PEAK, TreeSettings.create(12, 512, 32, 1));
 
-    quick.getController().resume();
-    assertThat(quick.runUntilConverged()).hasSize(1);
+    assertThat(model.runUntilConverged().size()).isLessThanOrEqualTo(60);
+    assertThat(model.getLoop().getStopReport().map(StopReport::reason))
+        .contains(StopReason.OPTIMAL);
+
+    model.getLoop().resume();
+
+    assertThat(model.runUntilConverged()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -131,17 +135,41 @@ class SearchModelTest {
     SearchModel model =
         createModel(HOMES, HOMES.size(), new SearchSettings(PEAK.objective(), maxIterations, true));
     assertThat(model.runUntilConverged()).hasSize(maxIterations);
-    assertThat(model.getController().getCertificate()).isPresent();
+    assertThat(model.getLoop().getCertificate()).isPresent();
   }
 
   @Test
   void resumesFromEncodedCheckpoints() {
     SearchModel model = createModel(HOMES, HOMES.size(), PEAK);
-    while (!model.getController().isConverged()) {
+    while (!model.getLoop().isStopped()) {
       model.runIteration();
-      model.restoreController();
+      model.restoreLoop();
     }
     assertThat(getPeak(model)).isLessThan(1.006 * BOUND);
+  }
+
+  @Test
+  void amendmentMeetsACapAndMovesFewHomes() {
+    SearchModel model =
+        new SearchModel(HOMES, HOMES.size(), PEAK, TreeSettings.create(12, 512, 32, 1));
+    model.runUntilConverged();
+    int[] inherited = model.getCommittedSelections();
+    long[] upperWatts = new long[96];
+    Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
+    Arrays.fill(upperWatts, 8, 16, (long) (0.9 * getPeak(model)));
+    Limits cap = new Limits(new long[0], upperWatts);
+    assertThat(cap.findViolations(model.getCommittedTotal())).isNotEmpty();
+
+    model.startAmendment(cap);
+    model.runUntilConverged();
+
+    int[] amended = model.getCommittedSelections();
+    assertThat(cap.findViolations(model.getCommittedTotal())).isEmpty();
+    assertThat(
+            IntStream.range(0, amended.length)
+                .filter(agent -> amended[agent] != inherited[agent])
+                .count())
+        .isLessThan(HOMES.size() / 5);
   }
 
   @Test
@@ -179,7 +207,7 @@ class SearchModelTest {
         Collections.nCopies(copyCount, distinct).stream().flatMap(List::stream).toList();
     SearchModel model =
         new SearchModel(plans, plans.size(), PEAK, TreeSettings.create(12, 512, 32, 1));
-    model.setEffort(Effort.THOROUGH);
+
     model.runUntilConverged();
     assertThat(getPeak(model)).isLessThan(1.001 * copyCount * computeBound(distinct));
   }
@@ -231,15 +259,15 @@ class SearchModelTest {
     model.setAbsentAgents(agent -> agent < absentCount);
     long optimum = findOptimalPeak(plans, absentCount, 0, new long[Aggregate.getWidth(slotCount)]);
 
-    while (!model.getController().isConverged()) {
+    while (!model.getLoop().isStopped()) {
       model.runIteration();
       model
-          .getController()
+          .getLoop()
           .getCertificate()
           .ifPresent(proof -> assertThat(proof.lowerBoundWatts()).isLessThanOrEqualTo(optimum));
     }
 
-    assertThat(model.getController().getCertificate().orElseThrow().coveredAgentCount())
+    assertThat(model.getLoop().getCertificate().orElseThrow().coveredAgentCount())
         .isEqualTo(plans.size() - absentCount);
   }
 

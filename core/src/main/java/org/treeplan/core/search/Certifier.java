@@ -1,0 +1,240 @@
+package org.treeplan.core.search;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.PlanChooser;
+import org.treeplan.core.optimize.Vectors;
+import org.treeplan.core.plan.Aggregate;
+
+/**
+ * Turns the members' regrets into proofs. For weights {@code w >= 0}, every reachable total has
+ *
+ * <pre>
+ * peak >= (w . total + slack term - sum of regrets) / sum(w)
+ * </pre>
+ *
+ * <p>A limit has weights {@code v} of its own, which its members add to {@code w}. The slack term
+ * sums {@code v . (node total - limit)} over the slots within the limit, and the bound then holds
+ * for every total that meets the limits. With weights on one limit alone, and the sum over all
+ * slots, a positive numerator proves that no total meets that limit.
+ *
+ * <p>Members that do not reply are fixed at their working plans. All arithmetic is in integers, and
+ * regrets are rounded up. Not thread-safe.
+ */
+final class Certifier {
+  /**
+   * @param bestPrices of each term, at the best estimate of the lower bound
+   */
+  record State(
+      List<TermPrices> bestPrices, Optional<Certificate> certificate, List<LimitProof> proofs) {
+    static final State INITIAL = new State(List.of(), Optional.empty(), List.of());
+  }
+
+  private final SearchProblem problem;
+  private final List<NodeLimit> limits;
+  private final int slotCount;
+  private final boolean hasPeak;
+  private final List<LimitProof> proofs;
+  private double[][] bestPrices;
+  private double[][] sentPrices = {};
+  private int[][] sentWeights = {};
+  private double weightsPerPrice;
+  private Optional<NodeLimit> testedLimit = Optional.empty();
+  private boolean hasFailedProof;
+  private List<NodeLimit> violatedLimits = List.of();
+  private Optional<Certificate> certificate;
+  private boolean hasHeardAll;
+
+  Certifier(SearchProblem problem, List<NodeLimit> limits, int slotCount, State state) {
+    this.problem = problem;
+    this.limits = limits;
+    this.slotCount = slotCount;
+    hasPeak = problem.getObjective().getCostFunction().isPeak() && !problem.settings().isClassic();
+    certificate = state.certificate();
+    proofs = new ArrayList<>(state.proofs());
+    bestPrices = TermPrices.expandAll(state.bestPrices(), slotCount);
+  }
+
+  State getState() {
+    return new State(TermPrices.compactAll(bestPrices), certificate, getProofs());
+  }
+
+  Optional<Certificate> getCertificate() {
+    return certificate;
+  }
+
+  List<LimitProof> getProofs() {
+    return List.copyOf(proofs);
+  }
+
+  /** Forgets all proofs, because they have taken homes as fixed that can move now. */
+  void discardProofs() {
+    certificate = Optional.empty();
+    hasHeardAll = false;
+    proofs.clear();
+  }
+
+  /** Returns whether an iteration that awaits every home would give one a turn, or a bound. */
+  boolean needsAllReplies() {
+    return !hasHeardAll || (hasPeak && certificate.isEmpty());
+  }
+
+  /** Records the totals of the best cost, whose violations need proofs. */
+  void setBestTotals(List<long[]> zoneTotals) {
+    violatedLimits = limits.stream().filter(limit -> limit.isViolated(zoneTotals)).toList();
+  }
+
+  boolean provesAllViolations() {
+    return !violatedLimits.isEmpty() && !hasUnprovenLimit();
+  }
+
+  boolean hasUnprovenLimit() {
+    return findUnprovenLimit().isPresent();
+  }
+
+  boolean hasFailedProof() {
+    return hasFailedProof;
+  }
+
+  /** Keeps the prices of the last weights, which have given the best estimate. */
+  void retainPrices() {
+    bestPrices = sentPrices;
+  }
+
+  /** Returns the weights of each term for an iteration of {@code schedule}. */
+  int[][] selectWeights(Schedule schedule, double[][] averagePrices) {
+    testedLimit = findUnprovenLimit().filter(unused -> schedule.phase() == Schedule.Phase.PROOF);
+    // The prices at the end of a cycle level single slots, and give a weaker bound.
+    sentPrices = schedule.isSearching() || bestPrices.length == 0 ? averagePrices : bestPrices;
+    if (testedLimit.isPresent()) {
+      int term = 1 + limits.indexOf(testedLimit.get());
+      sentPrices = new double[averagePrices.length][slotCount];
+      sentPrices[term] = averagePrices[term];
+    }
+    // A difference of plans is below 2^31 W, so the regrets of all members fit a long.
+    int agentCount = problem.getObjective().weights().agentCount();
+    double maxWeightSum = Math.min(0x1p30, 0x1p32 * PlanChooser.REGRET_UNIT / agentCount);
+    double priceSum = Arrays.stream(sentPrices).mapToDouble(Vectors::sumMagnitudes).sum();
+    weightsPerPrice = priceSum > 0 ? maxWeightSum / priceSum : 1;
+    sentWeights =
+        Arrays.stream(sentPrices)
+            .map(prices -> Arrays.stream(prices).mapToInt(price -> (int) (price * weightsPerPrice)))
+            .map(IntStream::toArray)
+            .toArray(int[][]::new);
+    return sentWeights;
+  }
+
+  /** Returns the prices that the last weights stand for, unless they test a limit. */
+  Optional<double[][]> findBoundPrices() {
+    return testedLimit.isPresent() ? Optional.empty() : Optional.of(sentPrices);
+  }
+
+  /** Returns the members' summed regret in the unit of the cost. */
+  double computeRegret(IterationOutcome outcome) {
+    return (double) outcome.statistics()[0] * PlanChooser.REGRET_UNIT / weightsPerPrice;
+  }
+
+  /** Records the answer to the last weights, which the members gave at {@code zoneTotals}. */
+  void recordRegrets(List<long[]> zoneTotals, IterationOutcome outcome, boolean isLastAttempt) {
+    BigInteger regret = multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT);
+    if (testedLimit.isPresent()) {
+      recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete());
+    } else if (hasPeak && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
+      if (outcome.isComplete() || isLastAttempt) {
+        computeBound(zoneTotals, regret)
+            .ifPresent(watts -> addCertificate(new Certificate(watts, outcome.replyCount())));
+      }
+    }
+    hasHeardAll = outcome.isComplete();
+    if (limits.stream().noneMatch(limit -> limit.isViolated(outcome.zoneTotals()))) {
+      // A bound above a reached peak has fixed homes that have moved since.
+      long peakWatts = Aggregate.getPeakWatts(Aggregate.sum(outcome.zoneTotals()));
+      certificate = certificate.filter(bound -> bound.lowerBoundWatts() <= peakWatts);
+    }
+  }
+
+  private void addCertificate(Certificate latest) {
+    certificate =
+        Stream.concat(certificate.stream(), Stream.of(latest))
+            .max(
+                Comparator.comparingInt(Certificate::coveredAgentCount)
+                    .thenComparingLong(Certificate::lowerBoundWatts));
+  }
+
+  private Optional<Long> computeBound(List<long[]> zoneTotals, BigInteger regret) {
+    long[] total = Aggregate.sum(zoneTotals);
+    BigInteger sum = regret.negate();
+    for (int slot = 0; slot < slotCount; slot++) {
+      sum = sum.add(multiply(total[slot], sentWeights[0][slot]));
+    }
+    for (NodeLimit limit : limits) {
+      sum =
+          streamExcesses(limit, zoneTotals)
+              .filter(excess -> excess.signum() < 0)
+              .reduce(sum, BigInteger::add);
+    }
+    return divideUp(sum, sentWeights[0]);
+  }
+
+  private void recordProof(
+      NodeLimit limit, List<long[]> zoneTotals, BigInteger regret, boolean isComplete) {
+    Optional<Long> shortfallWatts =
+        divideUp(
+                streamExcesses(limit, zoneTotals).reduce(regret.negate(), BigInteger::add),
+                getWeights(limit))
+            .filter(watts -> watts > 0);
+    if (shortfallWatts.isPresent() && isComplete) {
+      proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get()));
+    }
+    hasFailedProof = shortfallWatts.isEmpty();
+  }
+
+  /**
+   * Returns each weight times the distance beyond its limit, which is negative within the limit.
+   */
+  private Stream<BigInteger> streamExcesses(NodeLimit limit, List<long[]> zoneTotals) {
+    int[] weights = getWeights(limit);
+    long[] total = limit.sumTotals(zoneTotals);
+    return IntStream.range(0, slotCount)
+        .filter(slot -> weights[slot] != 0)
+        .mapToObj(
+            slot ->
+                multiply(total[slot], weights[slot])
+                    .subtract(multiply(limit.getPricedWatts(slot, weights[slot]), weights[slot])));
+  }
+
+  private int[] getWeights(NodeLimit limit) {
+    return sentWeights[1 + limits.indexOf(limit)];
+  }
+
+  private Optional<NodeLimit> findUnprovenLimit() {
+    return violatedLimits.stream()
+        .filter(limit -> proofs.stream().noneMatch(proof -> proof.nodeIndex() == limit.nodeIndex()))
+        .findFirst();
+  }
+
+  /** A total is an integer, so a bound on it may be rounded up. */
+  private static Optional<Long> divideUp(BigInteger sum, int[] weights) {
+    long weightSum = Arrays.stream(weights).asLongStream().map(Math::abs).sum();
+    return weightSum == 0
+        ? Optional.empty()
+        : Optional.of(
+            new BigDecimal(sum)
+                .divide(BigDecimal.valueOf(weightSum), 0, RoundingMode.CEILING)
+                .max(BigDecimal.valueOf(Long.MIN_VALUE))
+                .longValueExact());
+  }
+
+  private static BigInteger multiply(long left, long right) {
+    return BigInteger.valueOf(left).multiply(BigInteger.valueOf(right));
+  }
+}

@@ -1,0 +1,37 @@
+package org.treeplan.core.search;
+
+import java.util.List;
+import org.treeplan.core.plan.Aggregate;
+
+/**
+ * What the root knows at the end of an iteration.
+ *
+ * @param zoneTotals the working total of each zone after approval
+ * @param proposals all that were offered at the root
+ * @param moverCount the movers of all replies, opened or not
+ * @param statistics summed over {@code replyCount} members, approved or not
+ * @param activeAgentCount the connected agents that can move
+ * @param hasLateReplies whether a reply has answered an earlier signal
+ * @param isPublishable whether privacy permits a round with {@code zoneTotals}
+ */
+public record IterationOutcome(
+    List<long[]> zoneTotals,
+    List<Proposal> proposals,
+    int replyCount,
+    int moverCount,
+    long[] statistics,
+    int activeAgentCount,
+    boolean hasLateReplies,
+    boolean isPublishable) {
+  /** The summed change of {@code moverCount} homes of one zone, as an {@link Aggregate}. */
+  public record Proposal(int zone, long[] delta, int moverCount) {}
+
+  /** Returns whether every active agent has answered this iteration's signal. */
+  boolean isComplete() {
+    return !hasLateReplies && replyCount >= activeAgentCount;
+  }
+
+  double computeAttendance() {
+    return Math.min(1, (double) replyCount / Math.max(activeAgentCount, 1));
+  }
+}

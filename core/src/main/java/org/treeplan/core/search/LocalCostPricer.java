@@ -1,0 +1,47 @@
+package org.treeplan.core.search;
+
+import org.treeplan.core.cost.CostFunction;
+import org.treeplan.core.cost.Weights;
+import org.treeplan.core.optimize.LocalCostPrices;
+import org.treeplan.core.optimize.Vectors;
+import org.treeplan.core.plan.Aggregate;
+
+/** Prices the local costs. It rounds what it publishes, because that follows the working total. */
+record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
+  /** The mean is rounded to the deviation divided by this. */
+  private static final double MEAN_STEPS_PER_DEVIATION = 16;
+
+  /**
+   * The summed local cost of {@code total} is worth {@code comfortValue}, if the run has comfort.
+   */
+  LocalCostPrices createPrices(long[] total, double comfortValue, Schedule.Phase phase) {
+    Weights weights = problem.getObjective().weights();
+    CostFunction function = problem.getObjective().getCostFunction();
+    double sum = (double) Aggregate.getLocalCost(total);
+    // The change of the local cost limits the price where costs of both signs add up to about 0.
+    double costScale = Math.max(Math.abs(sum), Math.abs(sum - (double) initialLocalCost));
+    boolean hasComfort =
+        problem.settings().comfortPhase()
+            && function.isPeak()
+            && weights.isZero()
+            && !problem.isAmendment()
+            && costScale > 0;
+    float comfortPrice = hasComfort ? (float) Vectors.roundCoarsely(comfortValue / costScale) : 0;
+    float weightedPrice =
+        (float) function.getScale(Aggregate.getSlotCount(total), weights.unitWatts());
+    // The slope of the unfairness is infinite where all local costs are equal, as at the start.
+    if (weights.alpha() == 0 || phase == Schedule.Phase.DESCENT) {
+      return new LocalCostPrices(comfortPrice, weightedPrice, 0, 0);
+    }
+    double mean = sum / weights.agentCount();
+    double meanSquare =
+        Aggregate.getSquaredLocalCost(total) * Aggregate.LOCAL_COST_SCALE / weights.agentCount();
+    double deviation = Vectors.roundCoarsely(1 + Math.sqrt(Math.max(0, meanSquare - mean * mean)));
+    double meanStep = deviation / MEAN_STEPS_PER_DEVIATION;
+    return new LocalCostPrices(
+        comfortPrice,
+        weightedPrice,
+        (float) (Math.rint(mean / meanStep) * meanStep),
+        (float) deviation);
+  }
+}

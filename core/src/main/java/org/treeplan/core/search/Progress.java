@@ -1,0 +1,97 @@
+package org.treeplan.core.search;
+
+import org.treeplan.core.optimize.ApproximateCost;
+
+/**
+ * What the search has reached. Costs are in the unit of the exact global cost. Immutable.
+ *
+ * @param iterationCount since the start or the last resumption
+ * @param totalIterationCount since the start
+ * @param best the lowest cost that could be committed since the homes last changed
+ * @param lowerBound an estimate, because it counts late replies and takes absent homes as fixed
+ * @param regret of the last iteration
+ * @param jumpRegret the last regret that has started a descent
+ * @param cycleEnd the value of {@code best} when the last refinement ended
+ * @param cycleEndGap the gap at that time
+ * @param cycleCount the refinements that have ended since the homes last changed
+ * @param missedCycleCount all refinements that have ended with a limit violated
+ */
+record Progress(
+    int iterationCount,
+    int totalIterationCount,
+    ApproximateCost initial,
+    ApproximateCost best,
+    double lowerBound,
+    double regret,
+    double jumpRegret,
+    ApproximateCost cycleEnd,
+    double cycleEndGap,
+    int cycleCount,
+    int missedCycleCount) {
+  private static final ApproximateCost WORST =
+      new ApproximateCost(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE);
+
+  static Progress create(ApproximateCost initial) {
+    return new Progress(0, 0, initial, initial, -Double.MAX_VALUE, 0, 0, WORST, 0, 0, 0);
+  }
+
+  double computeGap() {
+    return Math.max(0, best.value() - lowerBound);
+  }
+
+  double computeSaving() {
+    return Math.max(0, initial.value() - best.value());
+  }
+
+  /** Returns whether {@code cost} is at most {@code share} of what the search could save. */
+  boolean isWithinShare(double cost, double share) {
+    return lowerBound > -Double.MAX_VALUE && cost <= share * (computeSaving() + computeGap());
+  }
+
+  Progress addIteration(
+      ApproximateCost newBest, double newLowerBound, double newRegret, double newJumpRegret) {
+    return new Progress(
+        iterationCount + 1,
+        totalIterationCount + 1,
+        initial,
+        newBest,
+        newLowerBound,
+        newRegret,
+        newJumpRegret,
+        cycleEnd,
+        cycleEndGap,
+        cycleCount,
+        missedCycleCount);
+  }
+
+  Progress endCycle() {
+    return new Progress(
+        iterationCount,
+        totalIterationCount,
+        initial,
+        best,
+        lowerBound,
+        regret,
+        jumpRegret,
+        best,
+        computeGap(),
+        cycleCount + 1,
+        missedCycleCount + (best.meetsLimits() ? 0 : 1));
+  }
+
+  /** Forgets what held only for the earlier homes. */
+  Progress restartAt(int newIterationCount, ApproximateCost newBest) {
+    return new Progress(
+        newIterationCount,
+        totalIterationCount,
+        initial,
+        newBest,
+        -Double.MAX_VALUE,
+        regret,
+        0,
+        WORST,
+        cycleEndGap,
+        0,
+        missedCycleCount);
+  }
+}

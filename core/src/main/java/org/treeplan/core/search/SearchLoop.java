@@ -1,0 +1,214 @@
+package org.treeplan.core.search;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.ApproximateCost;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.core.plan.Aggregate;
+
+/**
+ * The root's part of the search, for a run and for a model alike. An iteration is {@link
+ * #getSignal}, {@link #approveProposals} if it has proposals, and {@link #recordOutcome}. A total
+ * is a list with one {@link Aggregate} per zone. Not thread-safe.
+ */
+public final class SearchLoop {
+  private final SearchProblem problem;
+  private final List<NodeLimit> limits;
+  private final Certifier certifier;
+  private final StopPolicy stop;
+  private final SignalPolicy policy;
+  private List<long[]> zoneTotals;
+  private SignalPolicy.@Nullable Step step;
+  private boolean hasApproved;
+  private int lastReplyCount;
+
+  /** Starts at {@code committedTotals}, or resumes there from {@code saved}. */
+  public SearchLoop(
+      SearchProblem problem, List<long[]> committedTotals, Optional<SearchState> saved) {
+    this.problem = problem;
+    zoneTotals = copyTotals(committedTotals);
+    long[] total = Aggregate.sum(zoneTotals);
+    int slotCount = Aggregate.getSlotCount(total);
+    limits = problem.listLimits(zoneTotals);
+    certifier =
+        new Certifier(
+            problem,
+            limits,
+            slotCount,
+            saved.map(SearchState::proofs).orElse(Certifier.State.INITIAL));
+    certifier.setBestTotals(zoneTotals);
+    stop =
+        new StopPolicy(
+            problem,
+            certifier,
+            saved
+                .map(SearchState::stop)
+                .orElseGet(() -> StopPolicy.createState(problem, problem.computeCost(zoneTotals))));
+    policy =
+        problem.settings().isClassic()
+            ? new ClassicPolicy(problem.settings(), total)
+            : new PricePolicy(
+                problem,
+                limits,
+                certifier,
+                slotCount,
+                saved
+                    .flatMap(SearchState::prices)
+                    .orElseGet(() -> PricePolicy.createState(problem, limits.size(), total)));
+  }
+
+  /** Returns the signal by which members choose their first plan, unless that is their default. */
+  public static Optional<Signal> createJoinSignal(SearchSettings settings, int slotCount) {
+    return Optional.of(Signal.createUnpriced(new long[Aggregate.getWidth(slotCount)]))
+        .filter(unused -> settings.isClassic());
+  }
+
+  /** Returns the signal of the next iteration. It stays the same until the search advances. */
+  public Signal getSignal() {
+    return getStep().getSignal();
+  }
+
+  /** Returns what each zone adds to {@link #getSignal}. */
+  public List<ZoneSignal> getZoneSignals() {
+    return getStep().getZoneSignals();
+  }
+
+  /** Returns whether the next iteration is for a proof, and so must await every connected home. */
+  public boolean needsAllReplies() {
+    Schedule.Phase phase = stop.getSchedule().phase();
+    return phase == Schedule.Phase.PROOF || phase == Schedule.Phase.BOUND;
+  }
+
+  /** Returns whether the next iteration should run on a newly drawn tree. */
+  public boolean needsReshuffle() {
+    return policy.needsReshuffle() && !isStopped();
+  }
+
+  /** Returns the indexes of the answers to {@link #getSignal} that are applied. */
+  public BitSet approveProposals(List<IterationOutcome.Proposal> proposals) {
+    BitSet approved = getStep().approveProposals(proposals);
+    hasApproved = !approved.isEmpty();
+    return approved;
+  }
+
+  public void recordOutcome(IterationOutcome outcome) {
+    OptionalDouble boundWithoutRegret = getStep().recordOutcome(outcome);
+    certifier.recordRegrets(zoneTotals, outcome, needsAllReplies());
+    zoneTotals = copyTotals(outcome.zoneTotals());
+    Optional<ApproximateCost> cost =
+        Optional.of(problem.computeCost(zoneTotals))
+            .filter(unused -> outcome.isPublishable() && permitsRound(zoneTotals));
+    if (cost.filter(value -> value.compareTo(stop.getProgress().best()) < 0).isPresent()) {
+      certifier.setBestTotals(zoneTotals);
+    }
+    double regret = boundWithoutRegret.isPresent() ? certifier.computeRegret(outcome) : 0;
+    stop.recordIteration(
+        new StopPolicy.Measurement(
+            cost,
+            boundWithoutRegret.stream().map(bound -> bound - regret).findFirst(),
+            regret,
+            outcome.computeAttendance(),
+            hasApproved,
+            outcome.replyCount() > lastReplyCount));
+    lastReplyCount = outcome.replyCount();
+    step = null;
+    hasApproved = false;
+  }
+
+  /** Voids the proofs of a running search, which have taken the returning homes as fixed. */
+  public void recordReturn() {
+    if (!isStopped()) {
+      certifier.discardProofs();
+    }
+  }
+
+  /** Continues because homes have returned or have new plans, unless the time is up. */
+  public void resume() {
+    if (stop.hasTimeLeft()) {
+      certifier.discardProofs();
+      stop.resume();
+      step = null;
+    }
+  }
+
+  /** Returns whether the search has stopped without an answer of some connected home. */
+  public boolean lacksReplies() {
+    return isStopped() && certifier.needsAllReplies() && stop.hasTimeLeft();
+  }
+
+  /** Makes a search that {@link #lacksReplies} await every home once more. */
+  public void awaitAllReplies() {
+    stop.repeatBound();
+    step = null;
+  }
+
+  /** Returns a stopped search to {@code committedTotals}, from which it will resume. */
+  public void revertTotals(List<long[]> committedTotals) {
+    zoneTotals = copyTotals(committedTotals);
+    step = null;
+  }
+
+  /** Continues with the current prices from totals that have changed without a move. */
+  public void replaceTotals(List<long[]> newTotals) {
+    zoneTotals = copyTotals(newTotals);
+    certifier.discardProofs();
+    certifier.setBestTotals(zoneTotals);
+    stop.restartAt(problem.computeCost(zoneTotals));
+    step = null;
+  }
+
+  /** Sets how many iterations fit after the next one, not counting one that awaits every home. */
+  public void setTimeLimit(int iterationCount) {
+    stop.setTimeLimit(iterationCount);
+  }
+
+  /** Returns whether a few homes may resume the search after {@code elapsedShare} of the window. */
+  public boolean isWithinPollBudget(double elapsedShare) {
+    return stop.isWithinPollBudget(elapsedShare);
+  }
+
+  /** Returns false if {@code totals} make the worst slot of a violated limit worse. */
+  public boolean permitsRound(List<long[]> totals) {
+    return problem.settings().isClassic()
+        || limits.stream().allMatch(limit -> limit.permitsRound(totals));
+  }
+
+  public boolean isStopped() {
+    return stop.getReason().isPresent();
+  }
+
+  public Optional<StopReport> getStopReport() {
+    return stop.getReason().map(reason -> new StopReport(reason, certifier.getProofs()));
+  }
+
+  /** Returns the best bound on the peak since the homes last changed. Only the peak has one. */
+  public Optional<Certificate> getCertificate() {
+    return certifier.getCertificate();
+  }
+
+  /** Returns by how much the cost of {@code totals} is below the initial cost, limits aside. */
+  public double computeSaving(List<long[]> totals) {
+    return stop.getProgress().initial().value() - problem.computeCost(totals).value();
+  }
+
+  public SearchState getState() {
+    return new SearchState(stop.getState(), certifier.getState(), policy.getState());
+  }
+
+  private SignalPolicy.Step getStep() {
+    if (step == null) {
+      step = policy.createStep(zoneTotals, stop.getSchedule(), stop.getProgress());
+    }
+    return step;
+  }
+
+  private static List<long[]> copyTotals(List<long[]> totals) {
+    return totals.stream().map(long[]::clone).toList();
+  }
+}
