@@ -120,7 +120,6 @@ final class Knowledge {
             sums.add(new OpenedSum(party, movers));
           }
         });
-    checkRoundDifferences();
     sums.sort(Comparator.comparingInt(sum -> sum.movers().get(sum.movers().size() - 1).index()));
     return sums;
   }
@@ -128,32 +127,6 @@ final class Knowledge {
   void requireInvariant(boolean condition, Supplier<String> message) {
     Violation.require(
         condition, Violation.Invariant.PRIVATE, () -> "run " + run.getId() + ": " + message.get());
-  }
-
-  private void checkRoundDifferences() {
-    for (int later = 1; later < run.getRounds().size(); later++) {
-      for (int earlier = 0; earlier < later; earlier++) {
-        for (int zone = 0; zone < run.getSpec().getGrid().getZoneCount(); zone++) {
-          checkRoundDifference(earlier, later, zone);
-        }
-      }
-    }
-  }
-
-  private void checkRoundDifference(int earlier, int later, int zone) {
-    long homeCount =
-        IntStream.range(0, run.getLatestRound().agentCount())
-            .filter(
-                agent -> run.getSpec().getZone(agent) == zone && !parties.isKnownToOperator(agent))
-            .filter(
-                agent -> !Arrays.equals(run.getWatts(earlier, agent), run.getWatts(later, agent)))
-            .limit(minMovers)
-            .count();
-    requireInvariant(
-        homeCount == 0 || homeCount == minMovers,
-        () ->
-            "rounds %d and %d differ in %d homes of zone %d"
-                .formatted(earlier, later, homeCount, zone));
   }
 
   private void addDeltas(int party, List<ReplyTruth> summed) {

@@ -21,17 +21,20 @@ import org.treeplan.testkit.simulation.check.RoundChecker;
 public final class PrivacyAudit implements Observer {
   private final RoundChecker rounds;
   private final Parties parties;
+  private final ObserverAudit observer;
   private final Map<Long, RunTranscript> transcriptsByRun = new LinkedHashMap<>();
 
   private PrivacyAudit(CheckedCluster cluster) {
     rounds = cluster.getRounds();
     parties = new Parties(cluster.getSimulation().getShape());
+    observer = new ObserverAudit(cluster, parties);
   }
 
   /** Starts to audit {@code cluster}, whose machines must not be started yet. */
   public static PrivacyAudit observeCluster(CheckedCluster cluster) {
     PrivacyAudit audit = new PrivacyAudit(cluster);
     cluster.getSimulation().addObserver(audit);
+    cluster.getSimulation().addObserver(audit.observer);
     return audit;
   }
 
@@ -57,13 +60,21 @@ public final class PrivacyAudit implements Observer {
   }
 
   /**
-   * Returns every sum that a party can open so far, in order of time, or throws a {@link
-   * Violation}.
+   * Returns every sum that a party can open so far, in order of time. Throws a {@link Violation} if
+   * one of them, or a difference of totals, has too few homes.
    */
   public List<OpenedSum> verifyOpenableSums() {
-    return transcriptsByRun.values().stream()
-        .flatMap(transcript -> transcript.verifyOpenableSums().stream())
-        .toList();
+    List<OpenedSum> sums =
+        transcriptsByRun.values().stream()
+            .flatMap(transcript -> transcript.verifyOpenableSums().stream())
+            .toList();
+    List<ObserverAudit.Leak> leaks = observer.findLeaks();
+    Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
+    return sums;
+  }
+
+  ObserverAudit getObserver() {
+    return observer;
   }
 
   private void recordKey(int from, Message message) {

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
@@ -41,9 +42,15 @@ final class AuditedCluster {
   final Simulation simulation;
   final RunRequest request;
   final int lastAgent;
-  private final PrivacyAudit audit;
+  final PrivacyAudit audit;
+  private final Objective objective;
+  private boolean isStarted;
 
   AuditedCluster(RosterKind kind, int agentCount) {
+    this(kind, agentCount, "peak");
+  }
+
+  AuditedCluster(RosterKind kind, int agentCount, String cost) {
     cluster =
         new CheckedCluster(
             1,
@@ -51,20 +58,37 @@ final class AuditedCluster {
                 .withEnrolledHomes((int) (kind.enrolledShare * agentCount)));
     simulation = cluster.getSimulation();
     audit = PrivacyAudit.observeCluster(cluster);
-    request = openRun(0);
+    objective = createObjective(cost, agentCount);
+    request = openRun(false);
     lastAgent = agentCount - 1;
   }
 
-  RunRequest openRun(long delayNanos) {
-    RunRequest opened =
+  /** Opens an amendment or a fresh run. */
+  RunRequest openRun(boolean amends) {
+    RunRequest fresh =
         cluster.createRequest(
             TreeSettings.create(2, 50, MIN_MOVERS, 1),
-            new SearchSettings(Objective.of("peak"), 8, false),
-            delayNanos + START_NANOS,
-            delayNanos + 3 * START_NANOS,
+            new SearchSettings(objective, 8, false),
+            START_NANOS,
+            3 * START_NANOS,
             false);
-    cluster.openRun(opened, delayNanos);
+    RunRequest opened = amends ? fresh.withAmendment(Amendment.REQUESTED) : fresh;
+    cluster.openRun(opened, 0);
     return opened;
+  }
+
+  /** The price and the target have one period per day, and the target is about the mean load. */
+  static Objective createObjective(String cost, int agentCount) {
+    return cost.equals("peak") || cost.equals("variance")
+        ? Objective.of(cost)
+        : Objective.of(
+            cost,
+            IntStream.range(0, SLOT_COUNT)
+                .mapToLong(
+                    slot ->
+                        (long)
+                            (agentCount * (800 + 300 * Math.sin(2 * Math.PI * slot / SLOT_COUNT))))
+                .toArray());
   }
 
   /** Submits generated plans for all agents but the last {@code missingCount}. */
@@ -90,7 +114,10 @@ final class AuditedCluster {
 
   /** Returns all sums that any peer can open once the runs are final. */
   List<OpenedSum> executeRuns() {
-    simulation.startMachines();
+    if (!isStarted) {
+      simulation.startMachines();
+    }
+    isStarted = true;
     cluster.awaitFinalRuns();
     return audit.verifyOpenableSums();
   }

@@ -95,7 +95,7 @@ public final class RunTruth {
     return rounds.get(roundNumber).watts()[agent];
   }
 
-  Selection getLatestSelection(int agent) {
+  public Selection getLatestSelection(int agent) {
     if (base != null && tokens.get(agent).equals(base.tokens.get(agent))) {
       return base.getLatestSelection(agent);
     }

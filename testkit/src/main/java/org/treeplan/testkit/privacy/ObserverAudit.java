@@ -1,0 +1,156 @@
+package org.treeplan.testkit.privacy;
+
+import java.nio.DoubleBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.check.RoundChecker;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/**
+ * Subtracts every pair of totals that a party sees on one date, and compares the difference with
+ * the homes' true plans. A party sees a working total if any vector that it can read, in whichever
+ * field, is an affine function of that total.
+ */
+final class ObserverAudit implements Observer {
+  /** Each reads all that the previous one reads, because every message passes a gateway. */
+  enum Viewer {
+    API_CLIENT,
+    HOME,
+    ROLE,
+    OPERATOR
+  }
+
+  /** An isolation, and the least informed viewer that sees both of its totals. */
+  record Leak(Viewer viewer, String sources, TotalPair.Isolation isolation) {
+    String describe() {
+      return "%s reads %s: %s".formatted(viewer, sources, isolation.description());
+    }
+  }
+
+  private record Source(Viewer viewer, String field) {}
+
+  private record Sighting(Source source, TotalTruth total) {}
+
+  private static final double MAX_FIT_ERROR_WATTS = 1;
+
+  private final RoundChecker rounds;
+  private final Parties parties;
+  private final int agentCount;
+  private final BitSet vectorLengths = new BitSet();
+  private final Map<RunTruth, TotalLog> logsByRun = new LinkedHashMap<>();
+  private final Map<DoubleBuffer, Source> sourcesByVector = new LinkedHashMap<>();
+
+  ObserverAudit(CheckedCluster cluster, Parties parties) {
+    this.parties = parties;
+    rounds = cluster.getRounds();
+    agentCount = cluster.getSimulation().getShape().agentCount();
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.RelayPoll poll) {
+      getLog(rounds.getRun(poll.poll().getRun())).recordPoll(poll);
+    }
+    Viewer viewer =
+        parties.getParty(to) == Parties.OPERATOR
+            ? Viewer.OPERATOR
+            : message instanceof Message.HostPoll ? Viewer.HOME : Viewer.ROLE;
+    new VectorScanner(
+            vectorLengths::get,
+            (field, vector) ->
+                sourcesByVector.merge(
+                    DoubleBuffer.wrap(vector),
+                    new Source(viewer, field),
+                    ObserverAudit::selectFirst))
+        .scanRecord((Record) message);
+  }
+
+  @Override
+  public void onCommit(Command command, Reply reply, byte[] entry) {
+    for (RunTruth run : rounds.getRuns()) {
+      getLog(run).recordLatestRound();
+      int slotCount = run.getRequest().getSlotCount();
+      for (int length : List.of(slotCount, slotCount - run.getRequest().getFrozenSlotCount())) {
+        vectorLengths.set(length);
+        vectorLengths.set(Aggregate.getWidth(length));
+      }
+    }
+  }
+
+  List<TotalTruth> listTotals() {
+    return logsByRun.values().stream().flatMap(log -> log.listTotals().stream()).toList();
+  }
+
+  /** Returns the leaks of the least informed viewer first. */
+  List<Leak> findLeaks() {
+    List<Sighting> sightings = listSightings();
+    List<Leak> leaks = new ArrayList<>();
+    for (int index = 1; index < sightings.size(); index++) {
+      Sighting later = sightings.get(index);
+      for (Sighting earlier : sightings.subList(0, index)) {
+        if (getDate(earlier).equals(getDate(later))) {
+          Viewer viewer = Viewer.values()[Math.max(getRank(earlier), getRank(later))];
+          String sources = earlier.source().field() + " and " + later.source().field();
+          new TotalPair(earlier.total(), later.total())
+              .findIsolations(agent -> !parties.isKnownToOperator(agent))
+              .forEach(isolation -> leaks.add(new Leak(viewer, sources, isolation)));
+        }
+      }
+    }
+    leaks.sort(Comparator.comparing(Leak::viewer));
+    return leaks;
+  }
+
+  private List<Sighting> listSightings() {
+    List<TotalTruth> totals = listTotals();
+    Map<TotalTruth, Source> sourcesByTotal = new HashMap<>();
+    totals.stream()
+        .filter(TotalTruth::isPublished)
+        .forEach(total -> sourcesByTotal.put(total, new Source(Viewer.API_CLIENT, "Round.total")));
+    sourcesByVector.forEach(
+        (vector, source) ->
+            findTotal(totals, vector.array())
+                .ifPresent(
+                    total -> sourcesByTotal.merge(total, source, ObserverAudit::selectFirst)));
+    return totals.stream()
+        .filter(sourcesByTotal::containsKey)
+        .map(total -> new Sighting(Objects.requireNonNull(sourcesByTotal.get(total)), total))
+        .toList();
+  }
+
+  /** Returns the total that {@code vector} determines, and a published one if there is a choice. */
+  private static Optional<TotalTruth> findTotal(List<TotalTruth> totals, double[] vector) {
+    return totals.stream()
+        .filter(total -> total.computeFitError(vector) <= MAX_FIT_ERROR_WATTS)
+        .min(Comparator.comparing(total -> !total.isPublished()));
+  }
+
+  private TotalLog getLog(RunTruth run) {
+    return logsByRun.computeIfAbsent(run, unused -> new TotalLog(run, agentCount));
+  }
+
+  private static Source selectFirst(Source left, Source right) {
+    return right.viewer().compareTo(left.viewer()) < 0 ? right : left;
+  }
+
+  private static int getRank(Sighting sighting) {
+    return sighting.source().viewer().ordinal();
+  }
+
+  private static String getDate(Sighting sighting) {
+    return sighting.total().run().getRequest().date();
+  }
+}

@@ -1,0 +1,102 @@
+package org.treeplan.testkit.privacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.privacy.AuditedCluster.START_NANOS;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.testkit.field.SimulatedField;
+import org.treeplan.testkit.privacy.AuditedCluster.RosterKind;
+import org.treeplan.testkit.simulation.check.RunTruth;
+
+/** One home changes alone. No difference of two totals of its date may show that change. */
+class ObserverTest {
+  private static final int AGENT_COUNT = 250;
+
+  enum Change {
+    LATE_PLANS,
+    REVISION,
+    OPT_OUT
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "price, LATE_PLANS",
+    "price, OPT_OUT",
+    "peak, LATE_PLANS",
+    "peak, REVISION",
+    "variance, LATE_PLANS",
+    "target, REVISION",
+    "rss, LATE_PLANS",
+    "rmse, OPT_OUT",
+    "xcorr, REVISION"
+  })
+  void changeDuringARunIsNotIsolated(String cost, Change change) {
+    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, AGENT_COUNT, cost);
+    audited.submitPlansExcept(change == Change.LATE_PLANS ? 1 : 0);
+    audited
+        .simulation
+        .getEvents()
+        .schedule(START_NANOS * 3 / 2, () -> submitChange(audited, change));
+
+    audited.executeRuns();
+
+    assertThat(audited.cluster.getLatestRun().getRounds()).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "price, LATE_PLANS, false",
+    "price, REVISION, true",
+    "peak, LATE_PLANS, false",
+    "peak, REVISION, false",
+    "peak, LATE_PLANS, true",
+    "variance, OPT_OUT, false",
+    "variance, REVISION, true"
+  })
+  void changeBetweenRunsIsNotIsolated(String cost, Change change, boolean amends) {
+    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, AGENT_COUNT, cost);
+    audited.submitPlansExcept(change == Change.LATE_PLANS ? 1 : 0);
+    audited.executeRuns();
+    submitChange(audited, change);
+
+    for (int count = 0; count < 2; count++) {
+      audited.openRun(amends);
+      audited.executeRuns();
+    }
+
+    assertThat(audited.cluster.getRounds().getRuns()).hasSize(3).allMatch(RunTruth::isFinal);
+  }
+
+  @Test
+  void fieldRunShowsTheOperatorNoWorkingTotal() {
+    List<PlanSet> plans =
+        IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
+    SimulatedField field = new SimulatedField(1, plans);
+    PrivacyAudit audit = PrivacyAudit.observeCluster(field.getCluster());
+
+    field.execute();
+
+    assertThat(audit.verifyOpenableSums()).isNotEmpty();
+  }
+
+  /** A revision lowers the home's energy, and an opt-out keeps only its default plan. */
+  private static void submitChange(AuditedCluster audited, Change change) {
+    PlanSet plans =
+        audited
+            .simulation
+            .getPopulation()
+            .generatePlans(audited.lastAgent, change == Change.OPT_OUT ? 0 : 200);
+    audited.simulation.submitPlans(
+        audited.lastAgent,
+        audited.request.date(),
+        change == Change.OPT_OUT
+            ? new PlanSet(new int[][] {plans.getWatts(plans.getDefaultIndex())}, new long[1], 0)
+            : plans);
+  }
+}
