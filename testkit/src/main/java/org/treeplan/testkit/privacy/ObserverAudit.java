@@ -114,6 +114,21 @@ final class ObserverAudit implements Observer {
     return leaks;
   }
 
+  /** Returns the isolations of a root that has seen every working total. */
+  List<TotalPair.Isolation> findRootIsolations() {
+    List<TotalPair.Isolation> isolations = new ArrayList<>();
+    for (TotalLog log : logsByRun.values()) {
+      List<TotalTruth> totals = log.listTotals();
+      for (int later = 1; later < totals.size(); later++) {
+        for (TotalTruth earlier : totals.subList(0, later)) {
+          isolations.addAll(
+              new TotalPair(earlier, totals.get(later)).findIsolations(agent -> true));
+        }
+      }
+    }
+    return isolations;
+  }
+
   private List<Sighting> listSightings() {
     List<TotalTruth> totals = listTotals();
     Map<TotalTruth, Source> sourcesByTotal = new HashMap<>();

@@ -5,11 +5,10 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -31,10 +30,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Audits one simulated run per directory of plan files, and prints what step matching recovers. */
+/** Audits one simulated run per directory of plan files, and prints what it exposes. */
 @Command(
     name = "privacy",
-    description = "Audit a run and measure what step matching recovers.",
+    description = "Audit a run and measure what it exposes.",
     showDefaultValues = true)
 public final class PrivacyCommand implements Runnable {
   @Spec private @Nullable CommandSpec spec;
@@ -62,6 +61,9 @@ public final class PrivacyCommand implements Runnable {
   @Option(names = "--min-movers", description = "The fewest nonzero deltas in an opened sum.")
   private int minMovers = TreeSettings.DEFAULT_MIN_MOVERS;
 
+  @Option(names = "--cost", description = "The global cost. Prices and targets are a sine curve.")
+  private String cost = "peak";
+
   @Mixin private GridOption gridOption = new GridOption();
 
   @Option(names = "--seed", description = "Determines the secrets, the tree and the timing.")
@@ -83,24 +85,8 @@ public final class PrivacyCommand implements Runnable {
                           .computeFigures())));
       return;
     }
-    output.println(
-        "| workload | vectors | count | fewest homes in one | homes recovered | share |");
-    output.println("| --- ".repeat(6) + "|");
-    for (Path directory : directories) {
-      List<PlanSet> plans = Workload.readPlanSets(directory);
-      measureRun(plans)
-          .forEach(
-              (vectors, exposure) ->
-                  output.printf(
-                      Locale.ROOT,
-                      "| %s | %s | %d | %d | %d | %.3f%% |%n",
-                      directory.getFileName(),
-                      vectors,
-                      exposure.getSumCount(),
-                      exposure.getMinAddendCount(),
-                      exposure.getRecoveredAgents().cardinality(),
-                      100.0 * exposure.getRecoveredAgents().cardinality() / plans.size()));
-    }
+    directories.forEach(
+        directory -> output.println(Json.format(measureRun(Workload.readPlanSets(directory)))));
   }
 
   private TreeSettings createTree() {
@@ -117,13 +103,16 @@ public final class PrivacyCommand implements Runnable {
         TreeSettings.DEFAULT_CLOSE_FRACTION);
   }
 
-  private Map<String, Exposure> measureRun(List<PlanSet> plans) {
+  private Map<String, Number> measureRun(List<PlanSet> plans) {
     if (usesFieldConditions) {
+      if (!cost.equals("peak")) {
+        throw new IllegalArgumentException("--cost is " + cost + "; --field supports only peak");
+      }
       SimulatedField field = new SimulatedField(seed, plans, createTree());
-      PrivacyAudit audit = PrivacyAudit.observeCluster(field.getCluster());
+      RunExposure exposure = new RunExposure(field.getCluster());
       field.getCluster().setGrid(gridOption.readDefinition());
       field.execute();
-      return decodeTranscript(field.getCluster(), audit);
+      return exposure.computeFigures();
     }
     ClusterShape shape =
         new ClusterShape(
@@ -135,11 +124,11 @@ public final class PrivacyCommand implements Runnable {
                 LinkModel.DATA_CENTER)
             .withEnrolledHomes(hostCount == 0 ? plans.size() : 0);
     CheckedCluster cluster = new CheckedCluster(seed, shape);
-    PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+    RunExposure exposure = new RunExposure(cluster);
     RunRequest request =
         cluster.createRequest(
             createTree(),
-            SearchSettings.create(Objective.of("peak")),
+            SearchSettings.create(createObjective(cost, plans.size(), shape.slotCount())),
             60 * SECOND,
             300 * SECOND,
             true);
@@ -150,20 +139,19 @@ public final class PrivacyCommand implements Runnable {
     cluster.openRun(request, 0);
     cluster.getSimulation().startMachines();
     cluster.awaitFinalRuns();
-    return decodeTranscript(cluster, audit);
+    return exposure.computeFigures();
   }
 
-  private static Map<String, Exposure> decodeTranscript(
-      CheckedCluster cluster, PrivacyAudit audit) {
-    TranscriptAnalysis analysis =
-        new TranscriptAnalysis(audit.verifyOpenableSums(), cluster.getSimulation().getShape());
-    Map<String, Exposure> exposures = new LinkedHashMap<>();
-    exposures.put("opened sums", analysis.decodeSums());
-    exposures.put("differences of opened sums", analysis.decodeDifferences());
-    exposures.put("differences of rounds", TranscriptAnalysis.decodeRounds(cluster.getLatestRun()));
-    Exposure union = new Exposure();
-    exposures.values().forEach(union::addExposure);
-    exposures.put("all", union);
-    return exposures;
+  /** The prices or the target are one period of a sine, from 500 to 1,100 per home. */
+  static Objective createObjective(String name, int agentCount, int slotCount) {
+    if (name.equals("peak") || name.equals("variance")) {
+      return Objective.of(name);
+    }
+    return Objective.of(
+        name,
+        IntStream.range(0, slotCount)
+            .mapToDouble(slot -> 800 + 300 * Math.sin(2 * Math.PI * slot / slotCount))
+            .mapToLong(watts -> Math.round(agentCount * watts))
+            .toArray());
   }
 }

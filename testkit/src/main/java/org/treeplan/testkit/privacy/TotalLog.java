@@ -43,7 +43,7 @@ final class TotalLog {
       addWorkingTotal();
       roundCount = run.getRounds().size();
       loadCommittedSelections();
-      totals.add(TotalTruth.create(run, "round " + (roundCount - 1), true, loads));
+      totals.add(TotalTruth.create(run, "round " + (roundCount - 1), 0, loads));
     }
   }
 
@@ -96,7 +96,7 @@ final class TotalLog {
 
   private void addWorkingTotal() {
     if (isChanged) {
-      totals.add(TotalTruth.create(run, "the working total " + (int) iteration, false, loads));
+      totals.add(TotalTruth.create(run, "the working total " + (int) iteration, iteration, loads));
     }
     isChanged = false;
   }

@@ -4,14 +4,22 @@ import java.util.Arrays;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
-/** A published or working total of {@code run}, and the load of each home in it. */
-record TotalTruth(RunTruth run, String name, boolean isPublished, HomeLoad[] loads, long[] watts) {
-  static TotalTruth create(RunTruth run, String name, boolean isPublished, HomeLoad[] loads) {
+/**
+ * A published or working total of {@code run}, and the load of each home in it.
+ *
+ * @param iteration the id of the first poll with this working total, or 0 for a round
+ */
+record TotalTruth(RunTruth run, String name, long iteration, HomeLoad[] loads, long[] watts) {
+  static TotalTruth create(RunTruth run, String name, long iteration, HomeLoad[] loads) {
     long[] watts = new long[run.getRequest().getSlotCount()];
     for (HomeLoad load : loads) {
       Arrays.setAll(watts, slot -> watts[slot] + load.counted()[slot]);
     }
-    return new TotalTruth(run, name + " of run " + run.getId(), isPublished, loads.clone(), watts);
+    return new TotalTruth(run, name + " of run " + run.getId(), iteration, loads.clone(), watts);
+  }
+
+  boolean isPublished() {
+    return iteration == 0;
   }
 
   /**

@@ -58,7 +58,7 @@ final class AuditedCluster {
                 .withEnrolledHomes((int) (kind.enrolledShare * agentCount)));
     simulation = cluster.getSimulation();
     audit = PrivacyAudit.observeCluster(cluster);
-    objective = createObjective(cost, agentCount);
+    objective = PrivacyCommand.createObjective(cost, agentCount, SLOT_COUNT);
     request = openRun(false);
     lastAgent = agentCount - 1;
   }
@@ -75,20 +75,6 @@ final class AuditedCluster {
     RunRequest opened = amends ? fresh.withAmendment(Amendment.REQUESTED) : fresh;
     cluster.openRun(opened, 0);
     return opened;
-  }
-
-  /** The price and the target have one period per day, and the target is about the mean load. */
-  static Objective createObjective(String cost, int agentCount) {
-    return cost.equals("peak") || cost.equals("variance")
-        ? Objective.of(cost)
-        : Objective.of(
-            cost,
-            IntStream.range(0, SLOT_COUNT)
-                .mapToLong(
-                    slot ->
-                        (long)
-                            (agentCount * (800 + 300 * Math.sin(2 * Math.PI * slot / SLOT_COUNT))))
-                .toArray());
   }
 
   /** Submits generated plans for all agents but the last {@code missingCount}. */
