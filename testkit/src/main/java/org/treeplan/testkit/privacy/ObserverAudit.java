@@ -1,15 +1,18 @@
 package org.treeplan.testkit.privacy;
 
 import java.nio.DoubleBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
@@ -118,7 +121,11 @@ final class ObserverAudit implements Observer {
   List<TotalPair.Isolation> findRootIsolations() {
     List<TotalPair.Isolation> isolations = new ArrayList<>();
     for (TotalLog log : logsByRun.values()) {
-      List<TotalTruth> totals = log.listTotals();
+      Set<LongBuffer> distinctWatts = new HashSet<>();
+      List<TotalTruth> totals =
+          log.listTotals().stream()
+              .filter(total -> distinctWatts.add(LongBuffer.wrap(total.watts())))
+              .toList();
       for (int later = 1; later < totals.size(); later++) {
         for (TotalTruth earlier : totals.subList(0, later)) {
           isolations.addAll(

@@ -16,21 +16,26 @@ enum Quantity {
   /** The slots after midnight, less the morning with which a run extends a short plan. */
   LOOKAHEAD;
 
-  /** Returns whether {@code change} affects this quantity outside the frozen slots. */
-  boolean isAffectedBy(long[] change, int frozenSlotCount, RunRequest request) {
+  /**
+   * Returns a linear checksum of this quantity of {@code change} outside the frozen slots. It is 0
+   * if the quantity is.
+   */
+  long computeChecksum(long[] change, int frozenSlotCount, RunRequest request) {
+    long[] unfrozen = change.clone();
+    Arrays.fill(unfrozen, 0, frozenSlotCount, 0);
     int daySlotCount = request.getDaySlotCount();
     return switch (this) {
-      case LOAD -> Arrays.stream(change, frozenSlotCount, change.length).anyMatch(w -> w != 0);
-      case ENERGY -> Arrays.stream(change, frozenSlotCount, change.length).sum() != 0;
+      case LOAD -> ReplyTruth.computeChecksum(unfrozen, unfrozen.length);
+      case ENERGY -> Arrays.stream(unfrozen).sum();
       case LOOKAHEAD -> {
-        if (change.length == daySlotCount) {
-          yield false;
-        }
-        int[] daySlots = request.getHorizon().mapToDaySlots();
-        yield IntStream.range(Math.max(daySlotCount, frozenSlotCount), change.length)
-            .anyMatch(
-                slot ->
-                    daySlots[slot] >= frozenSlotCount && change[slot] != change[daySlots[slot]]);
+        int[] daySlots =
+            change.length > daySlotCount ? request.getHorizon().mapToDaySlots() : new int[0];
+        long[] remainder =
+            IntStream.range(daySlotCount, change.length)
+                .filter(slot -> daySlots[slot] >= frozenSlotCount)
+                .mapToLong(slot -> unfrozen[slot] - unfrozen[daySlots[slot]])
+                .toArray();
+        yield ReplyTruth.computeChecksum(remainder, remainder.length);
       }
     };
   }

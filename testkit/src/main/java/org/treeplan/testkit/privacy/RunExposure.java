@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.treeplan.testkit.privacy.SignalExposure.Estimate;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
@@ -35,13 +36,21 @@ final class RunExposure {
             .flatMapToInt(isolation -> IntStream.of(isolation.agents()))
             .distinct()
             .count());
-    double[] errors = signals.computeErrors(audit.getObserver().listTotals());
-    figures.put("unpublished_totals", errors.length);
-    if (errors.length > 0) {
-      figures.put("min_signal_error_watts", Math.round(errors[0]));
-      figures.put("median_signal_error_watts", Math.round(errors[errors.length / 2]));
-    }
+    List<Estimate> estimates = signals.estimateTotals(audit.getObserver().listTotals());
+    addSignalErrors("working", estimates);
+    addSignalErrors(
+        "unpublished", estimates.stream().filter(estimate -> !estimate.isPublished()).toList());
     return figures;
+  }
+
+  private void addSignalErrors(String name, List<Estimate> estimates) {
+    figures.put(name + "_totals", estimates.size());
+    if (!estimates.isEmpty()) {
+      figures.put(name + "_min_error_watts", Math.round(estimates.get(0).errorWatts()));
+      figures.put(
+          name + "_median_error_watts",
+          Math.round(estimates.get(estimates.size() / 2).errorWatts()));
+    }
   }
 
   private void addStepMatching(List<OpenedSum> sums) {

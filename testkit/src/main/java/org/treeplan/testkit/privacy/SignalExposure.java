@@ -1,13 +1,12 @@
 package org.treeplan.testkit.privacy;
 
-import java.nio.DoubleBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
@@ -15,13 +14,15 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.testkit.simulation.Observer;
 
 /**
- * Measures how well the operator can estimate the unpublished totals of one run without frozen
- * slots. It fits each on the latest round and on all vectors in the root's last two decisions. That
- * favors the operator: the coefficients come from the true total, and only the best half of the
- * slots count.
+ * Measures how well signals give the working totals of one run without frozen slots. It fits each
+ * total on the latest other round and on all vectors in the root's last two orders. That favors the
+ * observer: the coefficients come from the true total, and only the best half of the slots count.
  */
 final class SignalExposure implements Observer {
-  private static final int DECISION_COUNT = 2;
+  /** The RMS error of the estimate of one total, which {@code isPublished} as a round or not. */
+  record Estimate(double errorWatts, boolean isPublished) {}
+
+  private static final int ORDER_COUNT = 2;
 
   private final int slotCount;
   private final NavigableMap<Long, List<double[]>> vectorsByIteration = new TreeMap<>();
@@ -39,37 +40,39 @@ final class SignalExposure implements Observer {
         && forwarded.call() instanceof Call.RoleResponse response
         && response.result() instanceof RoleResult.Decision decision) {
       latestVectors = new ArrayList<>();
-      new VectorScanner(
+      VectorScanner scanner =
+          new VectorScanner(
               length -> length == slotCount || length == Aggregate.getWidth(slotCount),
-              (field, vector) -> latestVectors.add(Arrays.copyOf(vector, slotCount)))
-          .scanRecord(decision);
+              (field, vector) -> latestVectors.add(Arrays.copyOf(vector, slotCount)));
+      decision.order().ifPresent(scanner::scanRecord);
     }
   }
 
-  /** Returns the ascending errors, in watts, of the estimates of the unpublished {@code totals}. */
-  double[] computeErrors(List<TotalTruth> totals) {
-    List<double[]> published =
-        totals.stream().filter(TotalTruth::isPublished).map(SignalExposure::getWatts).toList();
-    List<Double> errors = new ArrayList<>();
-    double[] latestRound = new double[slotCount];
+  /** Returns the estimates of the working {@code totals}, from the best. */
+  List<Estimate> estimateTotals(List<TotalTruth> totals) {
+    List<double[]> rounds = new ArrayList<>();
+    List<Estimate> estimates = new ArrayList<>();
     for (TotalTruth total : totals) {
-      double[] watts = getWatts(total);
+      double[] watts = Arrays.stream(total.watts()).asDoubleStream().toArray();
       if (total.isPublished()) {
-        latestRound = watts;
-      } else if (published.stream().noneMatch(round -> Arrays.equals(round, watts))) {
-        Set<DoubleBuffer> regressors = new LinkedHashSet<>(List.of(DoubleBuffer.wrap(latestRound)));
-        vectorsByIteration.headMap(total.iteration(), true).descendingMap().values().stream()
-            .limit(DECISION_COUNT)
-            .flatMap(List::stream)
-            .forEach(vector -> regressors.add(DoubleBuffer.wrap(vector)));
-        errors.add(
-            TrimmedFit.computeError(watts, regressors.stream().map(DoubleBuffer::array).toList()));
+        rounds.add(0, watts);
+      } else {
+        Stream<double[]> otherRound =
+            rounds.stream().filter(round -> !Arrays.equals(round, watts)).limit(1);
+        Stream<double[]> signals =
+            vectorsByIteration.headMap(total.iteration(), true).descendingMap().values().stream()
+                .limit(ORDER_COUNT)
+                .flatMap(List::stream);
+        estimates.add(
+            new Estimate(
+                TrimmedFit.computeError(watts, Stream.concat(otherRound, signals).toList()),
+                totals.stream()
+                    .anyMatch(
+                        other ->
+                            other.isPublished() && Arrays.equals(other.watts(), total.watts()))));
       }
     }
-    return errors.stream().mapToDouble(Double::doubleValue).sorted().toArray();
-  }
-
-  private static double[] getWatts(TotalTruth total) {
-    return Arrays.stream(total.watts()).asDoubleStream().toArray();
+    estimates.sort(Comparator.comparingDouble(Estimate::errorWatts));
+    return estimates;
   }
 }

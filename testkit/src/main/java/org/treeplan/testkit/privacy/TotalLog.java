@@ -25,6 +25,7 @@ final class TotalLog {
   private int roundCount;
   private long iteration;
   private boolean isChanged;
+  private boolean isCommitted;
 
   TotalLog(RunTruth run, int agentCount) {
     this.run = run;
@@ -44,6 +45,7 @@ final class TotalLog {
       roundCount = run.getRounds().size();
       loadCommittedSelections();
       totals.add(TotalTruth.create(run, "round " + (roundCount - 1), 0, loads));
+      isCommitted = true;
     }
   }
 
@@ -54,6 +56,8 @@ final class TotalLog {
     if (message.poll().iteration() > iteration) {
       addWorkingTotal();
       iteration = message.poll().iteration();
+      isChanged = isCommitted;
+      isCommitted = false;
     }
     if (loads[0] == null) {
       loadCommittedSelections();

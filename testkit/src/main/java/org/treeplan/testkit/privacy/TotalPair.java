@@ -47,10 +47,11 @@ record TotalPair(TotalTruth earlier, TotalTruth later) {
             .filter(isMember)
             .filter(
                 agent ->
-                    quantity.isAffectedBy(
-                        subtract.apply(later.loads()[agent], earlier.loads()[agent]),
-                        frozenCount,
-                        request))
+                    0
+                        != quantity.computeChecksum(
+                            subtract.apply(later.loads()[agent], earlier.loads()[agent]),
+                            frozenCount,
+                            request))
             .limit(minMovers)
             .toArray();
     if (agents.length < minMovers && IntStream.of(agents).anyMatch(this::isProtected)) {

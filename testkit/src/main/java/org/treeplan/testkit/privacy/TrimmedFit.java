@@ -1,12 +1,12 @@
 package org.treeplan.testkit.privacy;
 
-import java.util.stream.Stream;
-import java.util.function.ToDoubleFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Least trimmed squares, which finds a linear relation that holds in only half of the slots. */
 final class TrimmedFit {
