@@ -31,6 +31,12 @@ record HomeLoad(int[] counted, int[] anchor, boolean isProfile) {
         Arrays.equals(anchor, start, anchor.length, profile, start, profile.length));
   }
 
+  /** Compares the arrays by identity, which is enough for those of one {@link TotalLog}. */
+  @SuppressWarnings({"ArrayEquals", "ReferenceEquality"})
+  boolean isEqualTo(HomeLoad other, boolean ignoresShifts) {
+    return anchor == other.anchor && (ignoresShifts || counted == other.counted);
+  }
+
   boolean isProtected() {
     return Arrays.stream(anchor).asDoubleStream().map(watts -> watts * watts).sum()
         <= MAX_PROTECTED_RMS_WATTS * MAX_PROTECTED_RMS_WATTS * anchor.length;

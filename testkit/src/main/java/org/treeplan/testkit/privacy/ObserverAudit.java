@@ -39,7 +39,7 @@ final class ObserverAudit implements Observer {
   /** An isolation, and the least informed viewer that sees both of its totals. */
   record Leak(Viewer viewer, String sources, TotalPair.Isolation isolation) {
     String describe() {
-      return "%s reads %s: %s".formatted(viewer, sources, isolation.description());
+      return "%s reads %s: %s".formatted(viewer, sources, isolation.describe());
     }
   }
 
@@ -107,7 +107,7 @@ final class ObserverAudit implements Observer {
         if (getDate(earlier).equals(getDate(later))) {
           Viewer viewer = Viewer.values()[Math.max(getRank(earlier), getRank(later))];
           String sources = earlier.source().field() + " and " + later.source().field();
-          new TotalPair(earlier.total(), later.total())
+          createPair(earlier.total(), later.total())
               .findIsolations(agent -> !parties.isKnownToOperator(agent))
               .forEach(isolation -> leaks.add(new Leak(viewer, sources, isolation)));
         }
@@ -128,12 +128,16 @@ final class ObserverAudit implements Observer {
               .toList();
       for (int later = 1; later < totals.size(); later++) {
         for (TotalTruth earlier : totals.subList(0, later)) {
-          isolations.addAll(
-              new TotalPair(earlier, totals.get(later)).findIsolations(agent -> true));
+          isolations.addAll(createPair(earlier, totals.get(later)).findIsolations(agent -> true));
         }
       }
     }
     return isolations;
+  }
+
+  /** Returns the fields from which some party reads a total. */
+  List<String> listTotalFields() {
+    return listSightings().stream().map(sighting -> sighting.source().field()).distinct().toList();
   }
 
   private List<Sighting> listSightings() {
@@ -162,6 +166,14 @@ final class ObserverAudit implements Observer {
 
   private TotalLog getLog(RunTruth run) {
     return logsByRun.computeIfAbsent(run, unused -> new TotalLog(run, agentCount));
+  }
+
+  private static TotalPair createPair(TotalTruth earlier, TotalTruth later) {
+    int minMovers =
+        Math.min(
+            earlier.run().getRequest().tree().minMovers(),
+            later.run().getRequest().tree().minMovers());
+    return new TotalPair(earlier, later, minMovers);
   }
 
   private static Source selectFirst(Source left, Source right) {

@@ -27,20 +27,36 @@ final class RunExposure {
 
   Map<String, Number> computeFigures() {
     addStepMatching(audit.verifyOpenableSums());
-    List<TotalPair.Isolation> isolations = audit.getObserver().findRootIsolations();
-    figures.put("root_pairs_below_min_movers", isolations.size());
-    figures.put(
-        "root_isolated_homes",
-        isolations.stream()
-            .filter(isolation -> isolation.agents().length == 1)
-            .flatMapToInt(isolation -> IntStream.of(isolation.agents()))
-            .distinct()
-            .count());
+    addIsolations(
+        "operator",
+        audit.getObserver().findLeaks().stream().map(ObserverAudit.Leak::isolation).toList());
+    addIsolations("root", audit.getObserver().findRootIsolations());
     List<Estimate> estimates = signals.estimateTotals(audit.getObserver().listTotals());
     addSignalErrors("working", estimates);
     addSignalErrors(
         "unpublished", estimates.stream().filter(estimate -> !estimate.isPublished()).toList());
     return figures;
+  }
+
+  private void addIsolations(String party, List<TotalPair.Isolation> isolations) {
+    for (boolean ignoresShifts : new boolean[] {true, false}) {
+      String name = party + (ignoresShifts ? "_isolated_defaults" : "_isolated_changes");
+      List<int[]> groups =
+          isolations.stream()
+              .filter(isolation -> isolation.ignoresShifts() == ignoresShifts)
+              .map(TotalPair.Isolation::agents)
+              .toList();
+      figures.put(
+          name + "_below_min_movers",
+          groups.stream().flatMapToInt(IntStream::of).distinct().count());
+      figures.put(
+          name + "_alone",
+          groups.stream()
+              .filter(agents -> agents.length == 1)
+              .map(agents -> agents[0])
+              .distinct()
+              .count());
+    }
   }
 
   private void addSignalErrors(String name, List<Estimate> estimates) {

@@ -19,7 +19,7 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 final class TotalLog {
   private final RunTruth run;
   private final List<TotalTruth> totals = new ArrayList<>();
-  private final Map<List<IntBuffer>, HomeLoad> distinctLoads = new HashMap<>();
+  private final Map<IntBuffer, int[]> distinctWatts = new HashMap<>();
   private final HomeLoad[] loads;
   private final Token[] polledTokens;
   private int roundCount;
@@ -81,21 +81,23 @@ final class TotalLog {
     }
   }
 
-  /** Returns whether the load has changed. Equal loads are one object, which saves memory. */
+  /** Returns whether the load has changed. */
   private boolean setLoad(int agent, Selection selection) {
     if (selection.kind() == Selection.Kind.UNRESOLVED) {
       return false;
     }
     HomeLoad load = HomeLoad.create(run, agent, selection);
-    HomeLoad previous = loads[agent];
-    loads[agent] =
-        distinctLoads.computeIfAbsent(
-            List.of(
-                IntBuffer.wrap(new int[] {agent}),
-                IntBuffer.wrap(load.counted()),
-                IntBuffer.wrap(load.anchor())),
-            unused -> load);
-    return !loads[agent].equals(previous);
+    HomeLoad interned =
+        new HomeLoad(internWatts(load.counted()), internWatts(load.anchor()), load.isProfile());
+    boolean differs = loads[agent] == null || !interned.isEqualTo(loads[agent], false);
+    if (differs) {
+      loads[agent] = interned;
+    }
+    return differs;
+  }
+
+  private int[] internWatts(int[] watts) {
+    return distinctWatts.computeIfAbsent(IntBuffer.wrap(watts), unused -> watts);
   }
 
   private void addWorkingTotal() {

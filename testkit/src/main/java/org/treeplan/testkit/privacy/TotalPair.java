@@ -3,15 +3,30 @@ package org.treeplan.testkit.privacy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BiFunction;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.run.RunRequest;
 
 /** Two totals of one date, which an observer subtracts. */
-record TotalPair(TotalTruth earlier, TotalTruth later) {
-  /** A difference that depends on fewer than {@code min_movers} homes. */
-  record Isolation(String description, int[] agents) {}
+record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
+  /**
+   * A difference that depends on fewer than {@code min_movers} homes.
+   *
+   * @param ignoresShifts whether the homes that differ only by their shifts are not counted
+   */
+  record Isolation(TotalPair pair, Quantity quantity, boolean ignoresShifts, int[] agents) {
+    String describe() {
+      return "%s and %s differ in the %s%s of %d homes"
+          .formatted(
+              pair.earlier.name(),
+              pair.later.name(),
+              ignoresShifts ? "default " : "",
+              quantity.name().toLowerCase(Locale.ROOT),
+              agents.length);
+    }
+  }
 
   /** Returns the differences that too few of the homes with {@code isSecret} determine. */
   List<Isolation> findIsolations(IntPredicate isSecret) {
@@ -22,45 +37,36 @@ record TotalPair(TotalTruth earlier, TotalTruth later) {
       int zone = index;
       IntPredicate isMember =
           isSecret.and(agent -> zoneCount == 1 || later.run().getSpec().getZone(agent) == zone);
-      addIsolation(isolations, "load", Quantity.LOAD, HomeLoad::subtractLoad, isMember);
+      findIsolation(Quantity.LOAD, false, isMember).ifPresent(isolations::add);
       for (Quantity quantity : Quantity.values()) {
-        String name = "default " + quantity.name().toLowerCase(Locale.ROOT);
-        addIsolation(isolations, name, quantity, HomeLoad::subtractAnchor, isMember);
+        findIsolation(quantity, true, isMember).ifPresent(isolations::add);
       }
     }
     return isolations;
   }
 
-  private void addIsolation(
-      List<Isolation> isolations,
-      String name,
-      Quantity quantity,
-      BiFunction<HomeLoad, HomeLoad, long[]> subtract,
-      IntPredicate isMember) {
+  private Optional<Isolation> findIsolation(
+      Quantity quantity, boolean ignoresShifts, IntPredicate isMember) {
     RunRequest request = later.run().getRequest();
-    RunRequest earlierRequest = earlier.run().getRequest();
-    int minMovers = Math.min(request.tree().minMovers(), earlierRequest.tree().minMovers());
-    int frozenCount = Math.max(request.getFrozenSlotCount(), earlierRequest.getFrozenSlotCount());
+    int frozenCount =
+        Math.max(request.getFrozenSlotCount(), earlier.run().getRequest().getFrozenSlotCount());
+    IntFunction<long[]> computeChange =
+        agent ->
+            ignoresShifts
+                ? later.loads()[agent].subtractAnchor(earlier.loads()[agent])
+                : later.loads()[agent].subtractLoad(earlier.loads()[agent]);
     int[] agents =
         IntStream.range(0, later.loads().length)
-            .filter(agent -> !later.loads()[agent].equals(earlier.loads()[agent]))
+            .filter(agent -> !later.loads()[agent].isEqualTo(earlier.loads()[agent], ignoresShifts))
             .filter(isMember)
             .filter(
                 agent ->
-                    0
-                        != quantity.computeChecksum(
-                            subtract.apply(later.loads()[agent], earlier.loads()[agent]),
-                            frozenCount,
-                            request))
+                    quantity.computeChecksum(computeChange.apply(agent), frozenCount, request) != 0)
             .limit(minMovers)
             .toArray();
-    if (agents.length < minMovers && IntStream.of(agents).anyMatch(this::isProtected)) {
-      isolations.add(
-          new Isolation(
-              "%s and %s differ in the %s of %d homes"
-                  .formatted(earlier.name(), later.name(), name, agents.length),
-              agents));
-    }
+    return agents.length < minMovers && IntStream.of(agents).anyMatch(this::isProtected)
+        ? Optional.of(new Isolation(this, quantity, ignoresShifts, agents))
+        : Optional.empty();
   }
 
   private boolean isProtected(int agent) {

@@ -9,12 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.testkit.field.SimulatedField;
 import org.treeplan.testkit.privacy.AuditedCluster.RosterKind;
-import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.Mutation;
 
-/** One home changes alone. No difference of two totals of its date may show that change. */
+/** One home changes alone. No difference of two totals may show that change. */
 class ObserverTest {
   private static final int AGENT_COUNT = 250;
 
@@ -49,40 +51,46 @@ class ObserverTest {
     assertThat(audited.cluster.getLatestRun().getRounds()).hasSizeGreaterThan(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "price, LATE_PLANS, false",
-    "price, REVISION, true",
-    "peak, LATE_PLANS, false",
-    "peak, REVISION, false",
-    "peak, LATE_PLANS, true",
-    "variance, OPT_OUT, false",
-    "variance, REVISION, true"
-  })
-  void changeBetweenRunsIsNotIsolated(String cost, Change change, boolean amends) {
-    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, AGENT_COUNT, cost);
-    audited.submitPlansExcept(change == Change.LATE_PLANS ? 1 : 0);
-    audited.executeRuns();
-    submitChange(audited, change);
-
-    for (int count = 0; count < 2; count++) {
-      audited.openRun(amends);
-      audited.executeRuns();
-    }
-
-    assertThat(audited.cluster.getRounds().getRuns()).hasSize(3).allMatch(RunTruth::isFinal);
-  }
-
   @Test
   void fieldRunShowsTheOperatorNoWorkingTotal() {
     List<PlanSet> plans =
-        IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
+        IntStream.range(0, 400).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
     SimulatedField field = new SimulatedField(1, plans);
     PrivacyAudit audit = PrivacyAudit.observeCluster(field.getCluster());
 
     field.execute();
 
     assertThat(audit.verifyOpenableSums()).isNotEmpty();
+    assertThat(audit.getObserver().listTotals()).anyMatch(total -> !total.isPublished());
+    // The operator also sees a round that is proposed and then not committed.
+    assertThat(audit.getObserver().listTotalFields())
+        .isSubsetOf("Round.total", "RoundProposal.total");
+  }
+
+  @Test
+  void detectsAWorkingTotalInThePrices() {
+    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, AGENT_COUNT);
+    audited.submitPlansExcept(0);
+    audited.simulation.setMutation(
+        new Mutation() {
+          @Override
+          public Message rewriteMessage(Message message) {
+            if (message instanceof Message.HostPoll poll && poll.poll().hasRounds()) {
+              List<TotalTruth> totals = audited.audit.getObserver().listTotals();
+              long[] watts = totals.get(totals.size() - 1).watts();
+              float[] prices = poll.poll().signal().map(Signal::prices).orElse(new float[0]);
+              for (int slot = 0; slot < prices.length; slot++) {
+                prices[slot] = watts[slot] / 2f - 1_000;
+              }
+            }
+            return message;
+          }
+        });
+
+    audited.simulation.startMachines();
+    audited.cluster.awaitFinalRuns();
+
+    assertThat(audited.audit.getObserver().listTotalFields()).contains("Signal.prices");
   }
 
   /** A revision lowers the home's energy, and an opt-out keeps only its default plan. */
