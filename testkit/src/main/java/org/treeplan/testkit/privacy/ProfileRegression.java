@@ -21,9 +21,9 @@ final class ProfileRegression {
    * One sum of each day.
    *
    * @param members indexes into the profiles
-   * @param noiseCount the independent noise terms in it
+   * @param noise lists of terms, from each of which a day draws as many as the list has
    */
-  record DailySum(int[] members, int noiseCount) {}
+  record DailySum(int[] members, List<List<long[]>> noise) {}
 
   private final double[][] unknowns;
   private final List<int[]> rows = new ArrayList<>();
@@ -33,28 +33,26 @@ final class ProfileRegression {
     unknowns = subtractMean(profiles);
   }
 
-  /**
-   * Returns the share of the variance between {@code profiles} that the estimates explain. Noise is
-   * drawn from {@code noiseTerms}.
-   */
+  /** Returns the share of the variance between {@code profiles} that the estimates explain. */
   static double computeRSquared(
-      List<long[]> profiles,
-      List<DailySum> sums,
-      List<long[]> noiseTerms,
-      int dayCount,
-      Random random) {
+      List<long[]> profiles, List<DailySum> sums, int dayCount, Random random) {
     ProfileRegression regression = new ProfileRegression(profiles);
-    double[][] terms = subtractMean(noiseTerms);
+    List<List<double[][]>> termsBySum =
+        sums.stream()
+            .map(sum -> sum.noise().stream().map(ProfileRegression::subtractMean).toList())
+            .toList();
     List<Integer> homes = new ArrayList<>(IntStream.range(0, profiles.size()).boxed().toList());
     int slotCount = profiles.get(0).length;
     for (int day = 0; day < dayCount; day++) {
       Collections.shuffle(homes, random);
-      for (DailySum sum : sums) {
+      for (int index = 0; index < sums.size(); index++) {
         double[] noise = new double[slotCount];
-        for (int remaining = sum.noiseCount(); remaining > 0; remaining--) {
-          addMultiple(noise, 1, terms[random.nextInt(terms.length)]);
+        for (double[][] terms : termsBySum.get(index)) {
+          random
+              .ints(terms.length, 0, Math.max(1, terms.length))
+              .forEach(term -> addMultiple(noise, 1, terms[term]));
         }
-        regression.rows.add(Arrays.stream(sum.members()).map(homes::get).toArray());
+        regression.rows.add(Arrays.stream(sums.get(index).members()).map(homes::get).toArray());
         regression.noises.add(noise);
       }
     }

@@ -1,11 +1,11 @@
 package org.treeplan.testkit.privacy;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
@@ -49,31 +49,52 @@ final class YearlyExposure {
     // Round 0 is the constant sum of all homes less the absent ones.
     figures.put(
         "punctual_r_squared",
-        regressProfiles(listProfiles(IntStream.range(0, plans.size())), List.of(latecomers), 0));
+        regressProfiles(
+            IntStream.range(0, plans.size()), List.of(new DailySum(latecomers, List.of()))));
     figures.put("latecomers", latecomers.length);
-    List<int[]> batches = listBatches(rounds, latecomers);
-    figures.put("batches", batches.size());
-    if (!batches.isEmpty()) {
-      List<long[]> profiles = listProfiles(Arrays.stream(latecomers));
-      figures.put("constant_latecomer_r_squared", regressProfiles(profiles, batches, 0));
-      figures.put("varying_latecomer_r_squared", regressProfiles(profiles, batches, 1));
+    for (boolean varies : new boolean[] {false, true}) {
+      List<DailySum> sums =
+          IntStream.range(1, rounds.size())
+              .mapToObj(
+                  number ->
+                      subtractRounds(
+                          rounds.get(number - 1), rounds.get(number), latecomers, varies))
+              .filter(sum -> sum.members().length > 0)
+              .toList();
+      figures.put("rounds_with_latecomers", sums.size());
+      if (!sums.isEmpty()) {
+        figures.put(
+            (varies ? "varying" : "constant") + "_latecomer_r_squared",
+            regressProfiles(Arrays.stream(latecomers), sums));
+      }
     }
     return figures;
   }
 
-  /** Returns, as indexes into {@code latecomers}, those that each round counts first. */
-  private static List<int[]> listBatches(List<RunTruth.CommittedRound> rounds, int[] latecomers) {
-    List<int[]> batches = new ArrayList<>();
-    for (int number = 1; number < rounds.size(); number++) {
-      short[] before = rounds.get(number - 1).planIndexes();
-      short[] after = rounds.get(number).planIndexes();
-      batches.add(
-          IntStream.range(0, latecomers.length)
-              .filter(rank -> before[latecomers[rank]] < 0 && after[latecomers[rank]] >= 0)
-              .toArray());
-    }
-    batches.removeIf(batch -> batch.length == 0);
-    return batches;
+  /**
+   * Returns the {@code latecomers} that {@code after} counts first. The other homes' changes are
+   * noise. A latecomer that {@code varies} differs from day to day as much as homes differ.
+   */
+  private DailySum subtractRounds(
+      RunTruth.CommittedRound before,
+      RunTruth.CommittedRound after,
+      int[] latecomers,
+      boolean varies) {
+    IntPredicate isAdded =
+        agent -> before.planIndexes()[agent] < 0 && after.planIndexes()[agent] >= 0;
+    List<long[]> changes =
+        IntStream.range(0, plans.size())
+            .filter(isAdded.negate())
+            .filter(agent -> !Arrays.equals(before.watts()[agent], after.watts()[agent]))
+            .mapToObj(
+                agent -> ReplyTruth.subtractWatts(after.watts()[agent], before.watts()[agent]))
+            .toList();
+    return new DailySum(
+        IntStream.range(0, latecomers.length)
+            .filter(rank -> isAdded.test(latecomers[rank]))
+            .toArray(),
+        List.of(
+            changes, varies ? listProfiles(Arrays.stream(latecomers).filter(isAdded)) : List.of()));
   }
 
   /** Returns what is not public: each default plan less the home's standard profile. */
@@ -88,13 +109,7 @@ final class YearlyExposure {
         .toList();
   }
 
-  /**
-   * Regresses on the exact sums of {@code batches}. A home's daily variance is {@code
-   * varianceRatio} times the variance between homes.
-   */
-  private float regressProfiles(List<long[]> profiles, List<int[]> batches, int varianceRatio) {
-    List<DailySum> sums =
-        batches.stream().map(batch -> new DailySum(batch, varianceRatio * batch.length)).toList();
-    return (float) ProfileRegression.computeRSquared(profiles, sums, profiles, DAY_COUNT, random);
+  private float regressProfiles(IntStream agents, List<DailySum> sums) {
+    return (float) ProfileRegression.computeRSquared(listProfiles(agents), sums, DAY_COUNT, random);
   }
 }

@@ -16,19 +16,20 @@ class ProfileRegressionTest {
 
   @Test
   void exactSumsExplainTheirShareOfTheUnknowns() {
-    List<DailySum> sums = List.of(new DailySum(IntStream.range(0, 20).toArray(), 0));
+    List<DailySum> sums = List.of(new DailySum(IntStream.range(0, 20).toArray(), List.of()));
 
-    assertThat(ProfileRegression.computeRSquared(drawVectors(400), sums, List.of(), 100, random))
+    assertThat(ProfileRegression.computeRSquared(drawVectors(400), sums, 100, random))
         .isCloseTo(0.25, within(0.03));
   }
 
   @Test
   void noiseOfOneTermPerDayHidesHalfOfTheVariance() {
     List<DailySum> sums =
-        IntStream.range(0, 50).mapToObj(home -> new DailySum(new int[] {home}, 40)).toList();
+        IntStream.range(0, 50)
+            .mapToObj(home -> new DailySum(new int[] {home}, List.of(drawVectors(40))))
+            .toList();
 
-    assertThat(
-            ProfileRegression.computeRSquared(drawVectors(50), sums, drawVectors(500), 40, random))
+    assertThat(ProfileRegression.computeRSquared(drawVectors(50), sums, 40, random))
         .isCloseTo(0.5, within(0.06));
   }
 
