@@ -16,6 +16,7 @@ public final class Violation extends RuntimeException {
     PRIVATE,
     LIVE,
     CONTAINED,
+    PERSISTENT,
     FENCED,
     DETERMINISTIC,
     NO_EXCEPTION

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.check;
 
+import org.treeplan.core.search.StopReason;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -39,6 +40,7 @@ public final class CheckedCluster {
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
   private int requestCount;
+  private boolean hasInjectedFaults;
   private long lastCutoffNanos;
 
   public CheckedCluster(long seed, ClusterShape shape) {
@@ -58,6 +60,11 @@ public final class CheckedCluster {
           @Override
           public void onSend(int from, int to, Message message, byte[] bytes) {
             messageChecksum.update(bytes);
+          }
+
+          @Override
+          public void onFault(String description) {
+            hasInjectedFaults = true;
           }
         });
   }
@@ -80,6 +87,11 @@ public final class CheckedCluster {
 
   public RunTruth getLatestRun() {
     return rounds.getRuns().get(rounds.getRuns().size() - 1);
+  }
+
+  /** Returns why the final {@code run} has ended. */
+  public StopReason getStopReason(RunTruth run) {
+    return simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow().reason();
   }
 
   /**
@@ -162,6 +174,9 @@ public final class CheckedCluster {
         () -> requestCount + " requests opened " + runs.size() + " runs");
     for (RunTruth run : runs.subList(finalCount, runs.size())) {
       liveness.checkFinal(run);
+      // A run that ends at convergence does not wait for agents that a fault has disconnected.
+      boolean awaitsAgents = !run.getRequest().finalizeWhenConverged() || !hasInjectedFaults;
+      LimitChecker.checkFinal(run, getStopReason(run), agent -> awaitsAgents && liveness.isAvailable(run, agent));
       if (!run.getRequest().finalizeWhenConverged()) {
         liveness.checkParticipation(run);
       }

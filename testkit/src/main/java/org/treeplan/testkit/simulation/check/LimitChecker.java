@@ -1,5 +1,9 @@
 package org.treeplan.testkit.simulation.check;
 
+import org.treeplan.testkit.simulation.Violation;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.search.StopReason;
 import static org.treeplan.testkit.simulation.check.GroupLimit.UNLIMITED_WATTS;
 
 import java.util.ArrayList;
@@ -21,21 +25,38 @@ public final class LimitChecker {
   private LimitChecker() {}
 
   /**
-   * Returns whether {@code run} exceeds a limit although the agents that {@code canMove} have a
-   * selection that meets all limits with {@code spareShare} to spare.
+   * Requires that a final run which exceeds a limit says so, and has neither called a feasible
+   * limit infeasible nor missed one that the agents which {@code canMove} meet with {@link
+   * #SPARE_SHARE}. The last holds for the default budget and zones of at least 1,000 agents.
    */
-  public static boolean missesFeasibleLimit(RunTruth run, IntPredicate canMove, double spareShare) {
+  static void checkFinal(RunTruth run, StopReason reason, IntPredicate canMove) {
     List<GroupLimit> limits = listLimits(run);
     if (run.getRequest().search().objective().limits().isEmpty() && limits.size() == 1) {
-      return false;
+      return;
     }
-    SelectionSpace space =
-        SelectionSpace.createForResult(run, run.getRequest().getFrozenSlotCount(), canMove);
-    return limits.stream()
-            .anyMatch(
-                limit ->
-                    limit.streamShortfalls(space.computeTotal(limit.includesAgent())).sum() > 0)
-        && space.canMeet(limits.stream().map(limit -> limit.tighten(spareShare)).toList());
+    SelectionSpace space = SelectionSpace.createForResult(run, run.getRequest().getFrozenSlotCount(), canMove);
+    long shortfallWatts =
+        limits.stream().flatMapToLong(limit -> limit.streamShortfalls(space.computeTotal(limit.includesAgent()))).sum();
+    boolean isCorrect =
+        switch (reason) {
+          case OPTIMAL, STALLED -> shortfallWatts == 0;
+          case LIMIT_INFEASIBLE -> !space.canMeet(limits);
+          case BUDGET, DEADLINE ->
+              shortfallWatts == 0
+                  || !mustMeetLimits(run)
+                  || !space.canMeet(limits.stream().map(limit -> limit.tighten(SPARE_SHARE)).toList());
+        };
+    Violation.require(
+        isCorrect,
+        Violation.Invariant.PERSISTENT,
+        () -> "run %s stops as %s with a shortfall of %s W; a central search %s its limits".formatted(
+            run.getId(), reason, shortfallWatts, space.canMeet(limits) ? "meets" : "misses"));
+  }
+
+  private static boolean mustMeetLimits(RunTruth run) {
+    int[] zoneSizes = run.findSpec().map(RunSpec::runGrid).orElse(RunGrid.NONE).zoneSizes();
+    return run.getRequest().search().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS
+        && Arrays.stream(zoneSizes).min().orElse(run.getLatestRound().agentCount()) >= GridDefinition.MIN_HOME_COUNT;
   }
 
   /** Returns the limit of the total, and then that of each node. */

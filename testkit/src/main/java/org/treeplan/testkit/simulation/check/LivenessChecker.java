@@ -109,7 +109,8 @@ public final class LivenessChecker implements Observer {
         () -> describeAgents(excluded) + " never got to move in run " + run.getId());
   }
 
-  private boolean isAvailable(RunTruth run, int agent) {
+  /** Returns whether {@code agent} is online, healthy and has the plans that it is counted at. */
+  boolean isAvailable(RunTruth run, int agent) {
     ClusterShape shape = simulation.getShape();
     if (agent >= shape.getStandInCount()
         && shape.enrolledCount() < 2 * run.getRequest().tree().minMovers()) {

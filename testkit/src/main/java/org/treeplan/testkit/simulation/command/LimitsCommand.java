@@ -104,7 +104,7 @@ public final class LimitsCommand implements Callable<Integer> {
   }
 
   private static String formatOutcome(String prefix, Outcome outcome) {
-    return "%s %s, %s, %s%s: shortfall %s -> %s W, worst slot %s -> %s W, %s iterations"
+    return "%s %s, %s, %s%s: shortfall %s -> %s W, worst slot %s -> %s W, %s iterations, %s"
         .formatted(
             outcome.isCorrect() ? "ok" : "FAILED",
             prefix,
@@ -115,7 +115,7 @@ public final class LimitsCommand implements Callable<Integer> {
             outcome.end().getSum(),
             outcome.start().getMax(),
             outcome.end().getMax(),
-            outcome.iterationCount());
+            outcome.iterationCount(), outcome.reason());
   }
 
   private static void printCount(

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.scenario;
 
+import org.treeplan.core.search.StopReason;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -42,11 +43,10 @@ public final class LimitScenario {
       boolean hasLostRoot,
       LongSummaryStatistics start,
       LongSummaryStatistics end,
-      int iterationCount) {
+      int iterationCount, StopReason reason) {
     public boolean isCorrect() {
       return isFeasible
-          ? end.getSum() == 0
-          : end.getSum() <= start.getSum() && end.getMax() <= start.getMax();
+          ? end.getSum() == 0 : reason == StopReason.LIMIT_INFEASIBLE && end.getSum() <= start.getSum() && end.getMax() <= start.getMax();
     }
   }
 
@@ -145,7 +145,7 @@ public final class LimitScenario {
                 hasLostRoot,
                 start,
                 set.summarizeShortfalls(SelectionSpace.createForResult(run, 0, agent -> false)),
-                run.getLatestRound().iteration()));
+                run.getLatestRound().iteration(), cluster.getStopReason(run)));
         return true;
       }
     }
