@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation.check;
 
-import org.treeplan.core.search.StopReason;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -16,6 +15,7 @@ import java.util.zip.CRC32C;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
@@ -24,6 +24,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.Machine;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.SimulatedReplica;
 import org.treeplan.testkit.simulation.Simulation;
@@ -91,7 +92,13 @@ public final class CheckedCluster {
 
   /** Returns why the final {@code run} has ended. */
   public StopReason getStopReason(RunTruth run) {
-    return simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow().reason();
+    return simulation
+        .getLog()
+        .getCommittedState()
+        .getRun(run.getId())
+        .findStopReport()
+        .orElseThrow()
+        .reason();
   }
 
   /**
@@ -175,10 +182,14 @@ public final class CheckedCluster {
     for (RunTruth run : runs.subList(finalCount, runs.size())) {
       liveness.checkFinal(run);
       // A run that ends at convergence does not wait for agents that a fault has disconnected.
-      boolean awaitsAgents = !run.getRequest().finalizeWhenConverged() || !hasInjectedFaults;
-      LimitChecker.checkFinal(run, getStopReason(run), agent -> awaitsAgents && liveness.isAvailable(run, agent));
-      if (!run.getRequest().finalizeWhenConverged()) {
-        liveness.checkParticipation(run);
+      boolean awaitsAgents =
+          !run.getRequest().finalizeWhenConverged()
+              || (!hasInjectedFaults
+                  && simulation.getHosts().stream().allMatch(Machine::isRunning));
+      LimitChecker.checkFinal(
+          run, getStopReason(run), agent -> awaitsAgents && liveness.isAvailable(run, agent));
+      if (awaitsAgents) {
+        liveness.checkParticipation(run, getStopReason(run));
       }
     }
   }

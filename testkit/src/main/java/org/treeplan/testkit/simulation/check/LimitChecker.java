@@ -1,9 +1,5 @@
 package org.treeplan.testkit.simulation.check;
 
-import org.treeplan.testkit.simulation.Violation;
-import org.treeplan.protocol.grid.GridDefinition;
-import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.core.search.StopReason;
 import static org.treeplan.testkit.simulation.check.GroupLimit.UNLIMITED_WATTS;
 
 import java.util.ArrayList;
@@ -14,8 +10,12 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.testkit.simulation.Violation;
 
 /** Compares a final run's shortfall with what a central search achieves. */
 public final class LimitChecker {
@@ -34,9 +34,13 @@ public final class LimitChecker {
     if (run.getRequest().search().objective().limits().isEmpty() && limits.size() == 1) {
       return;
     }
-    SelectionSpace space = SelectionSpace.createForResult(run, run.getRequest().getFrozenSlotCount(), canMove);
+    SelectionSpace space =
+        SelectionSpace.createForResult(run, run.getRequest().getFrozenSlotCount(), canMove);
     long shortfallWatts =
-        limits.stream().flatMapToLong(limit -> limit.streamShortfalls(space.computeTotal(limit.includesAgent()))).sum();
+        limits.stream()
+            .flatMapToLong(
+                limit -> limit.streamShortfalls(space.computeTotal(limit.includesAgent())))
+            .sum();
     boolean isCorrect =
         switch (reason) {
           case OPTIMAL, STALLED -> shortfallWatts == 0;
@@ -44,19 +48,26 @@ public final class LimitChecker {
           case BUDGET, DEADLINE ->
               shortfallWatts == 0
                   || !mustMeetLimits(run)
-                  || !space.canMeet(limits.stream().map(limit -> limit.tighten(SPARE_SHARE)).toList());
+                  || !space.canMeet(
+                      limits.stream().map(limit -> limit.tighten(SPARE_SHARE)).toList());
         };
     Violation.require(
         isCorrect,
         Violation.Invariant.PERSISTENT,
-        () -> "run %s stops as %s with a shortfall of %s W; a central search %s its limits".formatted(
-            run.getId(), reason, shortfallWatts, space.canMeet(limits) ? "meets" : "misses"));
+        () ->
+            "run %s stops as %s with a shortfall of %s W; a central search %s its limits"
+                .formatted(
+                    run.getId(),
+                    reason,
+                    shortfallWatts,
+                    space.canMeet(limits) ? "meets" : "misses"));
   }
 
   private static boolean mustMeetLimits(RunTruth run) {
     int[] zoneSizes = run.findSpec().map(RunSpec::runGrid).orElse(RunGrid.NONE).zoneSizes();
     return run.getRequest().search().maxIterations() >= SearchSettings.DEFAULT_MAX_ITERATIONS
-        && Arrays.stream(zoneSizes).min().orElse(run.getLatestRound().agentCount()) >= GridDefinition.MIN_HOME_COUNT;
+        && Arrays.stream(zoneSizes).min().orElse(run.getLatestRound().agentCount())
+            >= GridDefinition.MIN_HOME_COUNT;
   }
 
   /** Returns the limit of the total, and then that of each node. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -84,7 +85,7 @@ public final class LivenessChecker implements Observer {
    * Checks the agents that are online and have their plans. Fewer than {@code min_movers} of them
    * cannot join on their own.
    */
-  public void checkParticipation(RunTruth run) {
+  public void checkParticipation(RunTruth run, StopReason reason) {
     BitSet available =
         IntStream.range(0, simulation.getShape().agentCount())
             .filter(agent -> isAvailable(run, agent))
@@ -93,11 +94,16 @@ public final class LivenessChecker implements Observer {
     available.stream()
         .filter(agent -> run.getLatestSelection(agent).planIndex() >= 0)
         .forEach(unjoined::clear);
-    unjoined.andNot(openedJoins.getJoiners(run.getSpec().key()));
+    run.findSpec().ifPresent(spec -> unjoined.andNot(openedJoins.getJoiners(spec.key())));
     require(
         unjoined.cardinality() < run.getRequest().tree().minMovers(),
         Invariant.LIVE,
         () -> describeAgents(unjoined) + " never joined run " + run.getId());
+    if (run.findBase().isPresent()
+        && (reason == StopReason.OPTIMAL || reason == StopReason.STALLED)) {
+      // An amendment that meets its limits moves no more agents than it needs.
+      return;
+    }
     BitSet listed = getListedAgents(run);
     BitSet excluded =
         available.stream()

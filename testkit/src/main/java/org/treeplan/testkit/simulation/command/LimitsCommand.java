@@ -115,7 +115,8 @@ public final class LimitsCommand implements Callable<Integer> {
             outcome.end().getSum(),
             outcome.start().getMax(),
             outcome.end().getMax(),
-            outcome.iterationCount(), outcome.reason());
+            outcome.iterationCount(),
+            outcome.reason());
   }
 
   private static void printCount(

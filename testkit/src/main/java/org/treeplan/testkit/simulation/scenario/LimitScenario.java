@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation.scenario;
 
-import org.treeplan.core.search.StopReason;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.Amendment;
@@ -43,10 +43,14 @@ public final class LimitScenario {
       boolean hasLostRoot,
       LongSummaryStatistics start,
       LongSummaryStatistics end,
-      int iterationCount, StopReason reason) {
+      int iterationCount,
+      StopReason reason) {
     public boolean isCorrect() {
       return isFeasible
-          ? end.getSum() == 0 : reason == StopReason.LIMIT_INFEASIBLE && end.getSum() <= start.getSum() && end.getMax() <= start.getMax();
+          ? end.getSum() == 0
+          : reason == StopReason.LIMIT_INFEASIBLE
+              && end.getSum() <= start.getSum()
+              && end.getMax() <= start.getMax();
     }
   }
 
@@ -145,7 +149,8 @@ public final class LimitScenario {
                 hasLostRoot,
                 start,
                 set.summarizeShortfalls(SelectionSpace.createForResult(run, 0, agent -> false)),
-                run.getLatestRound().iteration(), cluster.getStopReason(run)));
+                run.getLatestRound().iteration(),
+                cluster.getStopReason(run)));
         return true;
       }
     }
