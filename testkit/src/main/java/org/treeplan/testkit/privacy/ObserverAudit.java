@@ -4,6 +4,7 @@ import java.nio.DoubleBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,7 +106,8 @@ final class ObserverAudit implements Observer {
       Sighting later = sightings.get(index);
       for (Sighting earlier : sightings.subList(0, index)) {
         if (getDate(earlier).equals(getDate(later))) {
-          Viewer viewer = Viewer.values()[Math.max(getRank(earlier), getRank(later))];
+          Viewer viewer =
+              Collections.max(List.of(earlier.source().viewer(), later.source().viewer()));
           String sources = earlier.source().field() + " and " + later.source().field();
           createPair(earlier.total(), later.total())
               .findIsolations(agent -> !parties.isKnownToOperator(agent))
@@ -178,10 +180,6 @@ final class ObserverAudit implements Observer {
 
   private static Source selectFirst(Source left, Source right) {
     return right.viewer().compareTo(left.viewer()) < 0 ? right : left;
-  }
-
-  private static int getRank(Sighting sighting) {
-    return sighting.source().viewer().ordinal();
   }
 
   private static String getDate(Sighting sighting) {
