@@ -78,7 +78,11 @@ record RunPrinter(StatusPrinter printer) {
   private void printResult(RunView run) {
     printer.printRow("Round", run.latestRound() + (run.tree().converged() ? ", converged" : ""));
     printFormatted(
-        "Peak", "%,d W (%,d W before optimization)", run.peakWatts(), run.peakBeforeWatts());
+        "Peak",
+        "%,d W (%,d W before optimization)%s",
+        run.peakWatts(),
+        run.peakBeforeWatts(),
+        describeEstimates(run.offsetCount()));
     if (run.lookaheadPeakWatts() != null) {
       printFormatted("Lookahead peak", "%,d W", run.lookaheadPeakWatts());
     }
@@ -94,17 +98,34 @@ record RunPrinter(StatusPrinter printer) {
     if (run.certifiedGap() != null) {
       printFormatted(
           "Certified gap",
-          "%.2f%% (lower bound %,d W)",
+          "%.2f%% (lower bound %,d W)%s",
           100 * run.certifiedGap(),
-          run.lowerBoundWatts());
+          run.lowerBoundWatts(),
+          describeEstimates(run.offsetCount()));
     }
   }
 
   private void printLimits(RunView run) {
     if (!run.lowerLimitWatts().isEmpty() || !run.upperLimitWatts().isEmpty()) {
-      printer.printRow("Limits", ResultSummary.describeViolations(run.limitViolations()));
+      printer.printRow(
+          "Limits",
+          ResultSummary.describeViolations(run.limitViolations())
+              + describeEstimates(run.offsetCount()));
     }
     GridText.summarizeLimits(run).ifPresent(summary -> printer.printRow("Node limits", summary));
+    run.nodes().stream()
+        .filter(node -> node.offsetCount() > 0)
+        .forEach(
+            node ->
+                printer.printRow(
+                    "", "node " + node.nodeId() + describeEstimates(node.offsetCount())));
+  }
+
+  /** Returns the suffix of a figure that includes {@code offsetCount} estimated homes. */
+  private static String describeEstimates(int offsetCount) {
+    return offsetCount == 0
+        ? ""
+        : ", with %s home%s estimated".formatted(offsetCount, offsetCount == 1 ? "" : "s");
   }
 
   private void printTime(String label, OffsetDateTime time) {

@@ -39,6 +39,8 @@ final class LedgerMetrics {
           new RunGauge("certified.gap.ratio", "certified gap", RunView::certifiedGap),
           new RunGauge("agents", "agents in the roster", RunView::agentCount),
           new RunGauge("joined.agents", "agents that joined", RunView::joinedCount),
+          new RunGauge(
+              "offset.agents", "agents that are counted by an estimate", RunView::offsetCount),
           new RunGauge("waiting.agents", "joiners that are not yet counted", RunView::waitingCount),
           new RunGauge(
               "offline.agents",

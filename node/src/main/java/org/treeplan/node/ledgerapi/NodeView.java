@@ -16,6 +16,7 @@ import org.treeplan.protocol.run.RunStatus;
  * A node that a run enforces, as JSON.
  *
  * @param parentId the nearest enforced ancestor
+ * @param offsetCount the homes of this node that {@link RunView#offsetCount} counts
  * @param violations in the latest round, outside the frozen slots
  */
 public record NodeView(
@@ -24,6 +25,7 @@ public record NodeView(
     long importLimitWatts,
     long exportLimitWatts,
     int homeCount,
+    int offsetCount,
     List<Violation> violations) {
   /**
    * A slot in which a limit is not met.
@@ -32,7 +34,7 @@ public record NodeView(
    */
   public record Violation(int slot, long shortfallWatts) {}
 
-  static List<NodeView> listNodes(RunStatus run) {
+  static List<NodeView> listNodes(RunStatus run, int[] zoneOffsetCounts) {
     Grid grid = run.runGrid().grid();
     int firstSlot = run.request().search().objective().frozenSlotCount();
     Map<Integer, List<Violation>> violations =
@@ -40,6 +42,7 @@ public record NodeView(
             .flatMap(round -> grid.findViolations(round.listZoneTotals(), firstSlot).stream())
             .collect(Collectors.toMap(Grid.Violation::nodeIndex, NodeView::convertViolation));
     int[] homeCounts = run.runGrid().countNodeAgents();
+    int[] offsetCounts = run.runGrid().sumByNode(zoneOffsetCounts);
     List<NodeView> views = new ArrayList<>();
     for (Grid.Node node : grid.nodes()) {
       int index = views.size();
@@ -50,6 +53,7 @@ public record NodeView(
               node.importLimitWatts(),
               node.exportLimitWatts(),
               homeCounts[index],
+              offsetCounts[index],
               violations.getOrDefault(index, List.of())));
     }
     return views;

@@ -96,7 +96,12 @@ final class RunViews {
         latest.map(round -> limits.findViolations(round.total())).orElse(List.of());
     RunAttendance attendance = state.getAttendance(run.id());
     Optional<String> replacement = state.findReplacement(run.id());
-    List<NodeView> nodes = NodeView.listNodes(run);
+    int[] zoneOffsetCounts =
+        latest.isPresent()
+            ? attendance.countOffsets(run.runGrid())
+            : new int[run.runGrid().grid().getZoneCount()];
+    int offsetCount = Arrays.stream(zoneOffsetCounts).sum();
+    List<NodeView> nodes = NodeView.listNodes(run, zoneOffsetCounts);
     Optional<RunStatus> amended =
         request.findBase().map(base -> state.getRun(state.getRunId(base.run())));
     return new RunView(
@@ -122,6 +127,7 @@ final class RunViews {
         run.agentCount(),
         run.joinedCount(),
         run.waitingCount(),
+        offsetCount,
         latest.map(Round::number).orElse(null),
         baselinePeak,
         latest.map(round -> new Baselines(state).createBaseline(run).peakWatts()).orElse(null),
@@ -148,7 +154,7 @@ final class RunViews {
         listLimits(limits.upperWatts()),
         replacement.orElse(null),
         countStatuses(attendance),
-        RunWarnings.listWarnings(run, attendance, replacement, violations, nodes),
+        RunWarnings.listWarnings(run, attendance, replacement, violations, nodes, offsetCount),
         nodes,
         run.runGrid().omittedNodeIds(),
         run.runGrid().listUncheckedNodeIds());

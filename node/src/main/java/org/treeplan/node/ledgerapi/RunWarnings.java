@@ -37,7 +37,8 @@ final class RunWarnings {
       RunAttendance attendance,
       Optional<String> replacement,
       List<Limits.Violation> violations,
-      List<NodeView> nodes) {
+      List<NodeView> nodes,
+      int offsetCount) {
     if (replacement.isPresent()) {
       return List.of(
           new Warning(
@@ -52,7 +53,7 @@ final class RunWarnings {
     finder.checkLimits(violations);
     finder.warnings.addAll(UncheckedLimits.listWarnings(run));
     finder.checkDevices();
-    finder.checkParticipation();
+    finder.checkParticipation(offsetCount);
     return finder.warnings;
   }
 
@@ -130,7 +131,7 @@ final class RunWarnings {
         "Use the default privacy settings or stricter ones, and " + repeatStep);
   }
 
-  private void checkParticipation() {
+  private void checkParticipation(int offsetCount) {
     int minMovers = run.request().tree().minMovers();
     addHomes(
         "too_few_enrolled",
@@ -157,14 +158,11 @@ final class RunWarnings {
           attendance.countAgents(AgentStatus.NO_PLANS),
           "online without plans",
           "Have the household check that its energy manager submits plans before the start.");
-      int waitingCount =
-          attendance.countAgents(AgentCondition.HAS_PLANS, false)
-              + attendance.countAgents(AgentCondition.HAS_REVISION);
       addHomes(
           "waiting",
           AgentStatus.WAITING,
-          waitingCount,
-          "waiting with late or revised plans that the total does not count",
+          offsetCount,
+          "waiting with late or revised plans, which the total counts only by an estimate",
           run.phase().isActive()
               ? "They are admitted if privacy and cost allow. If they still wait at the cutoff, "
                   + repeatStep

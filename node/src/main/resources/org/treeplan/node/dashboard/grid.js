@@ -34,8 +34,9 @@ function createNodeRow(node, isSelected, display) {
   const bar = createElement("span", { className: `loading ${shortfall > 0 ? "exceeded" : ""}` },
     shortfall > 0 ? `${display.formatPower(shortfall)} over` : formatPercent(node.loading));
   bar.style.backgroundSize = `${100 * Math.min(1, node.loading)}% 100%`;
+  const estimates = node.offset_count > 0 ? ` (${formatNumber(node.offset_count)} estimated)` : "";
   const cells =
-    [button, formatNumber(node.home_count), display.formatPower(node.import_limit_watts), bar];
+    [button, formatNumber(node.home_count) + estimates, display.formatPower(node.import_limit_watts), bar];
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 

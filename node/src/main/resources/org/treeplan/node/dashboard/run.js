@@ -10,6 +10,11 @@ function formatSavedShare(beforeWatts, afterWatts) {
   return formatPercent(computeSavedWatts(beforeWatts, afterWatts) / Math.abs(beforeWatts));
 }
 
+/** Returns the suffix of a figure that includes `offsetCount` estimated homes. */
+function describeEstimates(offsetCount) {
+  return offsetCount > 0 ? `, with ${formatCount(offsetCount, "home")} estimated` : "";
+}
+
 function describeTiming(run, latest, nowMillis) {
   if (run.state === "final") {
     const detail = `round ${latest.round}, iteration ${latest.iteration}`;
@@ -35,7 +40,7 @@ function describeLimits(run, display) {
   const limitedSlots = new Set([run.lower_limit_watts, run.upper_limit_watts]
     .flatMap((limits) => limits.flatMap((watts, slot) => (watts === null ? [] : [slot]))));
   return limitedSlots.size === 0
-    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), "all that have a limit"]];
+    ? [] : [["Limits met", formatCount(limitedSlots.size, "slot"), `all that have a limit${describeEstimates(run.offset_count)}`]];
 }
 
 /** The ledger cannot count the homes that changed, because every polled home's token changes. */
@@ -50,7 +55,9 @@ function describeAmendedLoad({ amended_load: change, amends }, display) {
 function describeNodes({ nodes, unchecked_node_ids: uncheckedIds }) {
   const violatedCount = nodes.filter((node) => node.violations.length > 0).length;
   const unchecked = uncheckedIds.length > 0 ? `; ${formatNumber(uncheckedIds.length)} not checked` : "";
-  const detail = `of ${formatCount(nodes.length, "enforced node")}${unchecked}`;
+  const topNodes = nodes.filter((node) => node.parent_id === null);
+  const estimates = describeEstimates(topNodes.reduce((sum, node) => sum + node.offset_count, 0));
+  const detail = `of ${formatCount(nodes.length, "enforced node")}${estimates}${unchecked}`;
   return violatedCount > 0
     ? ["Over a limit", formatNumber(violatedCount), detail, "problem"]
     : ["Within limits", formatNumber(nodes.length), detail];
@@ -66,9 +73,9 @@ function describeQuality(run, rounds, display) {
   }
   const [label, value] = run.amends
     ? ["Lower bound", display.formatPower(run.lower_bound_watts)] : [display.gap.label, display.gap.text];
-  return run.lower_bound_watts === null
-    ? [label, MISSING, "no lower bound"]
-    : [label, value, `bound covers ${formatCount(latest.lower_bound_agent_count, "home")}`];
+  if (run.lower_bound_watts === null) return [label, MISSING, "no lower bound"];
+  const coveredHomes = formatCount(latest.lower_bound_agent_count, "home");
+  return [label, value, `bound covers ${coveredHomes}${describeEstimates(run.offset_count)}`];
 }
 
 function listTiles(run, rounds, display) {

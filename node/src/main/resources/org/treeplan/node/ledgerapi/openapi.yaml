@@ -786,6 +786,7 @@ components:
         agent_count: {type: integer}
         joined_count: {type: integer}
         waiting_count: {type: integer, description: Joiners still at their standard profile.}
+        offset_count: {type: integer, description: "Homes whose latest plans the latest round counts only by an estimate. The limits and the bound refer to those estimates."}
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
@@ -818,6 +819,7 @@ components:
             $ref: "#/components/schemas/Node"
             properties:
               home_count: {type: integer}
+              offset_count: {type: integer, description: The part of the run's `offset_count` that this node supplies.}
               violations:
                 type: array
                 description: In the latest round, outside the frozen slots.

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.http.Json;
+import org.treeplan.protocol.attendance.AgentCondition;
+import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -37,6 +39,27 @@ class GridRoutesTest {
             .toList();
     replica.administerRegistry(
         new RegistryCommand.AddHost("large", Optional.empty(), "large", AgentTable.of(agents)));
+  }
+
+  @Test
+  void countsTheEstimatedHomesOfEachNode() {
+    readSuccess(
+        putGrid(
+            createNode("feeder", "substation", HIGH_LIMIT_WATTS, 0, 1000),
+            createNode("substation", null, HIGH_LIMIT_WATTS, 1000, 2000)));
+    openRun();
+    // The roster starts with 200 homes that are connected to no node.
+    replica.recordAttendance(
+        new AttendanceUpdate.Change(AgentCondition.HAS_PLANS, "", new int[] {0, 200, 1200, 1201}));
+    assertThat(replica.getJson(RUN_PATH).findValuesAsText("offset_count")).containsOnly("0");
+
+    replica.advanceClock(CUTOFF);
+
+    assertThat(replica.getJson(RUN_PATH).findValuesAsText("offset_count"))
+        .as("of the run, the substation and the feeder")
+        .containsExactly("4", "3", "1");
+    assertThat(replica.sendRequest("GET", "/metrics", "").body())
+        .contains("treeplan_run_offset_agents 4.0");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -18,6 +19,7 @@ public final class RunAttendance {
   private final RosterIndex roster;
   private final AttendanceTable table;
   private final BitSet joinedAgents = new BitSet();
+  private final BitSet offsetAgents = new BitSet();
   private final long finalizedAtMillis;
   private final Map<AgentCondition, int[]> counts = new EnumMap<>(AgentCondition.class);
 
@@ -30,6 +32,10 @@ public final class RunAttendance {
     Arrays.stream(AgentCondition.values()).forEach(condition -> counts.put(condition, new int[2]));
     for (int agent = 0; agent < getSize(); agent++) {
       joinedAgents.set(agent, tokens.isJoined(agent));
+      offsetAgents.set(
+          agent,
+          getStatus(agent) == AgentStatus.WAITING
+              && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED);
       getCounts(getCondition(agent))[isJoined(agent) ? 1 : 0]++;
     }
   }
@@ -88,6 +94,13 @@ public final class RunAttendance {
       count += AgentStatus.of(condition, true) == status ? countAgents(condition, true) : 0;
     }
     return count;
+  }
+
+  /** Counts, by zone of {@code grid}, the agents whose latest plans the tokens do not name. */
+  public int[] countOffsets(RunGrid grid) {
+    int[] zoneCounts = new int[grid.grid().getZoneCount()];
+    offsetAgents.stream().forEach(agent -> zoneCounts[grid.getZone(agent)]++);
+    return zoneCounts;
   }
 
   /**

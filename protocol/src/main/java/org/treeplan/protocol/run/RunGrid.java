@@ -51,10 +51,15 @@ public record RunGrid(
 
   /** Returns the number of agents that each node supplies. */
   public int[] countNodeAgents() {
+    return sumByNode(zoneSizes);
+  }
+
+  /** Returns, for each node, the sum of {@code zoneCounts} over the zones that it supplies. */
+  public int[] sumByNode(int[] zoneCounts) {
     int[] counts = new int[grid.nodes().size()];
     for (int zone = 0; zone < zoneSizes.length; zone++) {
       for (int node : grid.findPath(zone)) {
-        counts[node] += zoneSizes[zone];
+        counts[node] += zoneCounts[zone];
       }
     }
     return counts;
