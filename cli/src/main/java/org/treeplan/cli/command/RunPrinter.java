@@ -77,6 +77,9 @@ record RunPrinter(StatusPrinter printer) {
 
   private void printResult(RunView run) {
     printer.printRow("Round", run.latestRound() + (run.tree().converged() ? ", converged" : ""));
+    if (run.stopReason() != null) {
+      printer.printRow("Stop reason", run.stopReason());
+    }
     printFormatted(
         "Peak",
         "%,d W (%,d W before optimization)%s",
@@ -113,12 +116,19 @@ record RunPrinter(StatusPrinter printer) {
               + describeEstimates(run.offsetCount()));
     }
     GridText.summarizeLimits(run).ifPresent(summary -> printer.printRow("Node limits", summary));
+    for (RunView.InfeasibleLimit limit : run.infeasibleLimits()) {
+      printFormatted(
+          "Infeasible",
+          "every selection of the connected homes misses the limit of %s by at least %,d W",
+          limit.nodeId() == null ? "the total" : "node " + limit.nodeId(),
+          limit.minShortfallWatts());
+    }
     run.nodes().stream()
         .filter(node -> node.offsetCount() > 0)
         .forEach(
             node ->
                 printer.printRow(
-                    "", "node " + node.nodeId() + describeEstimates(node.offsetCount())));
+                    "Estimates", "node " + node.nodeId() + describeEstimates(node.offsetCount())));
   }
 
   /** Returns the suffix of a figure that includes {@code offsetCount} estimated homes. */

@@ -19,7 +19,7 @@ function renderHealth(run) {
   renderRows("homes", [
     ["Joined", formatNumber(run.joined_count)],
     ["Joined, but offline", formatNumber(tree.offline_count)],
-    ["Waiting, counted by an estimate", formatNumber(run.offset_count)],
+    ["Waiting, estimated", formatNumber(run.offset_count)],
     ["At the standard profile", formatNumber(run.agent_count - run.joined_count)],
   ]);
   renderRows("tree", tree.root_agent_id === null ? [["No report from a root"]] : [

@@ -17,7 +17,8 @@ function describeEstimates(offsetCount) {
 
 function describeTiming(run, latest, nowMillis) {
   if (run.state === "final") {
-    const detail = `round ${latest.round}, iteration ${latest.iteration}`;
+    const detail = `round ${latest.round}, iteration ${latest.iteration}`
+      + ` · stop reason: ${run.stop_reason.replaceAll("_", " ")}`;
     // An amendment commits round 0 with its first result, so its elapsed time omits that search.
     return run.amends
       ? ["Final at", formatClockTime(Date.parse(run.finalized_at), run.time_zone), detail]
@@ -34,7 +35,9 @@ function describeLimits(run, display) {
   const violations = run.limit_violations;
   if (violations.length > 0) {
     const distances = violations.map((slot) => Math.abs(slot.total_watts - slot.limit_watts));
-    const detail = `by up to ${display.formatPower(Math.max(...distances))}`;
+    const proof = run.infeasible_limits.find((limit) => limit.node_id === null);
+    const detail = `by up to ${display.formatPower(Math.max(...distances))}`
+      + (proof ? `; at least ${display.formatPower(proof.min_shortfall_watts)} is unavoidable` : "");
     return [["Limits not met", formatCount(violations.length, "slot"), detail, "problem"]];
   }
   const limitedSlots = new Set([run.lower_limit_watts, run.upper_limit_watts]

@@ -28,7 +28,7 @@ import org.treeplan.node.ledgerapi.RoundView;
 @Timeout(600)
 class AmendmentFiguresIT {
   private static final int AGENT_COUNT = Integer.getInteger("dashboard.agents", 600);
-  private static final int CAPPED_HOUR = 23;
+  private static final int CAPPED_HOUR = 14;
 
   /** A time zone in which it is past noon, whenever the test runs. */
   private final ZoneId zone =
@@ -54,7 +54,7 @@ class AmendmentFiguresIT {
       RoundView base = runs.getLatestRound(firstRun);
       cluster.readOutput(
           "run --cutoff PT4M --finalize converged --wait --date %s --upper-limit %s"
-              .formatted(today, writeCap(base)));
+              .formatted(today, writeCap(base, 97)));
       RoundView before = runs.getRound(firstRun, 0);
       RoundView after = runs.getLatestRound(amendment);
       long reducedWattHours =
@@ -71,6 +71,7 @@ class AmendmentFiguresIT {
               nextRun + "  joining",
               String.format(Locale.ROOT, "(%,d W before optimization)", before.peakWatts()),
               String.format(Locale.ROOT, "%,d Wh less", reducedWattHours),
+              "Stop reason    " + runs.getRun(amendment).stopReason(),
               "met in every slot")
           .doesNotContain(firstRun + "  final");
 
@@ -78,9 +79,11 @@ class AmendmentFiguresIT {
           cluster.manifest.listProcesses(ClusterManifest.Role.LEDGER).get(0).url());
       browser.signIn(cluster.manifest.operatorToken());
       verifyDashboard(before, base, after);
+      browser.assertText("#tiles", "stop reason: " + runs.getRun(amendment).stopReason());
       browser.page.click("#current-runs a[href='#" + nextRun + "']");
       browser.assertText("#state", "joining");
       verifyMissedDaysFilter();
+      verifyInfeasibleCap(cluster, writeCap(base, 1));
       assertThat(browser.scriptErrors).isEmpty();
     }
   }
@@ -107,6 +110,17 @@ class AmendmentFiguresIT {
     browser.saveScreenshot("amendment");
   }
 
+  private void verifyInfeasibleCap(OperatorCluster cluster, Path cap) {
+    var result =
+        cluster.runCommand(
+            "run --cutoff PT4M --finalize converged --wait --date %s --upper-limit %s"
+                .formatted(today, cap));
+    assertThat(result.output())
+        .contains("Stop reason    limit_infeasible", "misses the limit of the total by at least");
+    browser.page.click("#follow");
+    browser.assertText("#tiles", "is unavoidable");
+  }
+
   /** No home has plans for the next day, and all had plans today. */
   private void verifyMissedDaysFilter() {
     browser.page.selectOption("#home-sort", "missed_days");
@@ -118,8 +132,8 @@ class AmendmentFiguresIT {
     browser.saveScreenshot("next-day-phone");
   }
 
-  /** Writes a cap 3% below the peak of {@code base} in {@link #CAPPED_HOUR}. */
-  private Path writeCap(RoundView base) throws Exception {
+  /** Writes a cap at {@code percent} of the peak of {@code base} in {@link #CAPPED_HOUR}. */
+  private Path writeCap(RoundView base, int percent) throws Exception {
     long peakWatts =
         Arrays.stream(base.totalWatts(), 4 * CAPPED_HOUR, 4 * CAPPED_HOUR + 4).max().orElseThrow();
     return Files.writeString(
@@ -127,7 +141,9 @@ class AmendmentFiguresIT {
         IntStream.range(0, 24)
             .mapToObj(
                 hour ->
-                    LocalTime.of(hour, 0) + "," + (hour == CAPPED_HOUR ? peakWatts * 97 / 100 : ""))
+                    LocalTime.of(hour, 0)
+                        + ","
+                        + (hour == CAPPED_HOUR ? peakWatts * percent / 100 : ""))
             .collect(Collectors.joining("\n", "time,limit (W)\n", "\n")));
   }
 }

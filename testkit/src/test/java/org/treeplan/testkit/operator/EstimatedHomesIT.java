@@ -33,7 +33,9 @@ class EstimatedHomesIT {
     verifyQualification("", "homes", " W)");
   }
 
-  /** {@code tileText} and {@code statusText} are the figures that {@link #ESTIMATES} must follow. */
+  /**
+   * {@code tileText} and {@code statusText} are the figures that {@link #ESTIMATES} must follow.
+   */
   private void verifyQualification(String runOptions, String tileText, String statusText)
       throws Exception {
     try (TestBrowser browser = new TestBrowser();

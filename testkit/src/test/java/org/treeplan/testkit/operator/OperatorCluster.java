@@ -89,7 +89,7 @@ final class OperatorCluster {
   /** Asserts exit status 0 and returns the standard output. */
   String readOutput(String arguments) {
     CommandResult result = runCommand(arguments);
-    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    assertThat(result.exitStatus()).as(result.output() + result.errorOutput()).isZero();
     return result.output();
   }
 }
