@@ -144,11 +144,11 @@ final class PricePolicy implements SignalPolicy {
       this.schedule = schedule;
       zoneWatts = Vectors.convertAllWatts(zoneTotals);
       int flexibleCount = response.getZones().stream().mapToInt(ZoneState::maxMoverCount).sum();
-      // An amendment that has missed a limit moves as many homes as it needs.
+      
       gains =
           Gains.create(
               schedule,
-              problem.isAmendment() && progress.missedCycleCount() == 0,
+              problem.isAmendment(), progress.missedCycleCount(),
               (double)
                       (flexibleCount == 0 || problem.isAmendment()
                           ? getAgentCount()

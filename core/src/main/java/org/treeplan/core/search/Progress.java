@@ -10,7 +10,7 @@ import org.treeplan.core.optimize.ApproximateCost;
  * @param best the lowest cost that could be committed since the homes last changed
  * @param lowerBound an estimate, because it counts late replies and takes absent homes as fixed
  * @param regret of the last iteration
- * @param jumpRegret the last regret that has started a descent
+ 
  * @param cycleEnd the value of {@code best} when the last refinement ended
  * @param cycleEndGap the gap at that time
  * @param cycleCount the refinements that have ended since the homes last changed
@@ -23,7 +23,7 @@ record Progress(
     ApproximateCost best,
     double lowerBound,
     double regret,
-    double jumpRegret,
+    
     ApproximateCost cycleEnd,
     double cycleEndGap,
     int cycleCount,
@@ -32,7 +32,7 @@ record Progress(
       new ApproximateCost(Long.MAX_VALUE, Long.MAX_VALUE, Double.MAX_VALUE);
 
   static Progress create(ApproximateCost initial) {
-    return new Progress(0, 0, initial, initial, -Double.MAX_VALUE, 0, 0, WORST, 0, 0, 0);
+    return new Progress(0, 0, initial, initial, -Double.MAX_VALUE, 0, WORST, 0, 0, 0);
   }
 
   double computeGap() {
@@ -49,7 +49,7 @@ record Progress(
   }
 
   Progress addIteration(
-      ApproximateCost newBest, double newLowerBound, double newRegret, double newJumpRegret) {
+      ApproximateCost newBest, double newLowerBound, double newRegret) {
     return new Progress(
         iterationCount + 1,
         totalIterationCount + 1,
@@ -57,7 +57,7 @@ record Progress(
         newBest,
         newLowerBound,
         newRegret,
-        newJumpRegret,
+        
         cycleEnd,
         cycleEndGap,
         cycleCount,
@@ -72,7 +72,7 @@ record Progress(
         best,
         lowerBound,
         regret,
-        jumpRegret,
+        
         best,
         computeGap(),
         cycleCount + 1,
@@ -87,9 +87,7 @@ record Progress(
         initial,
         newBest,
         -Double.MAX_VALUE,
-        regret,
-        0,
-        WORST,
+        regret, WORST,
         cycleEndGap,
         0,
         missedCycleCount);

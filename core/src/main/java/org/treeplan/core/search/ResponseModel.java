@@ -31,7 +31,7 @@ final class ResponseModel {
    * So few movers cannot correct each slot separately: the ridge is then as large as the
    * covariance.
    */
-  private static final double RIDGE_MOVER_COUNT = 50;
+  private static final double RIDGE_MOVER_COUNT = 100;
 
   private static final double DIAGONAL_RIDGE_FACTOR = 3.2;
 
@@ -61,6 +61,9 @@ final class ResponseModel {
   void recordProposals(IterationOutcome outcome, BitSet requiredZones) {
     List<double[]> samples = new ArrayList<>();
     int independentCount = 0;
+    int openedMoverCount = outcome.proposals().stream().mapToInt(Proposal::moverCount).sum();
+    long unopenedZoneCount = zones.length - outcome.proposals().stream().map(Proposal::zone).distinct().count();
+    int moversPerUnopenedZone = (int) (Math.max(0, outcome.moverCount() - openedMoverCount) / Math.max(1, unopenedZoneCount));
     for (int zone = 0; zone < zones.length; zone++) {
       int index = zone;
       List<Proposal> proposals =
@@ -82,7 +85,7 @@ final class ResponseModel {
       }
       double target = requiredZones.get(zone) ? zones[zone].computeMoverTarget(minMovers) : 0;
       zones[zone] =
-          zones[zone].recordMovers(zones.length == 1 ? outcome.moverCount() : moverCount, target);
+          zones[zone].recordMovers(proposals.isEmpty() ? moversPerUnopenedZone : moverCount, target);
     }
     if (independentCount > 0) {
       covariance.addSamples(samples, independentCount);

@@ -18,7 +18,10 @@ import org.treeplan.core.plan.Aggregate;
  * is a list with one {@link Aggregate} per zone. Not thread-safe.
  */
 public final class SearchLoop {
-  private final SearchProblem problem;
+  /** A smaller rise of the reply count is the chance of slow homes, and no return. */
+ private static final double MIN_REPLY_RISE = 0.05;
+
+ private final SearchProblem problem;
   private final List<NodeLimit> limits;
   private final Certifier certifier;
   private final StopPolicy stop;
@@ -26,7 +29,7 @@ public final class SearchLoop {
   private List<long[]> zoneTotals;
   private SignalPolicy.@Nullable Step step;
   private boolean hasApproved;
-  private int lastReplyCount;
+  private double recentReplyCount = Double.NaN;
 
   /** Starts at {@code committedTotals}, or resumes there from {@code saved}. */
   public SearchLoop(
@@ -115,8 +118,8 @@ public final class SearchLoop {
             regret,
             outcome.computeAttendance(),
             hasApproved,
-            outcome.replyCount() > lastReplyCount));
-    lastReplyCount = outcome.replyCount();
+            outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount));
+    recentReplyCount = Double.isNaN(recentReplyCount) ? outcome.replyCount() : (recentReplyCount + outcome.replyCount()) / 2;
     step = null;
     hasApproved = false;
   }
@@ -151,6 +154,12 @@ public final class SearchLoop {
   /** Returns a stopped search to {@code committedTotals}, from which it will resume. */
   public void revertTotals(List<long[]> committedTotals) {
     zoneTotals = copyTotals(committedTotals);
+    ApproximateCost cost = problem.computeCost(zoneTotals);
+    if (!cost.equals(stop.getProgress().best())) {
+      certifier.discardProofs();
+      certifier.setBestTotals(zoneTotals);
+      stop.revertTo(cost);
+    }
     step = null;
   }
 

@@ -23,7 +23,10 @@ final class StopPolicy {
   /** A cycle that closes less of its gap has stalled. */
   private static final double MIN_CLOSED_SHARE = 0.2;
 
-  /** A descent ends at this gap, and a resumption above it starts one. */
+  /** The gaps at the ends of two cycles differ by up to this factor by chance. */
+ private static final double GAP_VARIATION = 1.3;
+
+ /** A descent ends at this gap, and a resumption above it starts one. */
   private static final double DESCENT_GAP = 0.012;
 
   /** A descent goes on past its length while each iteration closes this share of the gap. */
@@ -49,7 +52,7 @@ final class StopPolicy {
    * @param cost of the working total, if that could be committed
    * @param lowerBound by the members that have replied
    * @param hasMoved whether a proposal was approved
-   * @param hasMoreReplies than the iteration before
+   * @param hasMoreReplies whether clearly more homes have replied than in recent iterations
    */
   record Measurement(
       Optional<ApproximateCost> cost,
@@ -135,6 +138,11 @@ final class StopPolicy {
     }
   }
 
+  /** Stays stopped at a total of {@code cost}, for which the bounds do not hold. */
+  void revertTo(ApproximateCost cost) {
+    progress = progress.restartAt(progress.iterationCount(), cost);
+  }
+
   void recordIteration(Measurement measurement) {
     double previousCost = progress.best().value();
     boolean isJump = recordProgress(measurement);
@@ -162,18 +170,16 @@ final class StopPolicy {
     if (measurement.lowerBound().isEmpty()) {
       progress =
           progress.addIteration(
-              best, progress.lowerBound(), progress.regret(), progress.jumpRegret());
+              best, progress.lowerBound(), progress.regret());
       return false;
     }
     double regret = measurement.regret();
-    // A slow large site repeats its jump with every reply, so each jump must outgrow the last.
-    double rise = regret - 2 * Math.max(progress.regret(), progress.jumpRegret());
     boolean isJump =
         measurement.hasMoreReplies()
             && !problem.isAmendment()
             && best.meetsLimits()
             && progress.totalIterationCount() > 2
-            && rise > MIN_JUMP_SHARE * progress.computeSaving();
+            && regret - 2 * progress.regret() > MIN_JUMP_SHARE * progress.computeSaving();
     // A bound above a reached cost has fixed homes that have moved since.
     boolean isVoid =
         isJump || schedule.phase() == Phase.BOUND || progress.lowerBound() > best.value();
@@ -184,7 +190,7 @@ final class StopPolicy {
       lowerBound = progress.lowerBound();
     }
     progress =
-        progress.addIteration(best, lowerBound, regret, isJump ? regret : progress.jumpRegret());
+        progress.addIteration(best, lowerBound, regret);
     return isJump;
   }
 
@@ -265,26 +271,27 @@ final class StopPolicy {
     if (!progress.best().meetsLimits()) {
       return endCycle();
     }
-    return hasGapGrown() ? resumeCycle() : stopFor(selectReason().orElse(StopReason.STALLED));
+    return hasGapGrownBy(NEGLIGIBLE_SHARE) ? resumeCycle() : stopFor(selectReason().orElse(StopReason.STALLED));
   }
 
-  /** Slow homes may have a regret that the search has not seen. */
+  /** Slow homes may have a regret that the search has not seen, which is worth one more cycle. */
   private Schedule endBound() {
-    return progress.best().meetsLimits() && countRemaining() > 0 && hasGapGrown()
-        ? resumeCycle()
-        : Schedule.createFixed(Phase.STOPPED);
+    if (progress.best().meetsLimits() && countRemaining() > 0 && progress.cycleCount() <= 1 && hasGapGrownBy(NEGLIGIBLE_SHARE)) {
+      return resumeCycle();
+    }
+    progress = progress.endCycle();
+    return Schedule.createFixed(Phase.STOPPED);
   }
 
-  private boolean hasGapGrown() {
-    return !progress.isWithinShare(progress.computeGap() - progress.cycleEndGap(), NEGLIGIBLE_SHARE)
-        && !isAmendmentDone();
+  /** The gap of a small roster is large and varies much, so only a multiple of it counts. */
+  private boolean hasGapGrownBy(double share) {
+    double growth = progress.computeGap() - GAP_VARIATION * progress.cycleEndGap();
+    return !progress.isWithinShare(growth, share) && !isAmendmentDone();
   }
 
   private Schedule resumeCycle() {
     reason = Optional.empty();
-    return problem.isAmendment() || progress.isWithinShare(progress.computeGap(), DESCENT_GAP)
-        ? RESUMED_CYCLE
-        : DESCENT;
+    return !problem.isAmendment() && hasGapGrownBy(DESCENT_GAP) ? DESCENT : RESUMED_CYCLE;
   }
 
   /** Returns why a search that has ended a cycle needs no other. */
@@ -296,13 +303,23 @@ final class StopPolicy {
     if (isOptimal()) {
       return Optional.of(StopReason.OPTIMAL);
     }
-    boolean isStalled =
-        problem.isAmendment()
-            || (progress.cycleEnd().meetsLimits()
-                && progress.cycleEnd().value() - progress.best().value()
-                    < MIN_CLOSED_SHARE * progress.cycleEndGap());
-    return Optional.of(StopReason.STALLED)
-        .filter(unused -> (isStalled && schedule.share() == 1) || isAmendmentDone());
+    if (problem.isAmendment() ? schedule.share() == 1 || isAmendmentDone() : isStalled()) {
+      return Optional.of(StopReason.STALLED);
+    }
+    boolean isOverBudget = !isWithinPollBudget(1) && progress.isWithinShare(progress.computeGap(), DESCENT_GAP);
+    return Optional.of(StopReason.BUDGET).filter(unused -> isOverBudget);
+  }
+
+  /** The first cycle after a resumption has only to restore the earlier gap. */
+  private boolean isStalled() {
+    if (schedule.share() < 1) {
+      return false;
+    }
+    if (progress.cycleCount() == 0) {
+      return progress.cycleEndGap() > 0 && !hasGapGrownBy(NEGLIGIBLE_SHARE);
+    }
+    return progress.cycleEnd().meetsLimits()
+        && progress.cycleEnd().value() - progress.best().value() < MIN_CLOSED_SHARE * progress.cycleEndGap();
   }
 
   private boolean isOptimal() {
