@@ -30,19 +30,21 @@ record Gains(
   private static final double FULL_POOL_COUNT = 780;
 
   /**
-   * A refinement that approves by price overshoots, and so can miss a tight limit. One that approves
-   * strictly can stay in a local optimum. So after a missed limit they alternate.
+   * A refinement that approves by price overshoots, and so can miss a tight limit. One that
+   * approves strictly can stay in a local optimum. So after a missed limit they alternate.
    *
    * @param poolCount the homes that can move, divided by {@code minMovers}
    */
-  static Gains create(Schedule schedule, boolean isAmendment, int missedCycleCount, double poolCount) {
+  static Gains create(
+      Schedule schedule, boolean isAmendment, int missedCycleCount, double poolCount) {
     double size = Math.min(1, poolCount / FULL_POOL_COUNT);
     if (schedule.phase() == Schedule.Phase.DESCENT) {
       return createDescent(StrictMath.pow(schedule.share(), 0.8), size);
     }
     // A home never returns to its inherited plan, so an amendment starts strictly.
     boolean movesFew = isAmendment && missedCycleCount == 0;
-    return createRefinement(schedule.share(), size, movesFew || missedCycleCount % 2 == 1, movesFew);
+    return createRefinement(
+        schedule.share(), size, movesFew || missedCycleCount % 2 == 1, movesFew);
   }
 
   private static Gains createDescent(double share, double size) {
@@ -58,18 +60,25 @@ record Gains(
         /* ridge= */ 0.14);
   }
 
-  
-  private static Gains createRefinement(double share, double size, boolean isStrict, boolean movesFew) {
+  private static Gains createRefinement(
+      double share, double size, boolean isStrict, boolean movesFew) {
     double root = Math.sqrt(size);
     return new Gains(
         /* priceNoise= */ 0,
         /* noise= */ interpolate(share, 0.016, 0.17) / root,
-        /* threshold= */ isStrict ? interpolate(share, 0.37, 0.013) * root : interpolate(share, 0.021, 0.0032),
-        /* damping= */ StrictMath.pow(size, 0.35) * (isStrict ? interpolate(share, 650, 1500) : interpolate(share, 40 * root, 19000)),
+        /* threshold= */ isStrict
+            ? interpolate(share, 0.37, 0.013) * root
+            : interpolate(share, 0.021, 0.0032),
+        /* damping= */ StrictMath.pow(size, 0.35)
+            * (isStrict ? interpolate(share, 650, 1500) : interpolate(share, 40 * root, 19000)),
         /* inheritedPlanPrice= */ movesFew ? interpolate(share, 3, 0.2) : 0,
-        /* approvalSmoothing= */ isStrict ? interpolate(share, 0.005, 0.0004) : interpolate(share, 2.6 / root, 0.0004 * root),
+        /* approvalSmoothing= */ isStrict
+            ? interpolate(share, 0.005, 0.0004)
+            : interpolate(share, 2.6 / root, 0.0004 * root),
         /* comfortShare= */ interpolate(share, 0.014, 0.0055),
-        /* stepGain= */ isStrict ? interpolate(share, 0.3, 7.5) : interpolate(share, 0.61, 0.3) * root,
+        /* stepGain= */ isStrict
+            ? interpolate(share, 0.3, 7.5)
+            : interpolate(share, 0.61, 0.3) * root,
         /* ridge= */ 0.015);
   }
 

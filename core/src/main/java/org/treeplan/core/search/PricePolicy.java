@@ -144,11 +144,12 @@ final class PricePolicy implements SignalPolicy {
       this.schedule = schedule;
       zoneWatts = Vectors.convertAllWatts(zoneTotals);
       int flexibleCount = response.getZones().stream().mapToInt(ZoneState::maxMoverCount).sum();
-      
+
       gains =
           Gains.create(
               schedule,
-              problem.isAmendment(), progress.missedCycleCount(),
+              problem.isAmendment(),
+              progress.missedCycleCount(),
               (double)
                       (flexibleCount == 0 || problem.isAmendment()
                           ? getAgentCount()

@@ -10,7 +10,6 @@ import org.treeplan.core.optimize.ApproximateCost;
  * @param best the lowest cost that could be committed since the homes last changed
  * @param lowerBound an estimate, because it counts late replies and takes absent homes as fixed
  * @param regret of the last iteration
- 
  * @param cycleEnd the value of {@code best} when the last refinement ended
  * @param cycleEndGap the gap at that time
  * @param cycleCount the refinements that have ended since the homes last changed
@@ -23,7 +22,6 @@ record Progress(
     ApproximateCost best,
     double lowerBound,
     double regret,
-    
     ApproximateCost cycleEnd,
     double cycleEndGap,
     int cycleCount,
@@ -48,8 +46,7 @@ record Progress(
     return lowerBound > -Double.MAX_VALUE && cost <= share * (computeSaving() + computeGap());
   }
 
-  Progress addIteration(
-      ApproximateCost newBest, double newLowerBound, double newRegret) {
+  Progress addIteration(ApproximateCost newBest, double newLowerBound, double newRegret) {
     return new Progress(
         iterationCount + 1,
         totalIterationCount + 1,
@@ -57,7 +54,6 @@ record Progress(
         newBest,
         newLowerBound,
         newRegret,
-        
         cycleEnd,
         cycleEndGap,
         cycleCount,
@@ -72,7 +68,6 @@ record Progress(
         best,
         lowerBound,
         regret,
-        
         best,
         computeGap(),
         cycleCount + 1,
@@ -87,7 +82,8 @@ record Progress(
         initial,
         newBest,
         -Double.MAX_VALUE,
-        regret, WORST,
+        regret,
+        WORST,
         cycleEndGap,
         0,
         missedCycleCount);

@@ -62,8 +62,11 @@ final class ResponseModel {
     List<double[]> samples = new ArrayList<>();
     int independentCount = 0;
     int openedMoverCount = outcome.proposals().stream().mapToInt(Proposal::moverCount).sum();
-    long unopenedZoneCount = zones.length - outcome.proposals().stream().map(Proposal::zone).distinct().count();
-    int moversPerUnopenedZone = (int) (Math.max(0, outcome.moverCount() - openedMoverCount) / Math.max(1, unopenedZoneCount));
+    long unopenedZoneCount =
+        zones.length - outcome.proposals().stream().map(Proposal::zone).distinct().count();
+    int moversPerUnopenedZone =
+        (int)
+            (Math.max(0, outcome.moverCount() - openedMoverCount) / Math.max(1, unopenedZoneCount));
     for (int zone = 0; zone < zones.length; zone++) {
       int index = zone;
       List<Proposal> proposals =
@@ -85,7 +88,8 @@ final class ResponseModel {
       }
       double target = requiredZones.get(zone) ? zones[zone].computeMoverTarget(minMovers) : 0;
       zones[zone] =
-          zones[zone].recordMovers(proposals.isEmpty() ? moversPerUnopenedZone : moverCount, target);
+          zones[zone].recordMovers(
+              proposals.isEmpty() ? moversPerUnopenedZone : moverCount, target);
     }
     if (independentCount > 0) {
       covariance.addSamples(samples, independentCount);

@@ -19,9 +19,9 @@ import org.treeplan.core.plan.Aggregate;
  */
 public final class SearchLoop {
   /** A smaller rise of the reply count is the chance of slow homes, and no return. */
- private static final double MIN_REPLY_RISE = 0.05;
+  private static final double MIN_REPLY_RISE = 0.05;
 
- private final SearchProblem problem;
+  private final SearchProblem problem;
   private final List<NodeLimit> limits;
   private final Certifier certifier;
   private final StopPolicy stop;
@@ -119,7 +119,10 @@ public final class SearchLoop {
             outcome.computeAttendance(),
             hasApproved,
             outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount));
-    recentReplyCount = Double.isNaN(recentReplyCount) ? outcome.replyCount() : (recentReplyCount + outcome.replyCount()) / 2;
+    recentReplyCount =
+        Double.isNaN(recentReplyCount)
+            ? outcome.replyCount()
+            : (recentReplyCount + outcome.replyCount()) / 2;
     step = null;
     hasApproved = false;
   }

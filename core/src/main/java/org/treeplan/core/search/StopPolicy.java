@@ -24,9 +24,9 @@ final class StopPolicy {
   private static final double MIN_CLOSED_SHARE = 0.2;
 
   /** The gaps at the ends of two cycles differ by up to this factor by chance. */
- private static final double GAP_VARIATION = 1.3;
+  private static final double GAP_VARIATION = 1.3;
 
- /** A descent ends at this gap, and a resumption above it starts one. */
+  /** A descent ends at this gap, and a resumption above it starts one. */
   private static final double DESCENT_GAP = 0.012;
 
   /** A descent goes on past its length while each iteration closes this share of the gap. */
@@ -34,6 +34,9 @@ final class StopPolicy {
 
   /** A rise of the regret by this share of the saving starts a descent. */
   private static final double MIN_JUMP_SHARE = 0.005;
+
+  /** With fewer proposals to combine, a second descent loses more than it gains. */
+  private static final int MIN_DESCENT_COHORT_COUNT = 8;
 
   private static final Schedule DESCENT = new Schedule(Phase.DESCENT, 0, 9);
   private static final Schedule CYCLE = new Schedule(Phase.REFINEMENT, 0, 46);
@@ -147,14 +150,15 @@ final class StopPolicy {
     double previousCost = progress.best().value();
     boolean isJump = recordProgress(measurement);
     boolean isGaining =
-        previousCost - progress.best().value() > MIN_DESCENT_GAIN * progress.computeGap();
+        previousCost - progress.best().value() > MIN_DESCENT_GAIN * progress.computeGap()
+            && countRemaining() > CYCLE.length() / 2;
     if (problem.isSeparable() || problem.settings().isClassic()) {
       schedule = selectUnscheduled(measurement);
     } else if (countRemaining() <= 0 && schedule.phase() != Phase.BOUND) {
       schedule = stopFor(selectReason().orElse(selectLimitReason()));
     } else if (isJump && countRemaining() > 0) {
       reason = Optional.empty();
-      schedule = DESCENT;
+      schedule = selectRestart();
     } else if (measurement.lowerBound().isPresent() || !schedule.isSearching()) {
       schedule = selectNext(measurement.attendance(), isGaining);
     }
@@ -168,9 +172,7 @@ final class StopPolicy {
             .filter(cost -> cost.compareTo(progress.best()) < 0)
             .orElse(progress.best());
     if (measurement.lowerBound().isEmpty()) {
-      progress =
-          progress.addIteration(
-              best, progress.lowerBound(), progress.regret());
+      progress = progress.addIteration(best, progress.lowerBound(), progress.regret());
       return false;
     }
     double regret = measurement.regret();
@@ -189,8 +191,7 @@ final class StopPolicy {
     } else {
       lowerBound = progress.lowerBound();
     }
-    progress =
-        progress.addIteration(best, lowerBound, regret);
+    progress = progress.addIteration(best, lowerBound, regret);
     return isJump;
   }
 
@@ -220,7 +221,7 @@ final class StopPolicy {
           (schedule.share() == 1 && !isGaining)
                   || progress.isWithinShare(progress.computeGap(), DESCENT_GAP)
               ? leaveDescent(attendance)
-              : schedule.advanceShare(attendance, countRemaining());
+              : schedule.advanceShare(attendance, countRemaining() / 2);
       case REFINEMENT ->
           schedule.share() == 1 || isAmendmentDone()
               ? endCycle()
@@ -232,10 +233,13 @@ final class StopPolicy {
     };
   }
 
-  /** A refinement commits only in its second half, so it needs some time. */
+  /**
+   * A refinement commits only in its second half, so it needs some time to improve on a small gap.
+   */
   private Schedule leaveDescent(double attendance) {
 
-    if (countRemaining() < CYCLE.length() / 4) {
+    if (countRemaining() < CYCLE.length() / 4
+        && progress.isWithinShare(progress.computeGap(), 2 * DESCENT_GAP)) {
       return schedule.advanceShare(attendance, countRemaining());
     }
     return progress.totalIterationCount() > CYCLE.length() ? RESUMED_CYCLE : CYCLE;
@@ -271,12 +275,17 @@ final class StopPolicy {
     if (!progress.best().meetsLimits()) {
       return endCycle();
     }
-    return hasGapGrownBy(NEGLIGIBLE_SHARE) ? resumeCycle() : stopFor(selectReason().orElse(StopReason.STALLED));
+    return hasGapGrownBy(NEGLIGIBLE_SHARE)
+        ? resumeCycle()
+        : stopFor(selectReason().orElse(StopReason.STALLED));
   }
 
   /** Slow homes may have a regret that the search has not seen, which is worth one more cycle. */
   private Schedule endBound() {
-    if (progress.best().meetsLimits() && countRemaining() > 0 && progress.cycleCount() <= 1 && hasGapGrownBy(NEGLIGIBLE_SHARE)) {
+    if (progress.best().meetsLimits()
+        && countRemaining() > 0
+        && progress.cycleCount() <= 1
+        && hasGapGrownBy(NEGLIGIBLE_SHARE)) {
       return resumeCycle();
     }
     progress = progress.endCycle();
@@ -291,7 +300,14 @@ final class StopPolicy {
 
   private Schedule resumeCycle() {
     reason = Optional.empty();
-    return !problem.isAmendment() && hasGapGrownBy(DESCENT_GAP) ? DESCENT : RESUMED_CYCLE;
+    return !problem.isAmendment() && hasGapGrownBy(DESCENT_GAP) ? selectRestart() : RESUMED_CYCLE;
+  }
+
+  private Schedule selectRestart() {
+    if (problem.cohortCount() >= MIN_DESCENT_COHORT_COUNT) {
+      return DESCENT;
+    }
+    return schedule.share() > RESUMED_CYCLE.share() ? RESUMED_CYCLE : schedule;
   }
 
   /** Returns why a search that has ended a cycle needs no other. */
@@ -306,7 +322,8 @@ final class StopPolicy {
     if (problem.isAmendment() ? schedule.share() == 1 || isAmendmentDone() : isStalled()) {
       return Optional.of(StopReason.STALLED);
     }
-    boolean isOverBudget = !isWithinPollBudget(1) && progress.isWithinShare(progress.computeGap(), DESCENT_GAP);
+    boolean isOverBudget =
+        !isWithinPollBudget(1) && progress.isWithinShare(progress.computeGap(), DESCENT_GAP);
     return Optional.of(StopReason.BUDGET).filter(unused -> isOverBudget);
   }
 
@@ -319,7 +336,8 @@ final class StopPolicy {
       return progress.cycleEndGap() > 0 && !hasGapGrownBy(NEGLIGIBLE_SHARE);
     }
     return progress.cycleEnd().meetsLimits()
-        && progress.cycleEnd().value() - progress.best().value() < MIN_CLOSED_SHARE * progress.cycleEndGap();
+        && progress.cycleEnd().value() - progress.best().value()
+            < MIN_CLOSED_SHARE * progress.cycleEndGap();
   }
 
   private boolean isOptimal() {
