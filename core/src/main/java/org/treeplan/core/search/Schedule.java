@@ -1,7 +1,7 @@
 package org.treeplan.core.search;
 
 /**
- * The position of a search. {@link StopPolicy} makes the transitions.
+ * The position of a search. {@link PhaseSelector} makes the transitions.
  *
  * <pre>
  * DESCENT -> REFINEMENT -> PROOF, per violated limit -> BOUND -> STOPPED -> PROBE

@@ -24,7 +24,7 @@ public final class SearchLoop {
   private final SearchProblem problem;
   private final List<NodeLimit> limits;
   private final Certifier certifier;
-  private final StopPolicy stop;
+  private final PhaseSelector phases;
   private final SignalPolicy policy;
   private List<long[]> zoneTotals;
   private SignalPolicy.@Nullable Step step;
@@ -46,13 +46,14 @@ public final class SearchLoop {
             slotCount,
             saved.map(SearchState::proofs).orElse(Certifier.State.INITIAL));
     certifier.setBestTotals(zoneTotals);
-    stop =
-        new StopPolicy(
+    phases =
+        new PhaseSelector(
             problem,
             certifier,
             saved
-                .map(SearchState::stop)
-                .orElseGet(() -> StopPolicy.createState(problem, problem.computeCost(zoneTotals))));
+                .map(SearchState::phases)
+                .orElseGet(
+                    () -> PhaseSelector.createState(problem, problem.computeCost(zoneTotals))));
     policy =
         problem.settings().isClassic()
             ? new ClassicPolicy(problem.settings(), total)
@@ -84,7 +85,7 @@ public final class SearchLoop {
 
   /** Returns whether the next iteration is for a proof, and so must await every connected home. */
   public boolean needsAllReplies() {
-    Schedule.Phase phase = stop.getSchedule().phase();
+    Schedule.Phase phase = phases.getSchedule().phase();
     return phase == Schedule.Phase.PROOF || phase == Schedule.Phase.BOUND;
   }
 
@@ -107,12 +108,12 @@ public final class SearchLoop {
     Optional<ApproximateCost> cost =
         Optional.of(problem.computeCost(zoneTotals))
             .filter(unused -> outcome.isPublishable() && permitsRound(zoneTotals));
-    if (cost.filter(value -> value.compareTo(stop.getProgress().best()) < 0).isPresent()) {
+    if (cost.filter(value -> value.compareTo(phases.getProgress().best()) < 0).isPresent()) {
       certifier.setBestTotals(zoneTotals);
     }
     double regret = boundWithoutRegret.isPresent() ? certifier.computeRegret(outcome) : 0;
-    stop.recordIteration(
-        new StopPolicy.Measurement(
+    phases.recordIteration(
+        new PhaseSelector.Measurement(
             cost,
             boundWithoutRegret.stream().map(bound -> bound - regret).findFirst(),
             regret,
@@ -136,21 +137,21 @@ public final class SearchLoop {
 
   /** Continues because homes have returned or have new plans, unless the time is up. */
   public void resume() {
-    if (stop.hasTimeLeft()) {
+    if (phases.hasTimeLeft()) {
       certifier.discardProofs();
-      stop.resume();
+      phases.resume();
       step = null;
     }
   }
 
   /** Returns whether the search has stopped without an answer of some connected home. */
   public boolean lacksReplies() {
-    return isStopped() && certifier.needsAllReplies() && stop.hasTimeLeft();
+    return isStopped() && certifier.needsAllReplies() && phases.hasTimeLeft();
   }
 
   /** Makes a search that {@link #lacksReplies} await every home once more. */
   public void awaitAllReplies() {
-    stop.repeatBound();
+    phases.repeatBound();
     step = null;
   }
 
@@ -158,10 +159,10 @@ public final class SearchLoop {
   public void revertTotals(List<long[]> committedTotals) {
     zoneTotals = copyTotals(committedTotals);
     ApproximateCost cost = problem.computeCost(zoneTotals);
-    if (!cost.equals(stop.getProgress().best())) {
+    if (!cost.equals(phases.getProgress().best())) {
       certifier.discardProofs();
       certifier.setBestTotals(zoneTotals);
-      stop.revertTo(cost);
+      phases.revertTo(cost);
     }
     step = null;
   }
@@ -171,18 +172,18 @@ public final class SearchLoop {
     zoneTotals = copyTotals(newTotals);
     certifier.discardProofs();
     certifier.setBestTotals(zoneTotals);
-    stop.restartAt(problem.computeCost(zoneTotals));
+    phases.restartAt(problem.computeCost(zoneTotals));
     step = null;
   }
 
   /** Sets how many iterations fit after the next one, not counting one that awaits every home. */
   public void setTimeLimit(int iterationCount) {
-    stop.setTimeLimit(iterationCount);
+    phases.setTimeLimit(iterationCount);
   }
 
   /** Returns whether a few homes may resume the search after {@code elapsedShare} of the window. */
   public boolean isWithinPollBudget(double elapsedShare) {
-    return stop.isWithinPollBudget(elapsedShare);
+    return StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
   }
 
   /** Returns false if {@code totals} make the worst slot of a violated limit worse. */
@@ -192,11 +193,11 @@ public final class SearchLoop {
   }
 
   public boolean isStopped() {
-    return stop.getReason().isPresent();
+    return phases.getReason().isPresent();
   }
 
   public Optional<StopReport> getStopReport() {
-    return stop.getReason().map(reason -> new StopReport(reason, certifier.getProofs()));
+    return phases.getReason().map(reason -> new StopReport(reason, certifier.getProofs()));
   }
 
   /** Returns the best bound on the peak since the homes last changed. Only the peak has one. */
@@ -206,16 +207,16 @@ public final class SearchLoop {
 
   /** Returns by how much the cost of {@code totals} is below the initial cost, limits aside. */
   public double computeSaving(List<long[]> totals) {
-    return stop.getProgress().initial().value() - problem.computeCost(totals).value();
+    return phases.getProgress().initial().value() - problem.computeCost(totals).value();
   }
 
   public SearchState getState() {
-    return new SearchState(stop.getState(), certifier.getState(), policy.getState());
+    return new SearchState(phases.getState(), certifier.getState(), policy.getState());
   }
 
   private SignalPolicy.Step getStep() {
     if (step == null) {
-      step = policy.createStep(zoneTotals, stop.getSchedule(), stop.getProgress());
+      step = policy.createStep(zoneTotals, phases.getSchedule(), phases.getProgress());
     }
     return step;
   }

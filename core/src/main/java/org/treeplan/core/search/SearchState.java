@@ -4,4 +4,4 @@ import java.util.Optional;
 
 /** The checkpoint from which a new {@link SearchLoop} resumes. A classic run has no prices. */
 public record SearchState(
-    StopPolicy.State stop, Certifier.State proofs, Optional<PriceState> prices) {}
+    PhaseSelector.State phases, Certifier.State proofs, Optional<PriceState> prices) {}

@@ -1,17 +1,15 @@
 package org.treeplan.core.search;
 
 import java.util.Optional;
-import java.util.OptionalDouble;
-import org.treeplan.core.optimize.ApproximateCost;
-import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.core.search.Schedule.Phase;
 
 /**
- * Decides the phase of each iteration, and when and why a search ends. It owns the budget of polls.
- * A gap is a share of the cost that the search could save. Not thread-safe.
+ * Decides when and why a search ends, and owns the budget of polls. A gap is a share of the cost
+ * that the search could save.
  */
-final class StopPolicy {
-  /** Resumptions for a few homes end at this many polls per home and day. */
+record StopPolicy(SearchProblem problem) {
+  /** A descent ends at this gap. Above it, the result comes before the budget of polls. */
+  static final double GOOD_GAP = 0.012;
+
   private static final int DAILY_POLL_COUNT = 120;
 
   /** A search that ends a cycle at a smaller gap is optimal. */
@@ -26,337 +24,64 @@ final class StopPolicy {
   /** The gaps at the ends of two cycles differ by up to this factor by chance. */
   private static final double GAP_VARIATION = 1.3;
 
-  /** A descent ends at this gap, and a resumption above it starts one. */
-  private static final double DESCENT_GAP = 0.012;
-
-  /** A descent goes on past its length while each iteration closes this share of the gap. */
-  private static final double MIN_DESCENT_GAIN = 0.05;
-
-  /** A rise of the regret by this share of the saving starts a descent. */
-  private static final double MIN_JUMP_SHARE = 0.005;
-
-  /** With fewer proposals to combine, a second descent loses more than it gains. */
-  private static final int MIN_DESCENT_COHORT_COUNT = 8;
-
-  private static final Schedule DESCENT = new Schedule(Phase.DESCENT, 0, 9);
-  private static final Schedule CYCLE = new Schedule(Phase.REFINEMENT, 0, 46);
-
-  private static final Schedule REPEATED_CYCLE = new Schedule(Phase.REFINEMENT, 0, 58);
-
-  /** With the prices of an earlier cycle, a refinement starts later and is faster. */
-  private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.25, 28);
-
-  /** The reason is present once the last iterations, which only prove bounds, have begun. */
-  record State(Schedule schedule, Progress progress, Optional<StopReason> reason) {}
-
-  /**
-   * What an iteration has measured.
-   *
-   * @param cost of the working total, if that could be committed
-   * @param lowerBound by the members that have replied
-   * @param hasMoved whether a proposal was approved
-   * @param hasMoreReplies whether clearly more homes have replied than in recent iterations
-   */
-  record Measurement(
-      Optional<ApproximateCost> cost,
-      OptionalDouble lowerBound,
-      double regret,
-      double attendance,
-      boolean hasMoved,
-      boolean hasMoreReplies) {}
-
-  private final SearchProblem problem;
-  private final Certifier certifier;
-  private Schedule schedule;
-  private Progress progress;
-  private Optional<StopReason> reason;
-  private int timeLimitCount = Integer.MAX_VALUE;
-
-  StopPolicy(SearchProblem problem, Certifier certifier, State state) {
-    this.problem = problem;
-    this.certifier = certifier;
-    schedule = state.schedule();
-    progress = state.progress();
-    reason = state.reason();
-  }
-
-  static State createState(SearchProblem problem, ApproximateCost initial) {
-    return new State(
-        problem.isAmendment() ? CYCLE : DESCENT, Progress.create(initial), Optional.empty());
-  }
-
-  State getState() {
-    return new State(schedule, progress, reason);
-  }
-
-  Schedule getSchedule() {
-    return schedule;
-  }
-
-  Progress getProgress() {
-    return progress;
-  }
-
-  Optional<StopReason> getReason() {
-    return reason.filter(unused -> schedule.phase() == Phase.STOPPED);
-  }
-
-  boolean hasTimeLeft() {
-    return timeLimitCount > 0;
-  }
-
-  void setTimeLimit(int iterationCount) {
-    timeLimitCount = iterationCount;
-  }
-
   /**
    * Half of the day's polls are available at once, and the rest accrue with {@code elapsedShare}.
    */
-  boolean isWithinPollBudget(double elapsedShare) {
+  static boolean isWithinPollBudget(Progress progress, double elapsedShare) {
     return progress.totalIterationCount() < DAILY_POLL_COUNT * (1 + elapsedShare) / 2;
   }
 
-  /** Continues because homes have returned or have new plans. */
-  void resume() {
-    boolean isStopping = reason.isPresent();
-    boolean keepsCount = !isStopping || problem.settings().isClassic();
-    progress = progress.restartAt(keepsCount ? progress.iterationCount() : 0, progress.best());
-    if (isStopping) {
-      schedule = Schedule.createFixed(Phase.PROBE);
-    }
-  }
-
-  /** Repeats the last iteration of a stopped search, which awaits every home. */
-  void repeatBound() {
-    schedule = Schedule.createFixed(Phase.BOUND);
-  }
-
-  /** Continues from a total of {@code cost} that no move has led to. */
-  void restartAt(ApproximateCost cost) {
-    resume();
-    progress = progress.restartAt(progress.iterationCount(), cost);
-    reason = Optional.empty();
-    if (schedule.phase() != Phase.DESCENT && schedule.share() > RESUMED_CYCLE.share()) {
-      schedule = RESUMED_CYCLE;
-    }
-  }
-
-  /** Stays stopped at a total of {@code cost}, for which the bounds do not hold. */
-  void revertTo(ApproximateCost cost) {
-    progress = progress.restartAt(progress.iterationCount(), cost);
-  }
-
-  void recordIteration(Measurement measurement) {
-    double previousCost = progress.best().value();
-    boolean isJump = recordProgress(measurement);
-    boolean isGaining =
-        previousCost - progress.best().value() > MIN_DESCENT_GAIN * progress.computeGap()
-            && countRemaining() > CYCLE.length() / 2;
-    if (problem.isSeparable() || problem.settings().isClassic()) {
-      schedule = selectUnscheduled(measurement);
-    } else if (countRemaining() <= 0 && schedule.phase() != Phase.BOUND) {
-      schedule = stopFor(selectReason().orElse(selectLimitReason()));
-    } else if (isJump && countRemaining() > 0) {
-      reason = Optional.empty();
-      schedule = selectRestart();
-    } else if (measurement.lowerBound().isPresent() || !schedule.isSearching()) {
-      schedule = selectNext(measurement.attendance(), isGaining);
-    }
-  }
-
-  /** Returns whether the regret has jumped, as it does when many homes return. */
-  private boolean recordProgress(Measurement measurement) {
-    ApproximateCost best =
-        measurement
-            .cost()
-            .filter(cost -> cost.compareTo(progress.best()) < 0)
-            .orElse(progress.best());
-    if (measurement.lowerBound().isEmpty()) {
-      progress = progress.addIteration(best, progress.lowerBound(), progress.regret());
-      return false;
-    }
-    double regret = measurement.regret();
-    boolean isJump =
-        measurement.hasMoreReplies()
-            && !problem.isAmendment()
-            && best.meetsLimits()
-            && progress.totalIterationCount() > 2
-            && regret - 2 * progress.regret() > MIN_JUMP_SHARE * progress.computeSaving();
-    // A bound above a reached cost has fixed homes that have moved since.
-    boolean isVoid =
-        isJump || schedule.phase() == Phase.BOUND || progress.lowerBound() > best.value();
-    double lowerBound = measurement.lowerBound().getAsDouble();
-    if (isVoid || lowerBound > progress.lowerBound()) {
-      certifier.retainPrices();
-    } else {
-      lowerBound = progress.lowerBound();
-    }
-    progress = progress.addIteration(best, lowerBound, regret);
-    return isJump;
-  }
-
-  /** Without prices to estimate, the first iteration without a move is the last. */
-  private Schedule selectUnscheduled(Measurement measurement) {
-    boolean isFinished =
-        !measurement.hasMoved()
-            && (problem.settings().isClassic() || measurement.attendance() > 0)
-            && problem.settings().method() != SearchSettings.Method.CLASSIC_RESHUFFLED;
-    if (isFinished && schedule.phase() == Phase.BOUND) {
-      return Schedule.createFixed(Phase.STOPPED);
-    }
-    if (isFinished) {
-      return stopFor(problem.isSeparable() ? StopReason.OPTIMAL : StopReason.STALLED);
-    }
-    reason = Optional.empty();
-    if (countRemaining() > 0) {
-      return DESCENT;
-    }
-    reason = Optional.of(selectLimitReason());
-    return Schedule.createFixed(Phase.STOPPED);
-  }
-
-  private Schedule selectNext(double attendance, boolean isGaining) {
-    return switch (schedule.phase()) {
-      case DESCENT ->
-          (schedule.share() == 1 && !isGaining)
-                  || progress.isWithinShare(progress.computeGap(), DESCENT_GAP)
-              ? leaveDescent(attendance)
-              : schedule.advanceShare(attendance, countRemaining() / 2);
-      case REFINEMENT ->
-          schedule.share() == 1 || isAmendmentDone()
-              ? endCycle()
-              : schedule.advanceShare(attendance, countRemaining());
-      case PROOF -> certifier.hasFailedProof() ? repeatCycle() : endCycle();
-      case PROBE -> endProbe();
-      case BOUND -> endBound();
-      case STOPPED -> schedule;
-    };
-  }
-
-  /**
-   * A refinement commits only in its second half, so it needs some time to improve on a small gap.
-   */
-  private Schedule leaveDescent(double attendance) {
-
-    if (countRemaining() < CYCLE.length() / 4
-        && progress.isWithinShare(progress.computeGap(), 2 * DESCENT_GAP)) {
-      return schedule.advanceShare(attendance, countRemaining());
-    }
-    return progress.totalIterationCount() > CYCLE.length() ? RESUMED_CYCLE : CYCLE;
-  }
-
-  /** Further moves would only improve on a cost that the operator had accepted. */
-  private boolean isAmendmentDone() {
-    return problem.isAmendment()
-        && progress.best().meetsLimits()
-        && (isOptimal()
-            || (!progress.initial().meetsLimits()
-                && progress.best().value() <= progress.initial().value()));
-  }
-
-  private Schedule endCycle() {
-    Optional<StopReason> found = selectReason();
-    if (found.isPresent()) {
-      progress = progress.endCycle();
-      return stopFor(found.get());
-    }
-    return progress.best().meetsLimits() || !certifier.hasUnprovenLimit()
-        ? repeatCycle()
-        : Schedule.createFixed(Phase.PROOF);
-  }
-
-  private Schedule repeatCycle() {
-    progress = progress.endCycle();
-    reason = Optional.empty();
-    return REPEATED_CYCLE;
-  }
-
-  private Schedule endProbe() {
+  /** Returns why the search needs no further cycle. */
+  Optional<StopReason> selectReason(
+      Progress progress, boolean isCycleEnd, boolean provesAllViolations) {
     if (!progress.best().meetsLimits()) {
-      return endCycle();
+      return Optional.of(StopReason.LIMIT_INFEASIBLE).filter(unused -> provesAllViolations);
     }
-    return hasGapGrownBy(NEGLIGIBLE_SHARE)
-        ? resumeCycle()
-        : stopFor(selectReason().orElse(StopReason.STALLED));
-  }
-
-  /** Slow homes may have a regret that the search has not seen, which is worth one more cycle. */
-  private Schedule endBound() {
-    if (progress.best().meetsLimits()
-        && countRemaining() > 0
-        && progress.cycleCount() <= 1
-        && hasGapGrownBy(NEGLIGIBLE_SHARE)) {
-      return resumeCycle();
-    }
-    progress = progress.endCycle();
-    return Schedule.createFixed(Phase.STOPPED);
-  }
-
-  /** The gap of a small roster is large and varies much, so only a multiple of it counts. */
-  private boolean hasGapGrownBy(double share) {
-    double growth = progress.computeGap() - GAP_VARIATION * progress.cycleEndGap();
-    return !progress.isWithinShare(growth, share) && !isAmendmentDone();
-  }
-
-  private Schedule resumeCycle() {
-    reason = Optional.empty();
-    return !problem.isAmendment() && hasGapGrownBy(DESCENT_GAP) ? selectRestart() : RESUMED_CYCLE;
-  }
-
-  private Schedule selectRestart() {
-    if (problem.cohortCount() >= MIN_DESCENT_COHORT_COUNT) {
-      return DESCENT;
-    }
-    return schedule.share() > RESUMED_CYCLE.share() ? RESUMED_CYCLE : schedule;
-  }
-
-  /** Returns why a search that has ended a cycle needs no other. */
-  private Optional<StopReason> selectReason() {
-    if (!progress.best().meetsLimits()) {
-      return Optional.of(StopReason.LIMIT_INFEASIBLE)
-          .filter(unused -> certifier.provesAllViolations());
-    }
-    if (isOptimal()) {
+    if (isOptimal(progress)) {
       return Optional.of(StopReason.OPTIMAL);
     }
-    if (problem.isAmendment() ? schedule.share() == 1 || isAmendmentDone() : isStalled()) {
+    if (isAmendmentDone(progress)
+        || (isCycleEnd && (problem.isAmendment() || isStalled(progress)))) {
       return Optional.of(StopReason.STALLED);
     }
     boolean isOverBudget =
-        !isWithinPollBudget(1) && progress.isWithinShare(progress.computeGap(), DESCENT_GAP);
+        !isWithinPollBudget(progress, 1) && progress.isWithinShare(progress.computeGap(), GOOD_GAP);
     return Optional.of(StopReason.BUDGET).filter(unused -> isOverBudget);
   }
 
-  /** The first cycle after a resumption has only to restore the earlier gap. */
-  private boolean isStalled() {
-    if (schedule.share() < 1) {
-      return false;
-    }
-    if (progress.cycleCount() == 0) {
-      return progress.cycleEndGap() > 0 && !hasGapGrownBy(NEGLIGIBLE_SHARE);
-    }
-    return progress.cycleEnd().meetsLimits()
-        && progress.cycleEnd().value() - progress.best().value()
-            < MIN_CLOSED_SHARE * progress.cycleEndGap();
-  }
-
-  private boolean isOptimal() {
+  boolean isOptimal(Progress progress) {
     double gap = progress.computeGap();
     return progress.isWithinShare(gap, OPTIMAL_GAP)
         || (problem.getObjective().getCostFunction().isPeak()
             && gap <= NEGLIGIBLE_SHARE * Math.abs(progress.best().value()));
   }
 
-  private StopReason selectLimitReason() {
-    return hasTimeLeft() ? StopReason.BUDGET : StopReason.DEADLINE;
+  /** Further moves would only improve on a cost that the operator had accepted. */
+  boolean isAmendmentDone(Progress progress) {
+    return problem.isAmendment()
+        && progress.best().meetsLimits()
+        && (isOptimal(progress)
+            || (!progress.initial().meetsLimits()
+                && progress.best().value() <= progress.initial().value()));
   }
 
-  private Schedule stopFor(StopReason newReason) {
-    reason = Optional.of(newReason);
-    return Schedule.createFixed(certifier.needsAllReplies() ? Phase.BOUND : Phase.STOPPED);
+  /** Returns whether the gap is noticeably above that at the end of the last cycle. */
+  boolean hasGapGrown(Progress progress) {
+    return hasGapGrownBy(progress, NEGLIGIBLE_SHARE);
   }
 
-  private int countRemaining() {
-    return Math.min(timeLimitCount, problem.settings().maxIterations() - progress.iterationCount());
+  boolean hasGapGrownBy(Progress progress, double share) {
+    double growth = progress.computeGap() - GAP_VARIATION * progress.cycleEndGap();
+    return !progress.isWithinShare(growth, share) && !isAmendmentDone(progress);
+  }
+
+  /** The first cycle after a resumption has only to restore the earlier gap. */
+  private boolean isStalled(Progress progress) {
+    if (progress.cycleCount() == 0) {
+      return progress.cycleEndGap() > 0 && !hasGapGrown(progress);
+    }
+    return progress.cycleEnd().meetsLimits()
+        && progress.cycleEnd().value() - progress.best().value()
+            < MIN_CLOSED_SHARE * progress.cycleEndGap();
   }
 }
