@@ -1,6 +1,5 @@
 package org.treeplan.node.crypto;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Provider;
@@ -35,12 +34,6 @@ public final class AuthorityKey implements LedgerKey {
   @Override
   public byte[] deriveSeedShare(long run) {
     return Keys.deriveKey(privateKey.getEncoded(), "seed-share", run);
-  }
-
-  @Override
-  public int derivePseudonym(int agentNumber) {
-    return ByteBuffer.wrap(Keys.deriveKey(privateKey.getEncoded(), "pseudonym", agentNumber))
-        .getInt();
   }
 
   static boolean verifySignature(

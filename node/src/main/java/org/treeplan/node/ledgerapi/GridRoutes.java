@@ -15,6 +15,7 @@ import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.ApiCredential.Role;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
 
 /** The routes of the grid. One ledger entry stores it and reopens the joining runs with it. */
@@ -69,7 +70,7 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
         List.of(),
         state.listRuns().stream()
             .filter(run -> run.phase() == RunPhase.JOINING)
-            .map(run -> RunRequests.prepareReopening(run.request(), clock.instant()))
+            .map(run -> JoinPeriod.prepareReopening(run.request(), clock.instant()))
             .toList(),
         Optional.of(grid));
   }

@@ -20,7 +20,7 @@ final class RunLogger {
 
   private final Map<String, RunPhase> unfinishedPhases = new HashMap<>();
   private final Set<String> stalledRuns = new HashSet<>();
-  private final Set<String> runsWithRejectedJoins = new HashSet<>();
+
   private long lastFinalizedAtMillis;
 
   /** Runs that were final before {@code now} are not logged. */
@@ -36,12 +36,12 @@ final class RunLogger {
           logState(RunViews.createRunView(run, state));
         }
         warnIfStalled(run, now);
-        warnIfJoinsRejected(run);
+
       } else if (unfinishedPhases.remove(run.id()) != null
           || run.finalizedAtMillis() > loggedUntilMillis) {
         lastFinalizedAtMillis = Math.max(lastFinalizedAtMillis, run.finalizedAtMillis());
         stalledRuns.remove(run.id());
-        runsWithRejectedJoins.remove(run.id());
+
         logState(RunViews.createRunView(run, state));
       }
     }
@@ -74,15 +74,6 @@ final class RunLogger {
           run.isFinal()
               ? "then repeat the day with 'treeplan run'"
               : "they can join until the cutoff");
-    }
-  }
-
-  private void warnIfJoinsRejected(RunStatus run) {
-    if (run.health().hasRejectedJoins() && runsWithRejectedJoins.add(run.id())) {
-      LOG.warn(
-          "Run {} cannot admit some late plans: they raise the cost, or too few homes hide them. To include them, repeat the day with {}",
-          run.id(),
-          Warning.formatRepeatCommand(run.request().date()));
     }
   }
 

@@ -20,6 +20,7 @@ import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -28,7 +29,6 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** Validates an {@link OpenRunBody} and completes it with the calendar and the defaults. */
 final class RunRequests {
-  private static final long MAX_JOIN_WAIT_MILLIS = Duration.ofSeconds(30).toMillis();
   private static final long OPTIMIZATION_WINDOW_MILLIS = Duration.ofMinutes(30).toMillis();
   private static final int SECONDS_PER_DAY = 86_400;
 
@@ -42,24 +42,10 @@ final class RunRequests {
         .getLeastSignificantBits();
   }
 
-  /** Returns when homes that are online have had time to join a run that opens {@code now}. */
-  static Instant computeJoinDeadline(Instant now, Instant cutoff) {
-    return now.plusMillis(
-        Math.min(MAX_JOIN_WAIT_MILLIS, Duration.between(now, cutoff).toMillis() / 4));
-  }
-
   /** Throws an {@code INVALID} refusal that names the field of {@code body} that is wrong. */
   static RunRequest createRequest(
       OpenRunBody body, long nonce, ClusterConfig cluster, Instant now) {
     return refuseInvalid(() -> convertBody(body, nonce, cluster, now));
-  }
-
-  /** Returns the request that replaces a joining run, with time for its homes to join again. */
-  static RunRequest prepareReopening(RunRequest request, Instant now) {
-    Instant joinDeadline = computeJoinDeadline(now, Instant.ofEpochMilli(request.cutoffMillis()));
-    RunRequest dayRequest = request.withLookaheadIncluded(false);
-    return dayRequest.withSearch(
-        dayRequest.search(), Math.max(request.startAtMillis(), joinDeadline.toEpochMilli()));
   }
 
   /** Returns {@code request} with other inputs, or empty if {@code change} changes nothing. */
@@ -71,7 +57,7 @@ final class RunRequests {
     Objective objective =
         inputs.createObjective(previous.weights()).withFrozenSlotCount(previous.frozenSlotCount());
 
-    RunRequest reopened = prepareReopening(request, now);
+    RunRequest reopened = JoinPeriod.prepareReopening(request, now);
     RunRequest delayed =
         reopened.withSearch(request.search().withObjective(objective), reopened.startAtMillis());
     RunRequest revised =
@@ -226,7 +212,7 @@ final class RunRequests {
       }
       return selectLater(now, body.startAt.toInstant());
     }
-    Instant joinDeadline = computeJoinDeadline(now, cutoff);
+    Instant joinDeadline = JoinPeriod.computeJoinDeadline(now, cutoff);
     return body.finalize == OpenRunBody.Finalization.CONVERGED
         ? joinDeadline
         : selectLater(joinDeadline, cutoff.minusMillis(OPTIMIZATION_WINDOW_MILLIS));

@@ -14,6 +14,7 @@ import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -114,7 +115,7 @@ final class RunScheduler {
     body.startAt =
         RunRequests.selectLater(
                 occurrence.startAt().toInstant(),
-                RunRequests.computeJoinDeadline(now, body.cutoff.toInstant()))
+                JoinPeriod.computeJoinDeadline(now, body.cutoff.toInstant()))
             .atOffset(ZoneOffset.UTC);
     return RunRequests.createRequest(body, deriveNonce(date), cluster, openAt).withFixedStart();
   }

@@ -137,36 +137,6 @@ public final class PlanStore implements PlanSource {
     return store != null && store.pinVersion(agent, plans);
   }
 
-  @Override
-  public void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    if (findVersion(agent, date, aligned).isEmpty()) {
-      loader.execute(() -> writeAlignedVersion(agent, date, submitted, aligned));
-    }
-  }
-
-  private void writeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    synchronized (getLock(agent)) {
-      Optional<PlanVersion> original = findVersion(agent, date, submitted);
-      if (original.isPresent() && findVersion(agent, date, aligned).isEmpty()) {
-        try {
-          openDate(date)
-              .writeSegment(
-                  Map.of(
-                      agent,
-                      PlanVersion.of(
-                              new Submission(aligned, original.get().getSubmitted().annotations()))
-                          .withReservation(Long.MAX_VALUE)),
-                  false);
-        } catch (IOException e) {
-          LOG.error(
-              "Cannot store the plans for an amendment of {}; check the data directory's disk: {}",
-              date,
-              e.toString());
-        }
-      }
-    }
-  }
-
   /** Returns the ISO dates that have plans or an opt-out of any agent, newest first. */
   public List<String> listDates() {
     return dates.keySet().stream().sorted(Comparator.reverseOrder()).toList();

@@ -17,7 +17,7 @@ public enum AgentCondition {
   FAULTY,
   /** Its host dials a gateway with another wire version. */
   WRONG_WIRE_VERSION,
-  /** It has joined, and has newer plans that the run does not count. */
+  /** The latest round counts its latest plans only by an estimate. */
   HAS_REVISION;
 
   public boolean isInContact() {

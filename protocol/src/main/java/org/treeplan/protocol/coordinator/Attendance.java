@@ -2,7 +2,6 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,12 +11,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.protocol.admission.Offer;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
-import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -46,18 +46,16 @@ final class Attendance {
   /** The members whose status is current, so that a roll call can skip them. */
   private final BitSet settledAgents = new BitSet();
 
-  /** The joined members that could not take part in a move, and have not answered since. */
+  /** The members that could not take part in a move, and have not answered since. */
   private final BitSet absentAgents = new BitSet();
 
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
-  private final RejectedJoins rejectedJoins = new RejectedJoins();
-  private final Accusations accusations = new Accusations();
 
-  private List<JoinCover.Participants> coverParticipants;
+  private final Accusations accusations = new Accusations();
 
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
-    coverParticipants = Collections.nCopies(run.zones.getZoneCount(), JoinCover.Participants.NONE);
+
     statuses = new MemberStatus[agentCount];
     Arrays.fill(statuses, MemberStatus.UNKNOWN);
     announcements = new Message.Announcement[agentCount];
@@ -69,8 +67,7 @@ final class Attendance {
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
     boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
-    if ((isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent)))
-        || (kind == IterationKind.JOIN && rejectedJoins.containsAgent(agent))) {
+    if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
       return false;
     }
     pollingGateways[agent] = gateway;
@@ -83,7 +80,7 @@ final class Attendance {
     return !isFaulty(agent) || readmit(agent);
   }
 
-  void recordReply(int gateway, Message.RelayReply reply) {
+  void recordReply(int gateway, Message.RelayReply reply, TokenTable tokens) {
     if (reply.isFirst()) {
       unsettleAgents(agent -> pollingGateways[agent] == gateway);
     }
@@ -91,29 +88,27 @@ final class Attendance {
       announcements[announcement.agent()] = announcement;
       keyIds[announcement.agent()] = Party.computeKeyId(announcement.publicKey());
     }
+    BitSet reportedAgents = new BitSet();
     for (Message.AnswerGroup group : reply.answers()) {
       for (int agent : group.agents()) {
         recordAnswer(agent, group);
+        if (group.status() != MemberStatus.UNKNOWN) {
+          reportedAgents.set(agent);
+          run.offsets.recordAnswer(
+              agent, tokens.get(agent), group.status() == MemberStatus.REVISED);
+        }
       }
     }
+    run.offsets.recordOffers(reportedAgents, reply.offers());
     Arrays.stream(reply.lateAgents()).forEach(settledAgents::clear);
-    for (int agent : reply.requestingAgents()) {
-      settledAgents.clear(agent);
-      rejectedJoins.recordChange(agent);
-    }
+    Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
   }
 
-  /** Records that the root has accepted a join or a revision of {@code agent}. */
-  void recordJoin(int agent) {
-    statuses[agent] = isFaulty(agent) ? MemberStatus.FAULTY : MemberStatus.ACTIVE;
+  int getPollingGateway(int agent) {
+    return pollingGateways[agent];
   }
 
-  /** Records that the root has given up the joins that {@code committed} lacks. */
-  void recordRollback(TokenTable working, TokenTable committed) {
-    rejectedJoins.recordRollback(working, committed, run.getMillisUntilClose());
-  }
-
-  /** Makes the next roll call poll everyone, since a rollback may have changed any status. */
+  /** Makes the next roll call poll everyone, since other tokens may have changed any status. */
   void unsettleAll() {
     unsettleAgents(agent -> true);
   }
@@ -166,10 +161,6 @@ final class Attendance {
     return isFaulty(agent) || accusations.isAccuser(agent);
   }
 
-  boolean isJoinPostponed(int agent) {
-    return rejectedJoins.containsAgent(agent);
-  }
-
   boolean isFaulty(int agent) {
     return statuses[agent] == MemberStatus.FAULTY;
   }
@@ -204,77 +195,44 @@ final class Attendance {
 
   /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
   Census takeCensus(
-      IterationKind kind,
-      TokenTable tokens,
-      int lateReplyCount,
-      int openedJoinCount,
-      boolean canRetryJoin) {
+      IterationKind kind, TokenTable tokens, int lateReplyCount, List<OfferTable> batches) {
     long nowNanos = run.scheduler.getNanoTime();
-    rejectedJoins.removeDue(run.getMillisUntilClose());
     int presentCount = 0;
+    int joinedCount = 0;
     int activeCount = 0;
     int waitingCount = 0;
     int returnedCount = 0;
-    int rejectedCount = 0;
-    int[] hidingWaitingCounts = new int[run.zones.getZoneCount()];
-    int[] hidingActiveCounts = new int[hidingWaitingCounts.length];
-    BitSet waitingZones = new BitSet();
     for (int agent = 0; agent < statuses.length; agent++) {
       MemberStatus status = statuses[agent];
       boolean isReachable = isReachable(agent, nowNanos);
+      boolean isJoined = tokens.isJoined(agent);
       boolean isActive =
-          isReachable
-              && (status == MemberStatus.ACTIVE
-                  || status == MemberStatus.READY
-                  || status == MemberStatus.UNKNOWN);
+          isReachable && (status.canMove() || (isJoined && status == MemberStatus.UNKNOWN));
       presentCount += isReachable && keyIds[agent] != 0 ? 1 : 0;
-      int zone = run.zones.getZone(agent);
-      int hidingCount = run.rosterPolicy.hidesOthers(agent) ? 1 : 0;
-      if (isReachable && (status == MemberStatus.READY || status == MemberStatus.JOIN_SENT)) {
-        waitingCount++;
-        boolean isRejected = rejectedJoins.containsAgent(agent);
-        rejectedCount += isRejected ? 1 : 0;
-        if (!isRejected) {
-          hidingWaitingCounts[zone] += hidingCount;
-          waitingZones.set(zone);
-        }
-      }
-      if (tokens.isJoined(agent) && isActive) {
+      joinedCount += isJoined || isActive ? 1 : 0;
+      waitingCount += isActive && run.offsets.hasOffer(agent) ? 1 : 0;
+      if (isActive) {
         activeCount++;
-        hidingActiveCounts[zone] += hidingCount;
         if (absentAgents.get(agent) && settledAgents.get(agent)) {
           absentAgents.clear(agent);
           returnedCount++;
         }
-      } else if (tokens.isJoined(agent) && kind == IterationKind.MOVE && !isFaulty(agent)) {
+      } else if (isJoined && kind == IterationKind.MOVE && !isFaulty(agent)) {
         absentAgents.set(agent);
         settledAgents.set(agent, isReachable && settledAgents.get(agent));
       }
     }
-    coverParticipants =
-        IntStream.range(0, hidingWaitingCounts.length)
-            .mapToObj(
-                zone ->
-                    new JoinCover.Participants(
-                        hidingWaitingCounts[zone],
-                        hidingActiveCounts[zone],
-                        waitingZones.get(zone)))
-            .toList();
+    int arrivalCount = run.offsets.takeArrivalCount();
     return new Census(
         presentCount,
-        tokens.countJoined(),
+        joinedCount,
         activeCount,
         waitingCount,
-        rejectedCount,
-        returnedCount,
+        returnedCount + arrivalCount,
+        arrivalCount,
         lateReplyCount,
-        openedJoinCount,
-        canRetryJoin);
-  }
-
-  /** Returns the counts as of the latest census. */
-  List<JoinCover.Participants> getCoverParticipants() {
-    return coverParticipants;
+        batches.stream().mapToInt(OfferTable::getSize).sum(),
+        batches.stream().anyMatch(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize()));
   }
 
   private void recordAnswer(int agent, Message.AnswerGroup group) {

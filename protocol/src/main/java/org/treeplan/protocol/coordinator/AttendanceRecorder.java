@@ -22,6 +22,7 @@ import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.runtime.SoftwareReport;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.timing.Timeouts;
+import org.treeplan.protocol.token.TokenTable;
 
 /**
  * Commits the differences between the coordinator's {@link Attendance} and the ledger's table, with
@@ -35,6 +36,7 @@ final class AttendanceRecorder {
 
   private final CoordinatedRun run;
   private final Supplier<TreeHealth> health;
+  private final Supplier<TokenTable> workingTokens;
 
   /**
    * When this recorder first saw a round in the ledger. From then on, hosts probe their gateway
@@ -45,7 +47,9 @@ final class AttendanceRecorder {
   private long silenceTimeoutNanos;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(null);
 
-  AttendanceRecorder(CoordinatedRun run, Supplier<TreeHealth> health) {
+  AttendanceRecorder(
+      CoordinatedRun run, Supplier<TreeHealth> health, Supplier<TokenTable> workingTokens) {
+    this.workingTokens = workingTokens;
     this.run = run;
     this.health = health;
   }
@@ -82,6 +86,7 @@ final class AttendanceRecorder {
             .getSoftware()
             .listHostGroups(run.environment.wallClockMillis().getAsLong());
     RunAttendance committed = run.getState().getAttendance(run.spec.id());
+    TokenTable committedTokens = run.getState().getTokens(run.spec.key());
     long nowNanos = run.scheduler.getNanoTime();
     if (startedNanos.isEmpty() && run.getState().getRun(run.spec.id()).latestRound().isPresent()) {
       startedNanos = OptionalLong.of(nowNanos);
@@ -99,7 +104,7 @@ final class AttendanceRecorder {
       }
       AgentCondition condition =
           group == null || group.isCompatible()
-              ? observeCondition(agent, committed, nowNanos)
+              ? observeCondition(agent, committed, committedTokens, nowNanos)
               : AgentCondition.WRONG_WIRE_VERSION;
       String version = group == null ? "" : group.version();
       boolean hasNewVersion =
@@ -130,7 +135,8 @@ final class AttendanceRecorder {
   }
 
   /** An agent that has not yet answered this coordinator keeps what the previous one recorded. */
-  private AgentCondition observeCondition(int agent, RunAttendance committed, long nowNanos) {
+  private AgentCondition observeCondition(
+      int agent, RunAttendance committed, TokenTable committedTokens, long nowNanos) {
     AgentCondition previous = committed.getCondition(agent);
     MemberStatus status = run.attendance.getStatus(agent);
     if (status != MemberStatus.FAULTY
@@ -141,9 +147,12 @@ final class AttendanceRecorder {
     return switch (status) {
       case UNKNOWN -> previous;
       case NO_PLANS -> AgentCondition.NO_PLANS;
-      case READY, JOIN_SENT ->
-          committed.isJoined(agent) ? AgentCondition.HAS_REVISION : AgentCondition.HAS_PLANS;
-      case ACTIVE -> AgentCondition.HAS_PLANS;
+      case REVISED, ACTIVE ->
+          committed.isJoined(agent)
+                  && run.offsets.isEstimated(
+                      agent, committedTokens.get(agent), workingTokens.get().get(agent))
+              ? AgentCondition.HAS_REVISION
+              : AgentCondition.HAS_PLANS;
       case UNRESOLVED -> AgentCondition.LOST_PLANS;
       case REFUSING ->
           run.rosterPolicy.protectsAgent(agent)

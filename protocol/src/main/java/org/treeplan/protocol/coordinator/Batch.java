@@ -9,8 +9,10 @@ import org.treeplan.protocol.privacy.SumSize;
  * A cohort's masked sum whose every reply has been verified.
  *
  * @param countMasks per holder, the evidence for the mover count
+ * @param longPlanCount the replies that may change the lookahead
  */
-record Batch(CohortSum sum, List<Party> holders, long[] countMasks, SumSize size) {
+record Batch(
+    CohortSum sum, List<Party> holders, long[] countMasks, SumSize size, int longPlanCount) {
   static SumSize sumSizes(List<Batch> batches) {
     return batches.stream().map(Batch::size).reduce(SumSize.EMPTY, SumSize::add);
   }

@@ -60,7 +60,12 @@ final class CheckStep {
     return new RoleCalls.Assignment(
         cohort.holders().get(side),
         new RoleTask.CheckList(
-            context.createScope(sum.cohort()), offsets, nonceAges, countJoins(sum), newKeys),
+            context.createScope(sum.cohort()),
+            offsets,
+            nonceAges,
+            context.poll().kind() == IterationKind.JOIN,
+            newKeys,
+            side),
         () ->
             newKeys.forEach(
                 key ->
@@ -97,8 +102,8 @@ final class CheckStep {
                         sum,
                         cohort.holders(),
                         countMasks,
-                        new SumSize(hidingCount, 0, countJoins(sum), 0, countLateReplies(sum))
-                            .add(movers))),
+                        new SumSize(hidingCount, 0, 0, 0, countLateReplies(sum)).add(movers),
+                        countLongPlans(sum))),
             () -> suspectHolders(cohort));
   }
 
@@ -165,16 +170,17 @@ final class CheckStep {
             .count();
   }
 
-  private int countJoins(CohortSum sum) {
-    return context.poll().kind() != IterationKind.JOIN
-        ? 0
-        : (int)
-            IntStream.range(0, sum.agents().length)
-                .filter(
-                    row ->
-                        sum.tokens()
-                            .get(row)
-                            .hasOtherPlansThan(context.tokens().get(sum.agents()[row])))
-                .count();
+  /** A late reply may answer a poll that permitted a change of the lookahead. */
+  private int countLongPlans(CohortSum sum) {
+    if (!context.poll().grant().grant().includesLookahead()) {
+      return 0;
+    }
+    boolean isForbidden = context.forbidsLookaheadMoves(sum.cohort());
+    return (int)
+        IntStream.range(0, sum.agents().length)
+            .filter(
+                row -> !isForbidden || sum.tokens().iterations()[row] < context.poll().iteration())
+            .filter(row -> context.run().lookaheadPolicy.hasLongPlans(sum.agents()[row]))
+            .count();
   }
 }

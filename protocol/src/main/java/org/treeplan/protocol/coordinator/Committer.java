@@ -1,19 +1,23 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.token.TokenTable;
 
 /** Adds the tokens to the root's rounds and commits them, one at a time, while iterations go on. */
 final class Committer {
-  private record Queued(long id, RoundProposal round, TokenTable tokens) {}
+  private record Queued(long id, RoundProposal round, WorkingTokens.Snapshot working) {}
 
   private final CoordinatedRun run;
   private final Scheduler scheduler;
@@ -22,7 +26,7 @@ final class Committer {
   private final Consumer<RefusedException> onRefused;
 
   /** The tokens and the id of the last round that was sent, which is the base of the next. */
-  private TokenTable baseTokens = TokenTable.create(0);
+  private WorkingTokens.Snapshot base = new WorkingTokens.Snapshot(TokenTable.create(0), List.of());
 
   private long baseId;
 
@@ -32,7 +36,7 @@ final class Committer {
   private long lastBlinding;
 
   private long deferredBlinding;
-  private Optional<TokenTable> deferredTokens = Optional.empty();
+  private Optional<WorkingTokens.Snapshot> deferredTokens = Optional.empty();
   private @Nullable Queued queued;
   private @Nullable Runnable onIdle;
   private boolean isInFlight;
@@ -50,14 +54,10 @@ final class Committer {
     this.onRefused = onRefused;
   }
 
-  void setBase(RunHead head) {
-    baseTokens = head.tokens();
+  void setBase(RunHead head, WorkingTokens tokens) {
+    base = tokens.createSnapshot();
     baseId = head.roundId();
     lastBlinding = head.baseline().round().blinding();
-  }
-
-  int countCommittedJoins() {
-    return baseTokens.countJoined();
   }
 
   void setHorizon(boolean includesLookahead, Runnable onRecorded) {
@@ -65,27 +65,32 @@ final class Committer {
     whenIdle(onRecorded);
   }
 
-  void recordJoinOpening(Runnable onRecorded) {
-    execute(new Command.OpenJoins(run.spec.key(), epoch));
-    whenIdle(onRecorded);
+  void recordRelease(List<OfferTable> batches, Runnable onRecorded) {
+    whenIdle(
+        () -> {
+          execute(new Command.ReleaseBatches(run.spec.key(), epoch, batches));
+          whenIdle(onRecorded);
+        });
   }
 
-  void commitJoins(RoundProposal joins, TokenTable tokens) {
-    execute(new Command.CommitJoins(run.spec.key(), epoch, createContent(joins, tokens)));
+  void commitJoins(RoundProposal joins, WorkingTokens tokens) {
+    execute(
+        new Command.CommitJoins(
+            run.spec.key(), epoch, createContent(joins, tokens.createSnapshot())));
   }
 
   /** Queues a round, which replaces one that is still queued. */
-  void commitRound(long id, RoundProposal round, TokenTable tokens) {
-    queued = new Queued(id, round, findTokens(round.blinding()).orElseGet(tokens::copy));
+  void commitRound(long id, RoundProposal round, WorkingTokens tokens) {
+    queued = new Queued(id, round, findTokens(round.blinding()).orElseGet(tokens::createSnapshot));
     lastBlinding = round.blinding();
     sendQueued();
   }
 
   /** Keeps {@code tokens} for a later round with {@code blinding}, unless that is 0. */
-  void deferRound(long blinding, TokenTable tokens) {
+  void deferRound(long blinding, WorkingTokens tokens) {
     if (blinding != deferredBlinding) {
       deferredBlinding = blinding;
-      deferredTokens = blinding == 0 ? Optional.empty() : Optional.of(tokens.copy());
+      deferredTokens = blinding == 0 ? Optional.empty() : Optional.of(tokens.createSnapshot());
     }
   }
 
@@ -102,9 +107,9 @@ final class Committer {
     sendQueued();
   }
 
-  private Optional<TokenTable> findTokens(long blinding) {
+  private Optional<WorkingTokens.Snapshot> findTokens(long blinding) {
     if (blinding == lastBlinding) {
-      return Optional.of(queued == null ? baseTokens : queued.tokens());
+      return Optional.of(queued == null ? base : queued.working());
     }
     return deferredTokens.filter(tokens -> blinding == deferredBlinding);
   }
@@ -121,20 +126,25 @@ final class Committer {
               epoch,
               next.id(),
               baseId,
-              createContent(round, next.tokens()),
+              createContent(round, next.working()),
               round.iterationCount(),
               round.certificate(),
               round.checkpoint(),
               round.stopReport()));
       baseId = next.id();
-      baseTokens = next.tokens();
+      base = next.working();
     } else if (!isInFlight && action != null) {
       onIdle = null;
       action.run();
     }
   }
 
-  private Command.RoundContent createContent(RoundProposal round, TokenTable tokens) {
+  private Command.RoundContent createContent(RoundProposal round, WorkingTokens.Snapshot working) {
+    TokenTable tokens = working.tokens();
+    TokenTable baseTokens = base.tokens();
+    long[] offsets = ZoneTotals.of(working.offsetTotals()).words();
+    long[] baseOffsets = ZoneTotals.of(base.offsetTotals()).words();
+    Arrays.setAll(offsets, index -> offsets[index] - baseOffsets[index]);
     long addedLimitWatts =
         IntStream.range(0, tokens.getSize())
             .filter(agent -> !baseTokens.isJoined(agent) && tokens.isJoined(agent))
@@ -146,7 +156,10 @@ final class Committer {
         tokens.computeUpdates(baseTokens),
         addedLimitWatts,
         round.zoneTotals(),
-        round.zoneBlindings());
+        round.zoneBlindings(),
+        Arrays.stream(offsets).allMatch(word -> word == 0)
+            ? ZoneTotals.NONE
+            : new ZoneTotals(offsets));
   }
 
   private void execute(Command command) {

@@ -10,12 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.protocol.admission.OffsetState;
 import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.privacy.JoinCover;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunSpec;
@@ -47,8 +47,7 @@ final class CoordinatedRun {
   final Attendance attendance;
   final ZoneIndex zones;
 
-  /** Per zone. */
-  final List<JoinCover> joinCovers;
+  final OffsetState offsets;
 
   /** Per zone. */
   final List<LookaheadGate> lookaheadGates;
@@ -80,8 +79,7 @@ final class CoordinatedRun {
     zones = spec.createZoneIndex();
 
     attendance = new Attendance(this, hosts.length);
-    joinCovers =
-        Stream.generate(() -> new JoinCover(openingPolicy)).limit(zones.getZoneCount()).toList();
+    offsets = new OffsetState(hosts.length);
     lookaheadGates =
         Stream.generate(() -> new LookaheadGate(openingPolicy))
             .limit(zones.getZoneCount())

@@ -38,7 +38,9 @@ final class Coordinator {
     health = new HealthReporter(run);
     recorder =
         new AttendanceRecorder(
-            run, () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()));
+            run,
+            () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()),
+            () -> epoch == null ? run.getState().getTokens(spec.key()) : epoch.getTokens());
     election =
         new RootElection(
             run,

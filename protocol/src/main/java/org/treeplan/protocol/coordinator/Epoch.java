@@ -1,34 +1,37 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Census;
-import org.treeplan.protocol.message.CohortSum;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
- * The coordinator's work for one root: it runs the root's orders, and keeps the tokens that belong
- * to the root's working total. Total and tokens change only together, by whole approved pools.
+ * The coordinator's work for one root: it runs the root's orders, and applies its decisions to the
+ * {@link WorkingTokens}.
  */
 final class Epoch {
   private static final Logger LOG = LoggerFactory.getLogger(Epoch.class);
@@ -39,11 +42,11 @@ final class Epoch {
   private final Party root;
   private final RoleCalls calls;
   private final Committer committer;
-  private final JoinGate joinGate;
+  private final BatchGate batchGate;
   private final HealthReporter health;
   private final Runnable onEnded;
   private Layout layout;
-  private TokenTable tokens = TokenTable.create(0);
+  private WorkingTokens tokens;
   private boolean hasRounds;
   private long lastId;
   private long uncommittedNanos;
@@ -66,21 +69,22 @@ final class Epoch {
     scheduler = new CancellableScheduler(run.scheduler);
     calls = new RoleCalls(run, scheduler, grant);
     committer = new Committer(run, scheduler, grant.grant().epoch(), recorder, this::handleRefusal);
-    joinGate =
-        new JoinGate(run, committer, this::changeHorizon, elected.head().mayHaveOpenedJoins());
+    batchGate =
+        new BatchGate(run, committer, this::changeHorizon, elected.head().hasUnrecordedRelease());
+    tokens = new WorkingTokens(run, elected.head().tokens());
     lastId = (long) grant.grant().epoch() << Integer.SIZE;
   }
 
   /** Continues from the committed state {@code head}. */
   void load(RunHead head) {
-    tokens = head.tokens().copy();
+    tokens = new WorkingTokens(run, head.tokens());
     hasRounds = head.baseline().isRound();
-    committer.setBase(head);
+    committer.setBase(head, tokens);
     iteration = null;
     run.attendance.unsettleAll();
     askRoot(
         Optional.of(head.baseline()),
-        run.attendance.takeCensus(IterationKind.ROLL_CALL, tokens, 0, 0, false),
+        run.attendance.takeCensus(IterationKind.ROLL_CALL, getTokens(), 0, List.of()),
         Optional.empty());
   }
 
@@ -90,6 +94,10 @@ final class Epoch {
         && run.getState().getEpoch(run.spec.key()) > grant.grant().epoch()) {
       end("another replica has been granted a later epoch");
     }
+  }
+
+  TokenTable getTokens() {
+    return tokens.getTable();
   }
 
   Layout getLayout() {
@@ -136,16 +144,30 @@ final class Epoch {
             .flatMap(Optional::stream)
             .toList();
     if (approved.size() < decision.approvedPools().length
-        || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)) {
+        || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)
+        || !hasValidBatches(decision, approved)) {
       run.environment.drops().recordDrop(DropReason.MALFORMED);
       run.attendance.excludeFaulty(root.agent(), "its decision as the root is invalid");
       end("it is faulty");
       return;
     }
-    approved.forEach(pool -> pool.batches().forEach(batch -> replaceTokens(batch.sum())));
+    if (isBatch(approved)) {
+      tokens.addBatch(
+          approved,
+          decision.addedOffsets().stream()
+              .collect(
+                  Collectors.toMap(
+                      sum -> layout.getZoneCohorts().getZone(sum.pools()[0]),
+                      sum -> ReplyLayout.getAggregate(sum.words()),
+                      (first, second) -> Aggregate.sum(List.of(first, second)))));
+    } else {
+      approved.forEach(tokens::addMoves);
+    }
     decision.round().ifPresent(this::commitRound);
+    IntStream.range(0, decision.subtractedBatchCount())
+        .forEach(unused -> tokens.subtractLastBatch());
     committer.deferRound(decision.deferredBlinding(), tokens);
-    health.recordDecision(task.census(), decision.status(), committer.countCommittedJoins());
+    health.recordDecision(task.census(), decision.status());
     switch (decision.action()) {
       case ITERATE -> {
         Order order = decision.order().orElseThrow();
@@ -156,15 +178,34 @@ final class Epoch {
     }
   }
 
-  private void replaceTokens(CohortSum sum) {
-    for (int row = 0; row < sum.agents().length; row++) {
-      int agent = sum.agents()[row];
-      Token token = sum.tokens().get(row);
-      if (token.hasOtherPlansThan(tokens.get(agent))) {
-        run.attendance.recordJoin(agent);
-      }
-      tokens.set(agent, token);
-    }
+  private boolean isBatch(List<Pool> approved) {
+    return !approved.isEmpty() && Objects.requireNonNull(iteration).getKind() == IterationKind.JOIN;
+  }
+
+  /** The ledger stores the offsets for a fresh run, so they must match their pools' tokens. */
+  private boolean hasValidBatches(RoleResult.Decision decision, List<Pool> approved) {
+    int width = ReplyLayout.getDeltaWidth(run.spec.request().getSlotCount());
+    boolean addsOffsets = hasRounds && isBatch(approved);
+    return Arrays.equals(
+            decision.addedOffsets().stream()
+                .flatMapToInt(sum -> Arrays.stream(sum.pools()))
+                .toArray(),
+            addsOffsets ? decision.approvedPools() : new int[0])
+        && decision.addedOffsets().stream()
+            .allMatch(
+                sum ->
+                    sum.pools().length > 0
+                        && sum.words().length == width
+                        && ReplyLayout.computeChecksum(sum.words())
+                            == Arrays.stream(sum.pools())
+                                .mapToLong(
+                                    pool ->
+                                        Objects.requireNonNull(iteration)
+                                            .findChecksum(pool)
+                                            .orElse(0L))
+                                .sum())
+        && decision.subtractedBatchCount() >= 0
+        && decision.subtractedBatchCount() <= tokens.getBatchCount() + (addsOffsets ? 1 : 0);
   }
 
   private void commitRound(RoundProposal round) {
@@ -181,10 +222,7 @@ final class Epoch {
     run.callLedger(
         scheduler,
         ledger -> ledger.read(state -> state.getHead(run.spec.key())),
-        head -> {
-          run.attendance.recordRollback(tokens, head.tokens());
-          load(head);
-        },
+        this::load,
         this::handleRefusal);
   }
 
@@ -203,8 +241,7 @@ final class Epoch {
     if (!hasRounds
         && order.kind() != IterationKind.ROLL_CALL
         && !run.spec.request().includesLookahead()
-        && run.lookaheadPolicy.isExpected()) {
-      changeHorizon(true);
+        && !batchGate.checkHorizon()) {
       return;
     }
     if (order.redraws() || layout.needsRedraw()) {
@@ -222,28 +259,39 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal(),
-            joinGate.createCovers(order.kind(), hasRounds, new LateJoiners(run, tokens)));
+            findFixedLookaheadZones());
     IterationContext context =
         new IterationContext(
             run,
             scheduler,
             calls,
             layout,
-            tokens,
+            getTokens(),
             poll,
             order.zoneSignals(),
             run.replyValidity.createRules(run.spec.request(), poll, order.waitNanos()),
-            scheduler.getNanoTime());
+            scheduler.getNanoTime(),
+            order.kind() == IterationKind.JOIN && !run.spec.request().search().isClassic()
+                ? batchGate.planBatch(hasRounds)
+                : agent -> true);
     iteration =
         new Iteration(
             context,
             new ReportTree(context, order.signal(), root),
-            joinGate,
-            run.attendance.getCoverParticipants().stream()
-                .mapToInt(participants -> hasRounds ? participants.countAll() : 0)
-                .toArray(),
+            batchGate,
             () -> finishIteration(scheduler.getNanoTime() - context.startNanos()));
     iteration.start();
+  }
+
+  private BitSet findFixedLookaheadZones() {
+    BitSet zones = new BitSet();
+    if (run.spec.request().includesLookahead()) {
+      int[] counts = run.lookaheadPolicy.countLongPlans();
+      IntStream.range(0, counts.length)
+          .filter(zone -> run.lookaheadGates.get(zone).forbidsMoves(counts[zone]))
+          .forEach(zones::set);
+    }
+    return zones;
   }
 
   private void finishIteration(long durationNanos) {
@@ -254,10 +302,9 @@ final class Epoch {
     Census census =
         run.attendance.takeCensus(
             finished.getKind(),
-            tokens,
+            getTokens(),
             finished.getLateReplyCount(),
-            finished.countOpenedJoins(),
-            joinGate.canRetry());
+            hasRounds ? batchGate.selectBatches() : List.of());
     health.recordIteration(finished, durationNanos);
     uncommittedNanos += lastIterationNanos;
     lastIterationNanos = durationNanos;

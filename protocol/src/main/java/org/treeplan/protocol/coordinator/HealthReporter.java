@@ -10,7 +10,7 @@ import org.treeplan.protocol.topology.CohortTree;
 /** Assembles the {@link TreeHealth} of a run from what its epochs observe. */
 final class HealthReporter {
   private final CoordinatedRun run;
-  private RoleResult.SearchStatus status = new RoleResult.SearchStatus(0, false, false);
+  private RoleResult.SearchStatus status = new RoleResult.SearchStatus(0, false);
   private int activeCount;
   private int waitingCount;
   private int releasedCohortCount = Integer.MAX_VALUE;
@@ -20,10 +20,10 @@ final class HealthReporter {
     this.run = run;
   }
 
-  void recordDecision(Census census, RoleResult.SearchStatus rootStatus, int committedJoinCount) {
+  void recordDecision(Census census, RoleResult.SearchStatus rootStatus) {
     status = rootStatus;
     activeCount = census.activeCount();
-    waitingCount = Math.max(0, census.waitingCount() + census.joinedCount() - committedJoinCount);
+    waitingCount = census.waitingCount();
   }
 
   void recordIteration(Iteration iteration, long durationNanos) {
@@ -49,7 +49,6 @@ final class HealthReporter {
         iterationNanos / 1000,
         status.iterationCount(),
         status.isIdle(),
-        status.hasRejectedJoins(),
         run.attendance.streamFaulty().map(run::getAgentNumber).toArray());
   }
 }

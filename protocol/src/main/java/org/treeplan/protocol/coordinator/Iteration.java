@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -27,8 +30,7 @@ final class Iteration {
   private final CoordinatedRun run;
   private final CohortTree tree;
   private final ReportTree reports;
-  private final JoinGate joinGate;
-  private final int[] participantCounts;
+  private final BatchGate batchGate;
   private final boolean awaitsSubtrees;
   private final Runnable onFinished;
   private final Map<Integer, Pool> releasedPools = new HashMap<>();
@@ -36,15 +38,10 @@ final class Iteration {
   private int lateReplyCount;
 
   Iteration(
-      IterationContext context,
-      ReportTree reports,
-      JoinGate joinGate,
-      int[] participantCounts,
-      Runnable onFinished) {
+      IterationContext context, ReportTree reports, BatchGate batchGate, Runnable onFinished) {
     this.context = context;
     this.reports = reports;
-    this.joinGate = joinGate;
-    this.participantCounts = participantCounts;
+    this.batchGate = batchGate;
     this.onFinished = onFinished;
     run = context.run();
     tree = context.layout().getTree();
@@ -85,11 +82,8 @@ final class Iteration {
     return releasedPools.values().stream().mapToInt(pool -> pool.batches().size()).sum();
   }
 
-  int countOpenedJoins() {
-    return releasedPools.values().stream()
-        .filter(Pool::opensDelta)
-        .mapToInt(pool -> Batch.sumSizes(pool.batches()).joinCount())
-        .sum();
+  Optional<Long> findChecksum(int pool) {
+    return reports.findChecksum(pool);
   }
 
   int getLateReplyCount() {
@@ -126,39 +120,49 @@ final class Iteration {
   }
 
   private void planPools(int height, List<Batch> batches) {
-    if (getKind() == IterationKind.JOIN && !awaitsSubtrees) {
-      joinGate.requestOpening(
-          context,
-          batches,
-          participantCounts,
-          pools ->
-              releaseMasks(
-                  height, pools.stream().flatMap(pool -> planPool(pool, 0).stream()).toList()),
-          () -> finishWave(height));
-      return;
+    boolean isBatch = getKind() == IterationKind.JOIN && !awaitsSubtrees;
+    if (isBatch && !context.poll().hasRounds()) {
+      if (batchGate.postponesFirstBatch(context, batches)) {
+        finishWave(height);
+        return;
+      }
+      if (!batchGate.checkHorizon()) {
+        return;
+      }
     }
+    if (getKind() == IterationKind.JOIN) {
+      run.replyValidity.recordJoinRelease(context.poll().iteration());
+    }
+    List<Pool> planned =
+        groupByZone(batches, batch -> batch.sum().cohort()).entrySet().stream()
+            .flatMap(
+                zone ->
+                    isBatch
+                        ? Stream.of(zone.getValue())
+                        : formPools(zone.getKey(), zone.getValue()).stream())
+            .flatMap(
+                pool -> planPool(pool, isBatch ? 0 : findNode(pool.get(0).sum().cohort())).stream())
+            .toList();
+    ReleaseStep step = new ReleaseStep(context);
+    Consumer<List<Pool>> release =
+        pools -> step.releaseMasks(pools, released -> addPools(height, released));
+    step.forwardMasks(
+        planned, isBatch ? pools -> batchGate.requestRelease(pools, release) : release);
+  }
 
-    releaseMasks(
-        height,
-        context
-            .layout()
-            .getZoneCohorts()
-            .groupByZone(batches, batch -> batch.sum().cohort())
-            .entrySet()
-            .stream()
-            .flatMap(zone -> formPools(zone.getKey(), zone.getValue()).stream())
-            .flatMap(pool -> planPool(pool, findNode(pool.get(0).sum().cohort())).stream())
-            .toList());
+  private <T> Map<Integer, List<T>> groupByZone(List<T> items, ToIntFunction<T> getCohort) {
+    return context.layout().getZoneCohorts().groupByZone(items, getCohort);
   }
 
   private List<List<Batch>> formPools(int zone, List<Batch> batches) {
-    LookaheadGate gate = run.lookaheadGates.get(zone);
-    gate.recordMoves(context.poll().getCover(zone), Batch.sumSizes(batches));
-    return gate.mergePools(
-        run.openingPolicy.formPools(
-            batches,
-            batch -> batch.size().moverCount(),
-            context.getZoneSignal(batches.get(0).sum().cohort()).poolMoverCount()));
+    return run.lookaheadGates
+        .get(zone)
+        .mergePools(
+            run.openingPolicy.formPools(
+                batches,
+                batch -> batch.size().moverCount(),
+                context.getZoneSignal(batches.get(0).sum().cohort()).poolMoverCount()),
+            context.poll().fixedLookaheadZones().get(zone));
   }
 
   private int findNode(int cohort) {
@@ -168,20 +172,23 @@ final class Iteration {
   private Optional<Pool> planPool(List<Batch> batches, int node) {
     return reports
         .findCollector(node)
-        .map(collector -> new Pool(batches, node, collector, /* opensDelta= */ true, List.of()));
+        .map(
+            collector -> new Pool(batches, node, collector, /* opensDelta= */ false, List.of(), 0));
   }
 
-  private void releaseMasks(int height, List<Pool> plannedPools) {
-    if (getKind() == IterationKind.JOIN) {
-      run.replyValidity.recordJoinRelease(context.poll().iteration());
+  private void addPools(int height, List<Pool> pools) {
+    pools.forEach(this::addPool);
+    if (getKind() == IterationKind.MOVE) {
+      Map<Integer, List<Pool>> poolsByZone = groupByZone(pools, Pool::getNumber);
+      for (int zone = 0; zone < run.lookaheadGates.size(); zone++) {
+        run.lookaheadGates
+            .get(zone)
+            .recordPools(
+                poolsByZone.getOrDefault(zone, List.of()),
+                context.poll().fixedLookaheadZones().get(zone));
+      }
     }
-    new ReleaseStep(context, participantCounts)
-        .start(
-            plannedPools,
-            pools -> {
-              pools.forEach(this::addPool);
-              finishWave(height);
-            });
+    finishWave(height);
   }
 
   private void addPool(Pool pool) {
@@ -197,9 +204,8 @@ final class Iteration {
           run.getState()
               .sumStandardProfiles(
                   run.spec.key(),
-                  pool.batches().stream()
-                      .flatMapToInt(batch -> Arrays.stream(batch.sum().agents()))
-                      .filter(agent -> !context.tokens().isJoined(agent)));
+                  pool.streamAgents().filter(agent -> !context.tokens().get(agent).isAnchored()));
+      Arrays.fill(replacedProfiles, 0, run.spec.request().getFrozenSlotCount(), 0);
     }
     reports.addPool(pool, replacedProfiles);
   }

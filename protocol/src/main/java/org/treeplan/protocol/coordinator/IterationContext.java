@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.protocol.message.IterationKind;
@@ -21,6 +22,7 @@ import org.treeplan.protocol.token.TokenTable;
  *
  * @param scheduler is cancelled when the epoch ends
  * @param tokens the working tokens, which do not change during the iteration
+ * @param isPolled whether the iteration is for a member
  */
 record IterationContext(
     CoordinatedRun run,
@@ -31,7 +33,8 @@ record IterationContext(
     Poll poll,
     List<ZoneSignal> zoneSignals,
     Message.RelayRules rules,
-    long startNanos) {
+    long startNanos,
+    IntPredicate isPolled) {
   /**
    * Returns how long a step may wait. All steps of an iteration share one and a half full waits.
    */
@@ -44,6 +47,10 @@ record IterationContext(
     return zoneSignals.isEmpty()
         ? ZoneSignal.NONE
         : zoneSignals.get(layout.getZoneCohorts().getZone(cohort));
+  }
+
+  boolean forbidsLookaheadMoves(int cohort) {
+    return poll.fixedLookaheadZones().get(layout.getZoneCohorts().getZone(cohort));
   }
 
   private StepWait.Completeness getCompleteness() {

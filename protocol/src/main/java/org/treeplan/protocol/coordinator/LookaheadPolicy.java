@@ -2,24 +2,21 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
- * Decides before round 0 whether a run includes its lookahead. That takes {@code min_movers} joins
- * with longer plans in one zone: all other plans repeat their morning, so the total's lookahead
- * minus its morning is a sum over the longer plans only.
+ * Knows whose plans go past midnight. A run includes its lookahead if {@code min_movers} of them
+ * are in one zone: all other plans repeat their morning, so the total's lookahead minus its morning
+ * is a sum over the longer plans only.
  */
 final class LookaheadPolicy {
   private final boolean isOffered;
   private final RosterPolicy rosterPolicy;
   private final ZoneIndex zones;
   private final BitSet longPlanAgents = new BitSet();
-  private boolean hasLackedJoins;
 
   LookaheadPolicy(RunRequest request, RosterPolicy rosterPolicy, ZoneIndex zones) {
     this.zones = zones;
@@ -33,50 +30,26 @@ final class LookaheadPolicy {
           .answers()
           .forEach(group -> Arrays.stream(group.agents()).forEach(longPlanAgents::clear));
     }
-    Arrays.stream(reply.longPlanAgents()).forEach(longPlanAgents::set);
+    longPlanAgents.or(reply.longPlanAgents());
   }
 
-  /**
-   * Returns whether the members' reports so far call for the lookahead, unless joins have disproved
-   * them.
-   */
+  /** Returns whether round 0 must include the lookahead; otherwise it must not. */
   boolean isExpected() {
-    return !hasLackedJoins && hasEnoughLongPlans(longPlanAgents.stream());
+    return isOffered
+        && Arrays.stream(countLongPlans())
+            .anyMatch(count -> count >= rosterPolicy.settings().minMovers());
   }
 
-  /**
-   * Returns whether a round 0 that consists of {@code joins} must include the lookahead; otherwise
-   * it must not.
-   */
-  boolean checkJoins(List<Batch> joins) {
-    hasLackedJoins =
-        !hasEnoughLongPlans(
-            joins.stream().flatMapToInt(batch -> Arrays.stream(batch.sum().agents())));
-    return !hasLackedJoins;
+  boolean hasLongPlans(int agent) {
+    return longPlanAgents.get(agent) && rosterPolicy.hidesOthers(agent);
   }
 
-  /**
-   * Returns the zones with too few longer plans, if another has enough. Round 0 leaves those plans
-   * out.
-   */
-  BitSet findShortZones() {
-    BitSet result = findLongZones(longPlanAgents.stream());
-    result.flip(0, result.isEmpty() ? 0 : zones.getZoneCount());
-    return result;
-  }
-
-  private boolean hasEnoughLongPlans(IntStream agents) {
-    return isOffered && !findLongZones(agents).isEmpty();
-  }
-
-  private BitSet findLongZones(IntStream agents) {
+  /** Returns one count per zone. */
+  int[] countLongPlans() {
     int[] counts = new int[zones.getZoneCount()];
-    BitSet result = new BitSet();
-    agents
-        .filter(longPlanAgents::get)
+    longPlanAgents.stream()
         .filter(rosterPolicy::hidesOthers)
-        .map(zones::getZone)
-        .forEach(zone -> result.set(zone, ++counts[zone] >= rosterPolicy.settings().minMovers()));
-    return result;
+        .forEach(agent -> counts[zones.getZone(agent)]++);
+    return counts;
   }
 }

@@ -96,7 +96,7 @@ final class PollStep {
                 && reply.wave() == wave
                 && pendingByGateway.remove(gateway) != null,
             DropReason.OUT_OF_TURN)) {
-      run.attendance.recordReply(gateway, reply);
+      run.attendance.recordReply(gateway, reply, context.tokens());
       run.lookaheadPolicy.recordReply(reply);
       reply
           .sums()
@@ -128,17 +128,29 @@ final class PollStep {
       }
     }
     short[] gatewayIndexes = new short[members.length()];
-    LateJoiners joiners = new LateJoiners(run, context.tokens());
+
     for (int agent = 0; agent < gatewayIndexes.length; agent++) {
-      int gateway = run.getGateway(agent);
+      int gateway = selectGateway(agent, gateways);
       boolean isPolled =
           members.get(agent)
               && gateway != Routes.NONE
-              && !joiners.lacksCover(context.poll(), agent)
+              && context.isPolled().test(agent)
               && run.attendance.beginPoll(agent, gateway, context.poll().kind(), startNanos);
       gatewayIndexes[agent] = (short) (isPolled ? Arrays.binarySearch(gateways, gateway) : -1);
     }
     return gatewayIndexes;
+  }
+
+  /** The last gateway of a disconnected member may still hold its offset. */
+  private int selectGateway(int agent, int[] gateways) {
+    int gateway = run.getGateway(agent);
+    if (gateway != Routes.NONE
+        || context.poll().kind() != IterationKind.JOIN
+        || !run.offsets.isAvailable(agent)) {
+      return gateway;
+    }
+    int last = run.attendance.getPollingGateway(agent);
+    return Arrays.binarySearch(gateways, last) >= 0 ? last : Routes.NONE;
   }
 
   private void addPolls(
@@ -213,7 +225,8 @@ final class PollStep {
             concatenateAgents(parts.stream().map(CohortSum::agents).toList()),
             TokenTable.concatenate(parts.stream().map(CohortSum::tokens).toList()),
             residuals.array(),
-            Aggregate.sum(parts.stream().map(CohortSum::words).toList()));
+            Aggregate.sum(parts.stream().map(CohortSum::words).toList()),
+            Aggregate.sum(parts.stream().map(CohortSum::lookaheadCounts).toList()));
     return new Result(merged, Objects.requireNonNull(holdersByCohort.get(merged.cohort())));
   }
 }

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Sealed;
 
@@ -8,11 +10,21 @@ import org.treeplan.protocol.message.Sealed;
  * Batches that are opened as one sum. The holders of the first add up the masks of all.
  *
  * @param node the cohort whose collector opens it
- * @param opensDelta before the release, whether the delta is to be opened if it has enough movers
- * @param masks one per side once they are released
+ * @param opensDelta whether its holders have released the masks of the delta
+ * @param masks the pads of forwarded lists, and one per side once they are released
+ * @param lookaheadMoverCount as its holders have counted it at the release
  */
 record Pool(
-    List<Batch> batches, int node, Party collector, boolean opensDelta, List<Sealed> masks) {
+    List<Batch> batches,
+    int node,
+    Party collector,
+    boolean opensDelta,
+    List<Sealed> masks,
+    int lookaheadMoverCount) {
+  IntStream streamAgents() {
+    return batches.stream().flatMapToInt(batch -> Arrays.stream(batch.sum().agents()));
+  }
+
   int getNumber() {
     return batches.get(0).sum().cohort();
   }

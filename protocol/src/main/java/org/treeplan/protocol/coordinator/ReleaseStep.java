@@ -1,86 +1,137 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.treeplan.protocol.authority.DropReason;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.Sealed;
+import org.treeplan.protocol.privacy.OpeningPolicy;
+import org.treeplan.protocol.privacy.SumSize;
 
 /** Gets the masks of some pools from their holders, sealed to the pools' collectors. */
 final class ReleaseStep {
-  /** A pool with the batches whose masks have reached its leading holders. */
-  private record Gathered(Pool planned, List<Batch> batches, List<List<Sealed>> parts) {}
-
-  private record Follower(Gathered pool, Batch batch) {}
+  private record Follower(Pool pool, Batch batch) {}
 
   private final IterationContext context;
-  private final int[] participantCounts;
+  private final OpeningPolicy policy;
+  private final boolean hasOffsets;
 
-  ReleaseStep(IterationContext context, int[] participantCounts) {
+  /** By pool number and follower, what each side has sealed to the pool's leading holder. */
+  private final Map<Integer, List<List<Sealed>>> partsByPool = new HashMap<>();
+
+  ReleaseStep(IterationContext context) {
     this.context = context;
-    this.participantCounts = participantCounts;
+    policy = context.run().openingPolicy;
+    hasOffsets = context.poll().kind() == IterationKind.JOIN;
   }
 
-  void start(List<Pool> plannedPools, Consumer<List<Pool>> onFinished) {
-    List<Gathered> pools =
-        plannedPools.stream()
-            .map(
-                pool ->
-                    new Gathered(
-                        pool, new ArrayList<>(pool.batches().subList(0, 1)), new ArrayList<>()))
-            .toList();
+  /** Passes on each pool with the batches whose masks have reached its leading holders. */
+  void forwardMasks(List<Pool> plannedPools, Consumer<List<Pool>> onFinished) {
+    List<Pool> pools = new ArrayList<>();
+    List<Follower> followers = new ArrayList<>();
+    for (Pool planned : plannedPools) {
+      Pool pool =
+          new Pool(
+              new ArrayList<>(planned.batches().subList(0, 1)),
+              planned.node(),
+              planned.collector(),
+              false,
+              new ArrayList<>(),
+              0);
+      pools.add(pool);
+      partsByPool.put(pool.getNumber(), new ArrayList<>());
+      planned.batches().stream().skip(1).forEach(batch -> followers.add(new Follower(pool, batch)));
+    }
     context.callTeams(
         CoordinatedRun.Step.RELEASE,
-        pools.stream()
-            .flatMap(
-                pool ->
-                    pool.planned().batches().stream()
-                        .skip(1)
-                        .map(batch -> new Follower(pool, batch)))
-            .toList(),
+        followers,
         this::assignForwarding,
         RoleResult.SealedOutput.class,
-        (follower, outputs) -> {
-          follower.pool().batches().add(follower.batch());
-          follower.pool().parts().add(labelOutputs(follower.batch(), outputs));
-        },
-        () -> releasePools(pools, onFinished));
+        this::addFollower,
+        () -> onFinished.accept(pools));
   }
 
-  private void releasePools(List<Gathered> pools, Consumer<List<Pool>> onFinished) {
+  void releaseMasks(List<Pool> pools, Consumer<List<Pool>> onFinished) {
     List<Pool> released = new ArrayList<>();
     context.callTeams(
         CoordinatedRun.Step.RELEASE,
         pools.stream()
             .filter(
                 pool ->
-                    context
-                        .run()
-                        .openingPolicy
-                        .canOpenStatistics(
-                            Batch.sumSizes(pool.batches()),
-                            getParticipantCount(pool.batches().get(0))))
+                    hasOffsets
+                        ? asksForDelta(pool)
+                        : policy.canOpenStatistics(Batch.sumSizes(pool.batches())))
             .toList(),
         this::assignRelease,
         RoleResult.SealedOutput.class,
         (pool, outputs) ->
-            released.add(
-                new Pool(
-                    pool.batches(),
-                    pool.planned().node(),
-                    pool.planned().collector(),
-                    opensDelta(pool),
-                    labelOutputs(pool.batches().get(0), outputs))),
+            findLookaheadCount(pool, outputs)
+                .ifPresent(count -> released.add(addMasks(pool, outputs, count))),
         () -> onFinished.accept(released));
+  }
+
+  private void addFollower(Follower follower, List<RoleResult.SealedOutput> outputs) {
+    Pool pool = follower.pool();
+    pool.batches().add(follower.batch());
+    getParts(pool)
+        .add(labelOutputs(follower.batch(), outputs, RoleResult.SealedOutput::ciphertext));
+    labelOutputs(follower.batch(), outputs, RoleResult.SealedOutput::padCiphertext).stream()
+        .filter(pad -> pad.ciphertext().length > 0)
+        .forEach(pool.masks()::add);
+  }
+
+  private Pool addMasks(Pool pool, List<RoleResult.SealedOutput> outputs, int lookaheadCount) {
+    pool.masks()
+        .addAll(labelOutputs(pool.batches().get(0), outputs, RoleResult.SealedOutput::ciphertext));
+    return new Pool(
+        pool.batches(),
+        pool.node(),
+        pool.collector(),
+        asksForDelta(pool) && policy.hidesLookahead(lookaheadCount),
+        pool.masks(),
+        lookaheadCount);
+  }
+
+  /**
+   * Returns the count on which all sides agree, and excludes a holder that two others contradict.
+   */
+  private Optional<Integer> findLookaheadCount(Pool pool, List<RoleResult.SealedOutput> outputs) {
+    List<Integer> counts =
+        outputs.stream().map(RoleResult.SealedOutput::lookaheadMoverCount).toList();
+    if (counts.stream().distinct().count() == 1) {
+      return Optional.of(counts.get(0));
+    }
+    context.run().environment.drops().recordDrop(DropReason.CHECKSUM);
+    for (int side = 0; side < counts.size(); side++) {
+      int holder = pool.batches().get(0).holders().get(side).agent();
+      if (counts.size() == 2) {
+        context
+            .run()
+            .getDetector(CoordinatedRun.Step.RELEASE)
+            .recordMiss(holder, context.scheduler().getNanoTime());
+      } else if (Collections.frequency(counts, counts.get(side)) == 1) {
+        context.run().attendance.excludeFaulty(holder, "its count of lookahead movers is damaged");
+      }
+    }
+    return Optional.empty();
   }
 
   private RoleCalls.Assignment assignForwarding(Follower follower, int side) {
     Batch leader = follower.pool().batches().get(0);
     return assignTask(
+        follower.pool(),
         follower.batch(),
         side,
         RoleTask.Release.FORWARD,
@@ -89,17 +140,19 @@ final class ReleaseStep {
         leader.holders().get(side));
   }
 
-  private RoleCalls.Assignment assignRelease(Gathered pool, int side) {
+  private RoleCalls.Assignment assignRelease(Pool pool, int side) {
     return assignTask(
+        pool,
         pool.batches().get(0),
         side,
-        opensDelta(pool) ? RoleTask.Release.DELTA : RoleTask.Release.STATISTICS,
-        pool.parts().stream().map(sides -> sides.get(side)).toList(),
-        pool.planned().node(),
-        pool.planned().collector());
+        asksForDelta(pool) ? RoleTask.Release.DELTA : RoleTask.Release.STATISTICS,
+        getParts(pool).stream().map(sides -> sides.get(side)).toList(),
+        pool.node(),
+        pool.collector());
   }
 
   private RoleCalls.Assignment assignTask(
+      Pool pool,
       Batch batch,
       int side,
       RoleTask.Release release,
@@ -113,34 +166,41 @@ final class ReleaseStep {
             release,
             ReplyLayout.getCountWord(batch.sum().words()),
             batch.countMasks(),
-            getParticipantCount(batch),
+            batch.sum().lookaheadCounts()[side],
             parts,
             recipientCohort,
-            recipient));
+            recipient,
+            pool.node(),
+            pool.collector()));
   }
 
-  private boolean opensDelta(Gathered pool) {
-    return pool.planned().opensDelta()
-        && context
-            .run()
-            .openingPolicy
-            .canOpenDelta(
-                Batch.sumSizes(pool.batches()), getParticipantCount(pool.batches().get(0)));
+  private boolean asksForDelta(Pool pool) {
+    SumSize size = Batch.sumSizes(pool.batches());
+    return hasOffsets
+        ? policy.canOpenOffsets(size)
+        : policy.canOpenMoves(size)
+            && context
+                .run()
+                .lookaheadGates
+                .get(context.layout().getZoneCohorts().getZone(pool.getNumber()))
+                .canCountMovers(pool.batches());
   }
 
-  /** Returns the count of the zone of {@code batch}. */
-  private int getParticipantCount(Batch batch) {
-    return participantCounts[context.layout().getZoneCohorts().getZone(batch.sum().cohort())];
+  private List<List<Sealed>> getParts(Pool pool) {
+    return Objects.requireNonNull(partsByPool.get(pool.getNumber()));
   }
 
-  private static List<Sealed> labelOutputs(Batch batch, List<RoleResult.SealedOutput> outputs) {
+  private static List<Sealed> labelOutputs(
+      Batch batch,
+      List<RoleResult.SealedOutput> outputs,
+      Function<RoleResult.SealedOutput, byte[]> getCiphertext) {
     return IntStream.range(0, outputs.size())
         .mapToObj(
             side ->
                 new Sealed(
                     batch.holders().get(side).agent(),
                     batch.sum().cohort(),
-                    outputs.get(side).ciphertext()))
+                    getCiphertext.apply(outputs.get(side))))
         .toList();
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
@@ -33,6 +34,7 @@ final class ReportTree {
   private final CohortTree tree;
   private final Optional<Signal> signal;
   private final Map<Integer, Optional<Party>> collectors = new HashMap<>();
+  private final Map<Integer, Long> checksumsByPool = new HashMap<>();
   private final Map<Integer, Node> nodes = new TreeMap<>();
 
   ReportTree(IterationContext context, Optional<Signal> signal, Party root) {
@@ -46,7 +48,11 @@ final class ReportTree {
     return collectors.computeIfAbsent(cohort, context.layout()::chooseCollector);
   }
 
-  /** Adds a released pool, less the standard profiles that its joins replace. */
+  Optional<Long> findChecksum(int pool) {
+    return Optional.ofNullable(checksumsByPool.get(pool));
+  }
+
+  /** Adds a released pool, less the standard profiles that its offsets replace. */
   void addPool(Pool pool, long[] replacedProfiles) {
     long[] words =
         Aggregate.sum(pool.batches().stream().map(batch -> batch.sum().words()).toList());
@@ -54,12 +60,14 @@ final class ReportTree {
     if (pool.opensDelta()) {
       long checksum = -LinearChecksum.compute(replacedProfiles);
       for (Batch batch : pool.batches()) {
-        checksum +=
-            batch.sum().tokens().sumBlindedChecksums()
-                - context.tokens().select(batch.sum().agents()).sumBlindedChecksums();
+        checksum += batch.sum().tokens().sumBlindedChecksums();
+        if (context.poll().kind() != IterationKind.JOIN) {
+          checksum -= context.tokens().select(batch.sum().agents()).sumBlindedChecksums();
+        }
       }
       IntStream.range(0, replacedProfiles.length)
           .forEach(slot -> words[slot] -= replacedProfiles[slot]);
+      checksumsByPool.put(pool.getNumber(), checksum);
       node.checksums()
           .add(
               new RoleTask.PoolChecksum(

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.gateway;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.timing.Timeouts;
@@ -26,10 +28,13 @@ final class MemberState {
   long answeredIteration;
   MemberStatus status = MemberStatus.UNKNOWN;
 
-  /** An answer that is not in a released sum yet. */
+  /** An answer that has not been reported, or whose move is not in a sum yet. */
   Message.@Nullable MemberAnswer heldAnswer;
 
-  /** How often the held answer, a join, has been summed, and in which iteration last. */
+  /** The answer with the member's current offset. It is kept until a batch is released. */
+  Message.@Nullable MemberAnswer heldOffset;
+
+  /** How often the held offset has been summed, and in which iteration last. */
   int summedCount;
 
   long summedIteration;
@@ -67,7 +72,23 @@ final class MemberState {
     heldAnswer = answer;
     answeredIteration = answer.iteration();
     status = answer.status();
-    summedCount = 0;
     isSilent = false;
+    if (answer.offer().filter(Offer::isReplied).isPresent()) {
+      heldOffset = answer;
+      summedCount = 0;
+    } else if (heldOffset != null && !hasSameOffer(heldOffset, answer)) {
+      heldOffset = null;
+    }
+  }
+
+  /** A held reply may come from plans or from a key that has been replaced. */
+  void discardAnswers() {
+    heldAnswer = null;
+    heldOffset = null;
+  }
+
+  private static boolean hasSameOffer(Message.MemberAnswer held, Message.MemberAnswer answer) {
+    return held.offer().equals(answer.offer().map(Offer::toReplied))
+        && Arrays.equals(held.member().publicKey(), answer.member().publicKey());
   }
 }

@@ -72,12 +72,11 @@ final class Relay {
     }
   }
 
-  /** A held reply is discarded, because it may come from plans that have been replaced. */
   void receivePollRequest(int host, int[] agents) {
     for (int agent : agents) {
       MemberState member = findMember(host, agent);
       if (member != null) {
-        member.heldAnswer = null;
+        member.discardAnswers();
         requestingAgents.set(agent);
       }
     }

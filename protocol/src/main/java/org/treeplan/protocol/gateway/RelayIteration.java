@@ -6,7 +6,9 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.message.CohortPoll;
@@ -16,7 +18,6 @@ import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
-import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.timing.ReplyWindow;
 import org.treeplan.protocol.token.Token;
 
@@ -25,7 +26,8 @@ final class RelayIteration {
   private static final long WAIT_TICK_NANOS = 50_000_000;
 
   /**
-   * A join that has been in this many unreleased sums may be their fault, so it is requested anew.
+   * An offset that has been in this many unreleased sums may be their fault, so it is requested
+   * anew.
    */
   private static final int MAX_SUMMED_COUNT = 4;
 
@@ -35,18 +37,26 @@ final class RelayIteration {
     private final SumBuilder sum;
     private final int index;
     private final Token baseToken;
-    private final long basis;
+    private final long moveBasis;
+    private final long offsetBasis;
     private int keyId;
     private boolean isAwaited;
     private boolean isSummed;
 
     private Row(
-        MemberState member, SumBuilder sum, int index, Token baseToken, long basis, int keyId) {
+        MemberState member,
+        SumBuilder sum,
+        int index,
+        Token baseToken,
+        long moveBasis,
+        long offsetBasis,
+        int keyId) {
       this.baseToken = baseToken;
       this.member = member;
       this.sum = sum;
       this.index = index;
-      this.basis = basis;
+      this.moveBasis = moveBasis;
+      this.offsetBasis = offsetBasis;
       this.keyId = keyId;
     }
   }
@@ -81,7 +91,7 @@ final class RelayIteration {
     for (Row row : rows) {
       if (!useHeldAnswer(row, false)
           && (rules.waitNanos() > 0
-              || row.member.needsPoll(row.basis, rules.firstValidIteration(), startNanos))) {
+              || row.member.needsPoll(getBasis(row), rules.firstValidIteration(), startNanos))) {
         row.isAwaited = true;
         responsiveCount +=
             row.member.answeredIteration == row.member.polledIteration
@@ -131,8 +141,9 @@ final class RelayIteration {
               announcements,
               relay.takeRequestingAgents(),
               isFirst,
-              longPlanAgents.stream().toArray(),
-              relay.takeLateAgents());
+              longPlanAgents,
+              relay.takeLateAgents(),
+              answers.listOffers());
       rows.clear();
       sums.clear();
     }
@@ -151,70 +162,114 @@ final class RelayIteration {
     for (int index = 0; index < cohort.agents().length; index++) {
       MemberState member = relay.getMember(request.hosts()[rows.size()], cohort.agents()[index]);
       Token token = cohort.tokens().get(index);
-      long basis = MaskedReply.computeBasis(teamId, cohort.agents()[index], token);
-      member.row = new Row(member, sum, index, token, basis, request.keyIds()[rows.size()]);
+      int agent = cohort.agents()[index];
+      member.row =
+          new Row(
+              member,
+              sum,
+              index,
+              token,
+              MaskedReply.computeBasis(teamId, agent, token),
+              MaskedReply.computeOffsetBasis(teamId, agent, token, poll),
+              request.keyIds()[rows.size()]);
       rows.add(member.row);
     }
   }
 
   /**
-   * Reports the member's held answer, and returns whether it has a valid reply. A stale reply could
-   * not be taken out of a masked sum again, so this is the only way into one.
+   * Reports the member's held answer, and returns whether it has a valid reply for this poll. A
+   * stale reply could not be taken out of a masked sum again, so this is the only way into one.
    */
   private boolean useHeldAnswer(Row row, boolean isPrompt) {
-    MemberState member = row.member;
-    Message.MemberAnswer answer = member.heldAnswer;
-    if (answer == null) {
+    Message.MemberAnswer answer = row.member.heldAnswer;
+    row.member.heldAnswer = null;
+    boolean hasMove = answer != null && reportAnswer(row, answer, isPrompt);
+    if (poll.kind() == IterationKind.JOIN) {
+      return sumOffset(row);
+    }
+    if (answer == null
+        || !hasMove
+        || !relay.drops.check(
+            answer.iteration() >= rules.firstValidIteration(), DropReason.STALE_BASIS)) {
       return false;
     }
-    member.heldAnswer = null;
-    int agent = answer.member().agent();
+    if (poll.kind() == IterationKind.ROLL_CALL) {
+      row.member.heldAnswer = answer;
+      return true;
+    }
+    return sumReply(row, answer, row.baseToken);
+  }
+
+  /** Returns whether {@code answer} has a move from the current token. */
+  private boolean reportAnswer(Row row, Message.MemberAnswer answer, boolean isPrompt) {
     if (!relay.drops.check(isWellFormed(answer), DropReason.MALFORMED)) {
-      answers.add(agent, MemberStatus.FAULTY, false);
+      reportFaulty(row, answer);
       return false;
     }
+    int agent = answer.member().agent();
     longPlanAgents.set(agent, answer.hasLongPlans());
     int keyId = Party.computeKeyId(answer.member().publicKey());
     if (keyId != row.keyId) {
       row.keyId = keyId;
       announcements.add(answer.member());
     }
-    MaskedReply masked = answer.reply().orElse(null);
-    boolean isCurrent = masked == null || masked.basis() == row.basis;
-    answers.add(agent, isCurrent ? answer.status() : MemberStatus.UNKNOWN, isPrompt);
-    if (masked == null
-        || !relay.drops.check(
-            isCurrent && answer.iteration() >= rules.firstValidIteration() && !isSpent(member),
-            DropReason.STALE_BASIS)) {
-      return false;
-    }
-    if (!relay.drops.check(row.sum.isIntact(row.baseToken, masked), DropReason.CHECKSUM)) {
-      answers.add(agent, MemberStatus.FAULTY, false);
-      return false;
-    }
-    boolean isJoin =
-        poll.kind() != IterationKind.DRY_RUN && masked.token().hasOtherPlansThan(row.baseToken);
-    if (!isJoin
-        && poll.kind() == IterationKind.JOIN
-        && answer.status() == MemberStatus.READY
-        && answer.iteration() < poll.iteration()) {
-      // A late move would take the row of the member's revision.
-      return false;
-    }
-    row.isSummed =
-        isJoin ? poll.kind() == IterationKind.JOIN : poll.kind() != IterationKind.ROLL_CALL;
-    if (row.isSummed) {
-      row.sum.add(agent, masked);
-      member.summedCount++;
-      member.summedIteration = poll.iteration();
-    }
-    if (isJoin || !row.isSummed) {
-      member.heldAnswer = answer;
-    }
-    return true;
+    Offer offer = answer.offer().orElse(null);
+    boolean hasMove = answer.reply().isPresent() && (offer == null || !offer.isReplied());
+    boolean isCurrent =
+        relay.drops.check(
+            (!hasMove || answer.reply().get().basis() == row.moveBasis)
+                && (offer == null || offer.anchorDigest() == row.baseToken.getAnchorDigest()),
+            DropReason.STALE_BASIS);
+    answers.add(
+        agent,
+        isCurrent ? answer.status() : MemberStatus.UNKNOWN,
+        isPrompt,
+        isCurrent ? answer.offer() : Optional.empty());
+    return hasMove && isCurrent;
   }
 
-  private boolean isSpent(MemberState member) {
+  /** The offer is reported again, since the coordinator records the batch by these offers. */
+  private boolean sumOffset(Row row) {
+    MemberState member = row.member;
+    Message.MemberAnswer answer = member.heldOffset;
+    if (answer == null) {
+      return false;
+    }
+    if (!relay.drops.check(
+        answer.reply().filter(offset -> offset.basis() == row.offsetBasis).isPresent()
+            && Party.computeKeyId(answer.member().publicKey()) == row.keyId
+            && !isOffsetConsumed(member),
+        DropReason.STALE_BASIS)) {
+      member.heldOffset = null;
+      return false;
+    }
+    member.summedCount++;
+    member.summedIteration = poll.iteration();
+    answers.addOffer(answer.member().agent(), answer.offer().orElseThrow());
+    return sumReply(row, answer, Token.STANDARD_PROFILE);
+  }
+
+  private boolean sumReply(Row row, Message.MemberAnswer answer, Token baseToken) {
+    MaskedReply masked = answer.reply().orElseThrow();
+    row.isSummed = relay.drops.check(row.sum.isIntact(baseToken, masked), DropReason.CHECKSUM);
+    if (row.isSummed) {
+      row.sum.add(answer.member().agent(), masked);
+    } else {
+      reportFaulty(row, answer);
+    }
+    return row.isSummed;
+  }
+
+  private void reportFaulty(Row row, Message.MemberAnswer answer) {
+    row.member.discardAnswers();
+    answers.add(answer.member().agent(), MemberStatus.FAULTY, false, Optional.empty());
+  }
+
+  private long getBasis(Row row) {
+    return poll.kind() == IterationKind.JOIN ? row.offsetBasis : row.moveBasis;
+  }
+
+  private boolean isOffsetConsumed(MemberState member) {
     return member.summedCount >= MAX_SUMMED_COUNT
         || (member.summedCount > 0 && member.summedIteration <= rules.releasedJoinIteration());
   }
@@ -223,11 +278,7 @@ final class RelayIteration {
     MaskedReply masked = answer.reply().orElse(null);
     return Keys.isValidPublicKey(answer.member().publicKey())
         && answer.member().powerLimitWatts() > 0
-        && (masked == null
-            // A void reply may have an earlier horizon.
-            || answer.iteration() < rules.firstValidIteration()
-            || (masked.words().length == ReplyLayout.getWidth(rules.slotCount())
-                && masked.token().iteration() == answer.iteration()));
+        && (masked == null || masked.token().iteration() == answer.iteration());
   }
 
   private void awaitSlowMembers() {
@@ -247,7 +298,9 @@ final class RelayIteration {
         .anyMatch(row -> isBusy || getWaitedNanos(row.member, nowNanos) < rules.waitNanos())) {
       if (!isBusy) {
         sendPolls(
-            awaited.stream().filter(row -> row.member.needsPoll(row.basis, 0, nowNanos)).toList());
+            awaited.stream()
+                .filter(row -> row.member.needsPoll(getBasis(row), 0, nowNanos))
+                .toList());
       }
       relay.scheduler.schedule(WAIT_TICK_NANOS, this::awaitSlowMembers);
     } else {
@@ -266,7 +319,7 @@ final class RelayIteration {
     long nowNanos = relay.scheduler.getNanoTime();
     Map<Integer, List<Row>> rowsByHost = new LinkedHashMap<>();
     for (Row row : polled) {
-      row.member.recordPoll(poll.iteration(), row.basis, nowNanos);
+      row.member.recordPoll(poll.iteration(), getBasis(row), nowNanos);
       rowsByHost.computeIfAbsent(row.member.host, unused -> new ArrayList<>(1)).add(row);
     }
     rowsByHost.forEach(

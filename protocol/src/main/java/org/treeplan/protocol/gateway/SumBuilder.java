@@ -16,6 +16,7 @@ final class SumBuilder {
   private final TokenTable tokens;
   private final long[] residuals;
   private final long[] words;
+  private final long[] lookaheadCounts;
   private int count;
 
   SumBuilder(CohortPoll poll, int slotCount) {
@@ -24,6 +25,7 @@ final class SumBuilder {
     tokens = TokenTable.create(agents.length);
     residuals = new long[agents.length * poll.holders().size()];
     words = new long[ReplyLayout.getWidth(slotCount)];
+    lookaheadCounts = new long[poll.holders().size()];
   }
 
   CohortPoll getPoll() {
@@ -32,16 +34,24 @@ final class SumBuilder {
 
   /** Returns whether the words of {@code reply}, less its masks, match the change of its token. */
   boolean isIntact(Token baseToken, MaskedReply reply) {
-    long residual = ReplyLayout.computeResidual(reply.words());
-    for (long maskResidual : reply.maskResiduals()) {
-      residual -= maskResidual;
+    int sideCount = lookaheadCounts.length;
+    if (reply.words().length != words.length
+        || reply.maskResiduals().length != sideCount
+        || reply.lookaheadCounts().length != sideCount) {
+      return false;
     }
-    return reply.maskResiduals().length == poll.holders().size()
-        && residual == reply.token().getBlindedChecksum() - baseToken.getBlindedChecksum();
+    long residual = ReplyLayout.computeResidual(reply.words());
+    for (int side = 0; side < sideCount; side++) {
+      residual +=
+          ReplyLayout.computeCountResidual(reply.lookaheadCounts()[side], side, sideCount)
+              - reply.maskResiduals()[side];
+    }
+    return residual == reply.token().getBlindedChecksum() - baseToken.getBlindedChecksum();
   }
 
   void add(int agent, MaskedReply reply) {
     Aggregate.add(words, reply.words());
+    Aggregate.add(lookaheadCounts, reply.lookaheadCounts());
     agents[count] = agent;
     tokens.set(count, reply.token());
     int sideCount = poll.holders().size();
@@ -52,8 +62,9 @@ final class SumBuilder {
     return new CohortSum(
         poll.cohort(),
         Arrays.copyOf(agents, count),
-        tokens.copyPrefix(count),
+        tokens.copyPrefix(count).compactAnchors(),
         Arrays.copyOf(residuals, count * poll.holders().size()),
-        words);
+        words,
+        lookaheadCounts);
   }
 }

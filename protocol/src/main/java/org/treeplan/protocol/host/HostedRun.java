@@ -23,7 +23,6 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.run.RunSpec;
@@ -171,7 +170,7 @@ final class HostedRun {
 
   private void sendAnswer(Message.MemberAnswer answer) {
     unpolledAgents.clear(answer.member().agent() - firstIndex);
-    if (answer.status() == MemberStatus.JOIN_SENT && answer.reply().isPresent()) {
+    if (hasStarted && answer.reply().isPresent()) {
       offeredDigests
           .computeIfAbsent(answer.member().agent(), unused -> new HashSet<>(2))
           .add(answer.reply().orElseThrow().token().digest());

@@ -28,17 +28,6 @@ record InheritedResult(
   }
 
   @Override
-  public int[] computeProfile(int index) {
-    int row = findRow(index);
-    return row < 0
-        ? new int[0]
-        : definition
-            .spec()
-            .request()
-            .computeProfile(definition.dailyWattHours()[row], definition.fallbackWatts());
-  }
-
-  @Override
   public int findFollowedIndex(int index, PlanSet plans) {
     RunRequest request = definition.spec().request();
     AgentIdentity identity = Objects.requireNonNull(identities.get(roster.getAgentNumber(index)));

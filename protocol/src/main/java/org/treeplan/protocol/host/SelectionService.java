@@ -154,7 +154,9 @@ final class SelectionService {
                     .resolve(
                         round.tokens().get(row),
                         round.dailyWattHours()[row],
-                        round.fallbackWatts()));
+                        round.fallbackWatts(),
+                        round.earlierTokens(),
+                        row));
   }
 
   private static int[] listUnresolved(Stream<Selection> selections) {

@@ -5,7 +5,6 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,7 +29,7 @@ import org.treeplan.protocol.topology.RosterIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
 final class HostRequests {
-  private static final int MAX_BACKUP_BYTES = 64 + Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
+  private static final int MAX_BACKUP_BYTES = 64 + 2 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
   private final QueryBarrier barrier;
@@ -171,28 +170,20 @@ final class HostRequests {
     run.requireUnfinished();
     RunSpec spec = run.getSpec();
     int[] indexes =
-        run.getInheritance().isEmpty()
+        spec.request().findBase().isEmpty()
             ? new int[0]
             : state
                 .readRegistry(registry -> registry.streamAgentNumbers(host))
                 .map(state.createRosterIndex(spec.roster())::findIndex)
                 .filter(index -> index >= 0)
                 .toArray();
-    List<AgentRecord> agents =
-        indexes.length == 0
-            ? List.of()
-            : Arrays.stream(indexes)
-                .map(state.createRosterIndex(spec.roster())::getAgentNumber)
-                .mapToObj(this::getAgent)
-                .toList();
+
     return new Reply.Spec(
-        spec,
+        spec.withoutUncheckedNodes(),
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
-        run.getInheritance().map(Inheritance::tokens).orElse(run.getTokens()).select(indexes),
-        agents.stream().mapToLong(AgentRecord::dailyWattHours).toArray(),
-        agents.isEmpty() ? new int[0] : agents.get(0).fallbackWatts());
+        run.getInheritance().map(Inheritance::tokens).orElse(run.getTokens()).select(indexes));
   }
 
   private Reply describeJoin(RunRecord run, int agent) {
@@ -205,7 +196,9 @@ final class HostRequests {
         index >= 0 && !run.isClosed(),
         index < 0
             ? Optional.empty()
-            : Optional.of(run.getTokens().get(index)).filter(Token::isJoined).map(Token::digest),
+            : Optional.of(run.getTokens().get(index))
+                .filter(token -> token.isJoined() && token.anchor() == 0)
+                .map(Token::digest),
         spec.request().getFirstRun(spec.key()));
   }
 
@@ -245,7 +238,8 @@ final class HostRequests {
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
         backedUpRows,
         numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
-        Aggregate.getWatts(run.getFirstRound().total()));
+        Aggregate.getWatts(run.getFirstRound().total()),
+        Inheritance.listEarlierTokens(runs, run, numbers));
   }
 
   private AgentRecord getAgent(int number) {

@@ -19,8 +19,8 @@ import org.treeplan.protocol.schema.PositionalTranscoder;
 
 /**
  * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
- * Codec}. Version 3 has the same layout with positional blocks, which are converted as they are
- * read.
+ * Codec}. Version 4 lacks only fields. Version 3 has the same layout with positional blocks, which
+ * are converted as they are read.
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
@@ -43,7 +43,11 @@ public final class LedgerFormat {
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  static final byte VERSION = 4;
+  static final byte VERSION = 5;
+
+  /** The first version in which late plans are offsets, and a fresh run keeps the anchors. */
+  static final byte ANCHOR_VERSION = 5;
+
   static final byte POSITIONAL_VERSION = 3;
 
   // A replica that ignored a field of a newer release would diverge from the others.

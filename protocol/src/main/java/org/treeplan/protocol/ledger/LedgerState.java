@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.protocol.admission.ReleasedOffers;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.grid.GridDefinition;
@@ -34,6 +35,7 @@ import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
+import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
@@ -77,7 +79,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, this::planGrid, false);
+    runs = new RunCatalog(bufferFactory, this::planGrid, this::includesEnrolledHomes, false);
   }
 
   /** Creates a state that keeps encrypted backups on the heap. */
@@ -90,7 +92,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     Command decoded = LedgerFormat.decodeCommand(command);
     Reply reply;
     try {
-      reply = applyCommand(decoded, leaderTimeMillis);
+      reply = applyCommand(decoded, command[0] >= LedgerFormat.ANCHOR_VERSION, leaderTimeMillis);
     } catch (RefusedException e) {
       reply = new Reply.Refused(e.getReason(), e.getMessage());
     }
@@ -120,7 +122,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, this::planGrid, snapshot.head().isRestored());
+    runs =
+        new RunCatalog(
+            bufferFactory,
+            this::planGrid,
+            this::includesEnrolledHomes,
+            snapshot.head().isRestored());
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
   }
@@ -200,6 +207,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
   public synchronized void validateRun(RunRequest request, long nowMillis) {
+    runs.setKeepsAnchors(true);
     runs.validateRequest(request, nowMillis);
     validateRoster(request, registry.createRoster());
   }
@@ -235,6 +243,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         number -> registry.getAgent(number).id());
   }
 
+  private boolean includesEnrolledHomes(RunRequest request) {
+    return new RosterPolicy(createRosterIndex(registry.createRoster()), request.tree())
+        .includesEnrolledHomes();
+  }
+
   private RunGrid planGrid(RunRequest request, Roster roster, Optional<RunSpec> base) {
     if (grid.nodes().isEmpty()) {
       return RunGrid.NONE;
@@ -265,6 +278,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   public synchronized Optional<CommittedTokens> findCommittedTokens(long key) {
     RunRecord run = runs.getByKey(key);
     return run.findLatestRound().map(round -> new CommittedTokens(round.number(), run.getTokens()));
+  }
+
+  public synchronized ReleasedOffers getReleasedOffers(long run) {
+    return runs.getByKey(run).getAnchors().released();
+  }
+
+  /** Returns the tokens of the latest round, which must not be modified. */
+  public synchronized TokenTable getTokens(long run) {
+    return runs.getByKey(run).getTokens();
   }
 
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
@@ -316,10 +338,14 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .orElse(run.getAttendanceTable().getHealth()));
   }
 
-  private synchronized Reply applyCommand(Command command, long nowMillis) {
+  private synchronized Reply applyCommand(Command command, boolean hasAnchors, long nowMillis) {
+    runs.setKeepsAnchors(hasAnchors);
 
     if (command instanceof Command.Fenced fenced) {
       applyFenced(fenced, nowMillis);
+      if (!hasAnchors) {
+        runs.getByKey(fenced.run()).discardAnchorTotals();
+      }
     } else if (command instanceof Command.OpenRun open) {
       return openRun(open.request(), roster -> validateRoster(open.request(), roster), nowMillis);
     } else if (command instanceof Command.Format3Open open) {
@@ -383,7 +409,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   private void finalizeIfDue(RunRecord run, long nowMillis) {
-    runs.applyFinalization(run, () -> run.finalizeIfDue(nowMillis));
+    runs.applyFinalization(run, () -> run.finalizeIfDue(nowMillis), registry, nowMillis);
   }
 
   private void applyFenced(Command.Fenced command, long nowMillis) {
@@ -394,6 +420,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       run.commitRound(commit, nowMillis);
     } else if (command instanceof Command.SetHorizon horizon) {
       run.setHorizon(horizon.includesLookahead());
+    } else if (command instanceof Command.ReleaseBatches release) {
+      run.releaseBatches(release.batches());
     } else if (command instanceof Command.OpenJoins) {
       run.recordJoinOpening();
     } else if (command instanceof Command.CommitJoins commit) {
@@ -402,7 +430,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       run.closeRun(nowMillis);
     } else if (command instanceof Command.FinalizeRun) {
       run.require(run.getSpec().request().finalizeWhenConverged(), "it ends only at its cutoff");
-      runs.applyFinalization(run, () -> run.finalizeRun(nowMillis));
+      runs.applyFinalization(run, () -> run.finalizeRun(nowMillis), registry, nowMillis);
     }
   }
 }

@@ -23,9 +23,14 @@ final class RoundValidator {
                 .allMatch(
                     update ->
                         update.agents().length() <= base.getSize()
-                            && update.iteration() > 0
+                            && update.iteration() >= 0
                             && update.tags().length == update.ciphertexts().length),
         "the round does not match the run's slots and roster");
+    require(
+        content.addedOffsets().words().length == 0
+            || content.addedOffsets().words().length
+                == spec.getGrid().getZoneCount() * content.total().length,
+        "the offsets do not match the run's slots and zones");
     requireZoneSums(spec.getGrid(), content);
     TokenTable tokens = base.copy();
     content.updates().forEach(tokens::apply);
@@ -54,7 +59,10 @@ final class RoundValidator {
       List<long[]> joinedTotals,
       Command.RoundContent content,
       TokenTable tokens,
-      long limitWatts) {
+      long planLimitWatts) {
+    // An anchor plus a shift is a sum of three plans.
+    long limitWatts =
+        tokens.countTokens(token -> token.anchor() != 0) > 0 ? 3 * planLimitWatts : planLimitWatts;
     require(
         Arrays.equals(
             computeBlindings(spec, joinedTotals, tokens),

@@ -6,16 +6,17 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -47,14 +49,27 @@ final class RunCatalog {
   private final Map<Long, RunRecord> runsByKey = new LinkedHashMap<>();
   private final Supplier<AppendBuffer> bufferFactory;
   private final GridSource gridSource;
+  private final Predicate<RunRequest> includesEnrolledHomes;
+
+  /** False while an entry of ledger format 3 or 4 is applied, whose fresh runs started anew. */
+  private boolean keepsAnchors = true;
 
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, GridSource gridSource, boolean isRestored) {
+  RunCatalog(
+      Supplier<AppendBuffer> bufferFactory,
+      GridSource gridSource,
+      Predicate<RunRequest> includesEnrolledHomes,
+      boolean isRestored) {
+    this.includesEnrolledHomes = includesEnrolledHomes;
     this.gridSource = gridSource;
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
+  }
+
+  void setKeepsAnchors(boolean keepsAnchors) {
+    this.keepsAnchors = keepsAnchors;
   }
 
   boolean isRestored() {
@@ -172,6 +187,8 @@ final class RunCatalog {
   private RunRecord addRun(RunRequest request, Roster roster, Registry registry, long nowMillis) {
     Optional<RunRecord> base = findBase(request);
     Optional<RunRecord> replaced = findByNonce(request.nonce());
+    Optional<Anchors> replacedAnchors = replaced.map(RunRecord::getAnchors);
+    Optional<RunRecord> previous = findNewest(request.date(), phase -> true);
     replaced.ifPresent(RunRecord::abandonRun);
     long earlierCount =
         getAll().stream()
@@ -182,8 +199,7 @@ final class RunCatalog {
     int number = runsByKey.size() + 1;
     boolean isNextDayFinal =
         request.amendment().isPresent()
-            && getResultsByDate()
-                .containsKey(LocalDate.parse(request.date()).plusDays(1).toString());
+            && new NextDayGuard(this).freezesNextDay(request, base.isPresent());
     RunRecord run =
         new RunRecord(
             RunRecord.createOpenedSnapshot(
@@ -191,9 +207,15 @@ final class RunCatalog {
                     (nowMillis << 20) + number,
                     number,
                     replaced
-                        .map(previous -> previous.getSpec().id())
+                        .map(earlier -> earlier.getSpec().id())
                         .orElse(request.date() + "-" + (earlierCount + 1)),
-                    replaced.map(RunRecord::needsJoinCover).orElse(earlierCount > 0 || isRestored),
+                    replaced
+                        .map(RunRecord::hasUnrecordedRelease)
+                        .orElse(
+                            isRestored
+                                || previous
+                                    .filter(earlier -> !keepsAnchors || mayHaveOpenedPlans(earlier))
+                                    .isPresent()),
                     nowMillis,
                     base.map(result -> Inheritance.createRequest(result, request, isNextDayFinal))
                         .orElseGet(
@@ -213,20 +235,42 @@ final class RunCatalog {
             new BackupTable(bufferFactory),
             registry::getAgent);
     base.ifPresent(run::inheritResult);
+    replacedAnchors.ifPresent(run::inheritReleases);
     add(run);
     isRestored = false;
     return run;
   }
 
   /** Applies {@code transition}, which may finalize {@code run}. */
-  void applyFinalization(RunRecord run, Runnable transition) {
+  void applyFinalization(RunRecord run, Runnable transition, Registry registry, long nowMillis) {
     boolean wasActive = run.getPhase().isActive();
     transition.run();
     if (wasActive && run.getPhase() == RunPhase.FINAL) {
       run.getSpec()
           .request()
-          .findBase()
+          .findParent()
           .ifPresent(base -> Inheritance.copyBackups(getByKey(base.run()), run));
+      new NextDayGuard(this)
+          .findUnfrozenAmendment(run)
+          .ifPresent(amendment -> freezeNextDay(amendment, registry, nowMillis));
+    }
+  }
+
+  /**
+   * A specification is immutable and a round is never withdrawn, so {@code amendment} opens again
+   * if it has no round, and otherwise ends at its latest one.
+   */
+  private void freezeNextDay(RunRecord amendment, Registry registry, long nowMillis) {
+    RunSpec spec = amendment.getSpec();
+    Optional<Long> resultKey = findBase(spec.request()).map(base -> base.getSpec().key());
+    if (amendment.getPhase() == RunPhase.JOINING
+        && nowMillis < spec.getCloseAtMillis()
+        && resultKey.equals(spec.request().findBase().map(Amendment.Ancestor::run))) {
+      RunRequest request =
+          JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis));
+      addRun(request, spec.roster(), registry, nowMillis);
+    } else {
+      applyFinalization(amendment, () -> amendment.finalizeRun(nowMillis), registry, nowMillis);
     }
   }
 
@@ -235,6 +279,7 @@ final class RunCatalog {
     List<RunRecord> newestFirst = new ArrayList<>(getAll());
     Collections.reverse(newestFirst);
     long retainedBytes = 0;
+    Set<Long> retainedAncestors = new HashSet<>();
     for (RunRecord run : newestFirst) {
       if (run.getPhase() != RunPhase.FINAL) {
         continue;
@@ -246,11 +291,20 @@ final class RunCatalog {
       if (!inUse) {
         run.getBackupTable().clear();
       }
+      if (ageMillis > BACKUP_RETENTION_MILLIS) {
+        run.discardCheckpoint();
+      }
       if (overBudget || ageMillis > ROUND_RETENTION_MILLIS) {
         run.discardEarlierRounds();
       }
-      if ((overBudget && !inUse) || ageMillis > SELECTION_RETENTION_MILLIS) {
+      if (!retainedAncestors.contains(run.getSpec().key())
+          && ((overBudget && !inUse) || ageMillis > SELECTION_RETENTION_MILLIS)) {
         run.discardSelections();
+      } else {
+        run.getSpec()
+            .request()
+            .getAncestors()
+            .forEach(ancestor -> retainedAncestors.add(ancestor.run()));
       }
     }
   }
@@ -291,7 +345,12 @@ final class RunCatalog {
             requireAmendable(
                 result,
                 request.withLookaheadIncluded(result.getSpec().request().includesLookahead())));
-    if (base.isPresent() || request.search().objective().frozenSlotCount() > 0) {
+    if (base.isPresent() && request.amendment().isEmpty()) {
+      requireKnownAnchors(base.get(), request);
+    }
+    if (base.isPresent()
+        || request.search().objective().frozenSlotCount() > 0
+        || opensPlansOnce(request)) {
       findNewest(request.date(), RunPhase::isActive)
           .filter(other -> other.getSpec().request().nonce() != request.nonce())
           .ifPresent(
@@ -305,13 +364,45 @@ final class RunCatalog {
     }
   }
 
+  private static boolean mayHaveOpenedPlans(RunRecord run) {
+    return run.getPhase() != RunPhase.FINAL
+        || run.hasUnrecordedRelease()
+        || !run.getAnchors().released().groups().isEmpty()
+        || run.findLatestRound()
+            .filter(round -> round.standardProfileCount() < round.agentCount())
+            .isPresent();
+  }
+
+  /** Returns whether a second sum of the date's default plans could isolate an enrolled home. */
+  private boolean opensPlansOnce(RunRequest request) {
+    return keepsAnchors && includesEnrolledHomes.test(request);
+  }
+
+  private void requireKnownAnchors(RunRecord result, RunRequest request) {
+    RunSpec spec = result.getSpec();
+    RunGrid current = gridSource.planGrid(request, spec.roster(), Optional.empty());
+    RunGrid inherited = gridSource.planGrid(request, spec.roster(), Optional.of(spec));
+    boolean keepsZones =
+        current.grid().zoneNodes().equals(inherited.grid().zoneNodes())
+            && current.zoneBits().equals(inherited.zoneBits());
+    if (!keepsZones || !result.getAnchors().hasTotals()) {
+      throw new RefusedException(
+          CONFLICT,
+          "a fresh run would open the enrolled homes' default plans for %s again, because %s; amend run %s instead"
+              .formatted(
+                  request.date(),
+                  keepsZones ? "their sum is not stored" : "the zones have changed",
+                  spec.id()));
+    }
+  }
+
   private static void requireAmendable(RunRecord base, RunRequest request) {
     RunSpec spec = base.getSpec();
     if (base.getTokens().getSize() == 0
         || spec.request().getSlotCount() != request.getSlotCount()) {
       throw new RefusedException(
           CONFLICT,
-          "run %s cannot be amended: %s; set fresh to replace its result"
+          "run %s cannot be continued: %s%s"
               .formatted(
                   spec.id(),
                   base.getTokens().getSize() == 0
@@ -319,14 +410,22 @@ final class RunCatalog {
                       : "it has "
                           + spec.request().getSlotCount()
                           + " slots including its lookahead_hours, not "
-                          + request.getSlotCount()));
+                          + request.getSlotCount(),
+                  request.amendment().isPresent() ? "; set fresh to replace its result" : ""));
     }
   }
 
-  /** Returns the result that {@code request} amends. */
+  /** Returns the result that {@code request} amends, or whose anchors it keeps. */
   private Optional<RunRecord> findBase(RunRequest request) {
     return findByDate(request.date())
-        .filter(run -> request.amendment().isPresent() && run.getPhase() == RunPhase.FINAL);
+        .filter(run -> run.getPhase() == RunPhase.FINAL)
+        .filter(
+            run ->
+                request.amendment().isPresent()
+                    || (opensPlansOnce(request)
+                        && run.findLatestRound()
+                            .filter(round -> round.standardProfileCount() < round.agentCount())
+                            .isPresent()));
   }
 
   /** A run whose id has passed to another one never had a round, so it hides no result. */

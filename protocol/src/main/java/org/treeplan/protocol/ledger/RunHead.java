@@ -7,7 +7,8 @@ import org.treeplan.protocol.token.TokenTable;
  * The committed state from which a coordinator continues an unfinished run.
  *
  * @param tokens must not be modified
- * @param mayHaveOpenedJoins whether anyone may have seen a sum of this date's default plans
+ * @param hasUnrecordedRelease whether a sum of this date's default plans may have been opened whose
+ *     members the ledger does not know
  */
 public record RunHead(
     RoleTask.Baseline baseline,
@@ -15,4 +16,4 @@ public record RunHead(
     TokenTable tokens,
     long homeSeedShare,
     boolean includesLookahead,
-    boolean mayHaveOpenedJoins) {}
+    boolean hasUnrecordedRelease) {}

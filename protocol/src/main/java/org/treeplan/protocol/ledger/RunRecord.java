@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.RunAttendance;
@@ -25,8 +26,10 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 import org.treeplan.protocol.topology.RosterIndex;
@@ -60,7 +63,8 @@ final class RunRecord {
       long limitWatts,
       AttendanceTable attendance,
       boolean isClosed,
-      Optional<Inheritance> inheritance) {}
+      Optional<Inheritance> inheritance,
+      Anchors anchors) {}
 
   private final RunHistory history;
   private final BackupTable backups;
@@ -72,6 +76,7 @@ final class RunRecord {
 
   private AttendanceTable attendance;
   private Optional<Inheritance> inheritance;
+  private Anchors anchors;
   private Claim claim;
   private byte[] checkpoint;
   private long startedAtMillis;
@@ -86,7 +91,7 @@ final class RunRecord {
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
 
-  /** Each zone's standard profiles in the latest round, by its joined count. */
+  /** Each zone's standard profiles in the latest round, by its count of anchored agents. */
   private final LruCache<Integer, List<long[]>> profileTotals = new LruCache<>(1);
 
   /** By attendance revision, round count, phase and roster size, on which it depends. */
@@ -98,6 +103,7 @@ final class RunRecord {
     tokens = snapshot.tokens();
     attendance = snapshot.attendance();
     inheritance = snapshot.inheritance();
+    anchors = snapshot.anchors();
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
     startedAtMillis = snapshot.startedAtMillis();
@@ -126,7 +132,8 @@ final class RunRecord {
         0,
         attendance,
         false,
-        Optional.empty());
+        Optional.empty(),
+        Anchors.NONE);
   }
 
   /** Makes this newly opened run start from the result of {@code base}. */
@@ -135,6 +142,39 @@ final class RunRecord {
     tokens = inheritance.get().tokens();
     claim = new Claim(base.claim.epoch(), -1, 0);
     limitWatts = base.limitWatts;
+    checkpoint = base.checkpoint;
+    anchors =
+        new Anchors(
+            base.anchors.released(), Inheritance.mapAnchorTotals(base, this), Optional.empty());
+    if (spec.request().dropsShifts()) {
+      List<long[]> totals = anchors.totals().splitTotal(inheritance.get().total());
+      tokens = tokens.withoutShifts();
+      inheritance =
+          Optional.of(
+              new Inheritance(Aggregate.sum(totals), tokens, spec.runGrid().packTotals(totals)));
+    }
+  }
+
+  /** Takes over the releases of an unfinished run that this one replaces. */
+  void inheritReleases(Anchors replaced) {
+    anchors = new Anchors(replaced.released(), anchors.totals(), anchors.firstTokens());
+  }
+
+  Anchors getAnchors() {
+    return anchors;
+  }
+
+  void releaseBatches(List<OfferTable> batches) {
+    anchors = anchors.addBatches(batches);
+  }
+
+  /** A round of ledger format 4 has not stated its offsets. */
+  void discardAnchorTotals() {
+    anchors = new Anchors(anchors.released(), ZoneTotals.NONE, Optional.empty());
+  }
+
+  void discardCheckpoint() {
+    checkpoint = new byte[0];
   }
 
   Optional<Inheritance> getInheritance() {
@@ -145,7 +185,7 @@ final class RunRecord {
     return new Snapshot(
         spec,
         history.copy(),
-        limitWatts == 0 ? tokens.withoutTags() : tokens,
+        limitWatts == 0 ? tokens.withoutTags() : tokens.compactAnchors(),
         claim,
         checkpoint,
         startedAtMillis,
@@ -156,7 +196,8 @@ final class RunRecord {
         limitWatts,
         attendance,
         isClosed,
-        inheritance);
+        inheritance,
+        anchors);
   }
 
   RunHistory getHistory() {
@@ -203,7 +244,10 @@ final class RunRecord {
   }
 
   boolean hasStarted(long nowMillis) {
-    return hasOpenedJoins || getPhase() != RunPhase.JOINING || nowMillis >= spec.getStartAtMillis();
+    return hasOpenedJoins
+        || !anchors.released().groups().isEmpty()
+        || getPhase() != RunPhase.JOINING
+        || nowMillis >= spec.getStartAtMillis();
   }
 
   void setHorizon(boolean includesLookahead) {
@@ -230,6 +274,13 @@ final class RunRecord {
     startedAtMillis = nowMillis;
     history.joinBatches().clear();
     List<long[]> totals = combineTotals(joins.listZoneTotals(), sumUnjoinedProfiles(next), 1);
+    anchors =
+        new Anchors(
+                anchors.released(),
+                ZoneTotals.of(totals),
+                Optional.of(next.withoutTags())
+                    .filter(unused -> spec.request().getFrozenSlotCount() > 0))
+            .addRound(ZoneTotals.NONE, createRosterIndex(), tokens, next);
     appendRound(
         new RunHistory.Entry(
             createRound(next, 0, totals, Optional.empty(), nowMillis), 0, 0, removeTags(joins)),
@@ -282,6 +333,7 @@ final class RunRecord {
       startWithoutRoot(nowMillis);
     }
     limitWatts = nextLimitWatts;
+    anchors = anchors.addRound(content.addedOffsets(), createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
     Round round =
         createRound(next, command.iterationCount(), totals, command.certificate(), nowMillis)
@@ -342,7 +394,6 @@ final class RunRecord {
                 latest.id(),
                 latest.admittedBatchCount(),
                 latest.updates()));
-    checkpoint = new byte[0];
     tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
     isClosed = false;
@@ -392,8 +443,7 @@ final class RunRecord {
                 () ->
                     Math.min(tokens.getSize(), tokens.countJoined() + health.maskedJoinerCount()));
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
-    int waitingCount =
-        latest.isEmpty() ? 0 : Math.min(agentCount - joinedCount, health.maskedJoinerCount());
+    int waitingCount = latest.isEmpty() ? 0 : Math.min(agentCount, health.maskedJoinerCount());
     return new RunStatus(
         spec.number(),
         spec.id(),
@@ -440,11 +490,11 @@ final class RunRecord {
         tokens,
         homeSeedShare,
         spec.request().includesLookahead(),
-        needsJoinCover());
+        hasUnrecordedRelease() && !isRound && anchors.released().groups().isEmpty());
   }
 
-  /** Returns whether a sum of joins for this date may have been opened. */
-  boolean needsJoinCover() {
+  /** Returns whether default plans of this date may have been opened without a record of whose. */
+  boolean hasUnrecordedRelease() {
     return hasOpenedJoins || spec.repeat() || !history.joinBatches().isEmpty();
   }
 
@@ -520,6 +570,7 @@ final class RunRecord {
 
   void discardSelections() {
     tokens = TokenTable.create(0);
+    anchors = Anchors.NONE;
     attendance = attendance.withoutAgents();
     spec = spec.withoutAgents();
   }
@@ -550,12 +601,12 @@ final class RunRecord {
     return getProfiles().sumUnjoined(spec.request(), spec.runGrid(), table);
   }
 
-  /** Returns the joined agents' part of a round's {@code totals}. No agent ever leaves a run. */
-  private List<long[]> subtractProfiles(List<long[]> totals, TokenTable table) {
-    int joinedCount = table.countJoined();
+  /** Returns a round's {@code totals} without the standard profiles, to which no anchor returns. */
+  List<long[]> subtractProfiles(List<long[]> totals, TokenTable table) {
+    int anchoredCount = table.countTokens(Token::isAnchored);
     List<long[]> profiles =
-        joinedCount == tokens.countJoined()
-            ? profileTotals.computeIfAbsent(joinedCount, unused -> sumUnjoinedProfiles(table))
+        anchoredCount == tokens.countTokens(Token::isAnchored)
+            ? profileTotals.computeIfAbsent(anchoredCount, unused -> sumUnjoinedProfiles(table))
             : sumUnjoinedProfiles(table);
     return combineTotals(totals, profiles, -1);
   }

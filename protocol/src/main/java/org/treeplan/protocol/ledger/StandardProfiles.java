@@ -30,12 +30,12 @@ record StandardProfiles(RosterIndex roster, IntFunction<AgentRecord> agentsByNum
     return total;
   }
 
-  /** Returns each zone's total of the agents that have not joined. */
+  /** Returns each zone's total of the agents whose anchor is their standard profile. */
   List<long[]> sumUnjoined(RunRequest request, RunGrid grid, TokenTable tokens) {
     List<IntStream.Builder> zones =
         Stream.generate(IntStream::builder).limit(grid.grid().getZoneCount()).toList();
     IntStream.range(0, tokens.getSize())
-        .filter(index -> !tokens.isJoined(index))
+        .filter(index -> !tokens.get(index).isAnchored())
         .forEach(index -> zones.get(grid.getZone(index)).accept(index));
     return zones.stream().map(indexes -> sumProfiles(request, indexes.build())).toList();
   }

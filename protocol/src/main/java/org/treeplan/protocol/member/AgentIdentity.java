@@ -26,7 +26,7 @@ public final class AgentIdentity {
   private final byte[] secret;
   private final int minMoversFloor;
   private final int powerLimitWatts;
-  private volatile long coverKey;
+
   private final boolean acceptsExposure;
 
   /**
@@ -78,8 +78,14 @@ public final class AgentIdentity {
 
   /** Returns whether {@code plans} are too large for this agent to offer. A stand-in offers any. */
   public boolean withholdsPlans(PlanSet plans, RosterIndex roster) {
-    return !acceptsExposure
-        && roster.findIndex(number) >= roster.getStandInCount()
+    return !acceptsExposure && isExposed(plans, roster);
+  }
+
+  /**
+   * Returns whether this is an enrolled site whose {@code plans} are too large for a sum to hide.
+   */
+  boolean isExposed(PlanSet plans, RosterIndex roster) {
+    return roster.findIndex(number) >= roster.getStandInCount()
         && IntStream.range(0, plans.getPlanCount())
             .anyMatch(index -> computeRmsWatts(plans.getWatts(index)) > MAX_HIDDEN_RMS_WATTS);
   }
@@ -95,14 +101,6 @@ public final class AgentIdentity {
   /** Returns a secret seed that keeps this agent's recommendation in {@code run} stable. */
   public long deriveRecommendationSeed(long run) {
     return ByteBuffer.wrap(deriveKey("recommendation", run)).getLong();
-  }
-
-  /** Returns the secret that decides, in every run, which joiners this agent covers and how. */
-  public long getCoverKey() {
-    if (coverKey == 0) {
-      coverKey = ByteBuffer.wrap(deriveKey("cover")).getLong();
-    }
-    return coverKey;
   }
 
   /** Returns a secret constant from 0 to 1 that determines on which days this agent rests. */

@@ -14,11 +14,6 @@ public interface BaseResult {
     return Token.STANDARD_PROFILE;
   }
 
-  /** Returns the agent's standard profile; empty without a result. */
-  default int[] computeProfile(int index) {
-    return new int[0];
-  }
-
   /** Returns the index of the one of {@code plans} that the agent is instructed to follow. */
   default int findFollowedIndex(int index, PlanSet plans) {
     return plans.getDefaultIndex();

@@ -1,11 +1,7 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.treeplan.core.optimize.CoverChooser;
 import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.SearchSettings;
@@ -31,7 +27,6 @@ final class Candidates {
   private final int[] inheritedWatts;
   private final Subset agreeing;
   private final int inheritedRank;
-  private @Nullable Subset changed;
 
   /**
    * Selects the plans at the ascending {@code indexes}.
@@ -50,14 +45,6 @@ final class Candidates {
             .orElse(PlanChooser.NO_PLAN);
   }
 
-  Candidates withIndexes(int[] indexes) {
-    return new Candidates(plans, indexes, search, inheritedWatts);
-  }
-
-  boolean hasIndexes(int[] indexes) {
-    return Arrays.equals(indexes, agreeing.indexes());
-  }
-
   /** The {@code statistics} cover the inherited plan too, so that a bound holds for all plans. */
   int chooseMove(MemberSignal signal, int workingIndex, long seed, long[] statistics) {
     return agreeing
@@ -67,55 +54,20 @@ final class Candidates {
             .choosePlan(signal, agreeing.getRank(workingIndex), inheritedRank, seed, statistics)];
   }
 
-  /** Returns the persistent cover for {@code directionSeed}, or else random cover. */
-  int chooseCover(
-      MemberSignal signal, int workingIndex, double share, long seed, OptionalLong directionSeed) {
-    Subset subset = isInherited(workingIndex) ? agreeing : getChangedPlans();
-    int rank = subset.getRank(workingIndex);
-    int chosenRank =
-        directionSeed.isPresent()
-            ? CoverChooser.chooseExtremePlan(subset.plans(), rank, directionSeed.getAsLong())
-            : CoverChooser.chooseMove(subset.plans(), signal, rank, share, seed);
-    return subset.indexes()[chosenRank];
+  boolean hasIndex(int index) {
+    return agreeing.getRank(index) >= 0;
   }
 
-  /**
-   * Returns the plan nearest to the inherited load. Without one, returns a random plan with
-   * probability {@code share}, and otherwise the default or the first plan.
-   */
-  int chooseJoin(double share, long seed) {
-    return inheritedWatts.length == 0
-        ? agreeing.indexes()[CoverChooser.chooseJoin(agreeing.plans(), share, seed)]
-        : Arrays.stream(agreeing.indexes())
-            .boxed()
-            .min(Comparator.comparingLong(this::computeDistanceWatts))
-            .orElseThrow();
+  IntStream streamIndexes() {
+    return Arrays.stream(agreeing.indexes());
   }
 
   private boolean isInherited(int index) {
     return inheritedWatts.length > 0 && Arrays.equals(plans.getWatts(index), inheritedWatts);
   }
 
-  private Subset getChangedPlans() {
-    if (changed == null) {
-      changed =
-          inheritedWatts.length == 0
-              ? agreeing
-              : createSubset(
-                  Arrays.stream(agreeing.indexes()).filter(index -> !isInherited(index)).toArray());
-    }
-    return changed;
-  }
-
   private Subset createSubset(int[] indexes) {
     PlanSet selected = plans.selectPlans(indexes, search.objective().frozenSlotCount());
     return new Subset(indexes, selected, new PlanChooser(selected, search));
-  }
-
-  private long computeDistanceWatts(int index) {
-    int[] watts = plans.getWatts(index);
-    return IntStream.range(0, watts.length)
-        .mapToLong(slot -> Math.abs(watts[slot] - inheritedWatts[slot]))
-        .sum();
   }
 }

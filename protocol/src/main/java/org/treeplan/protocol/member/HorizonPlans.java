@@ -11,7 +11,6 @@ import org.treeplan.protocol.run.RunRequest;
 
 /** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
 public final class HorizonPlans {
-  private static final int[] NO_WATTS = {};
 
   private final PlanSet stored;
   private final RunRequest request;
@@ -95,45 +94,12 @@ public final class HorizonPlans {
                 createCandidates().selectPlans(indexes, request.getFrozenSlotCount()))]);
   }
 
-  /**
-   * Returns the plans with the frozen slots of plan {@code followedIndex} and of {@code
-   * countedWatts} exchanged. Exactly the plans that agreed with the former then agree with the
-   * latter.
-   */
-  PlanSet alignFrozenSlots(int followedIndex, int[] countedWatts) {
-    int[] followedWatts = stored.getWatts(followedIndex);
-    int end = getFrozenEnd(countedWatts);
-    return stored.mapWatts(
-        watts -> {
-          if (agreeInFrozenSlots(watts, followedWatts, end)) {
-            copyFrozenSlots(countedWatts, watts, end);
-          } else if (agreeInFrozenSlots(watts, countedWatts, end)) {
-            copyFrozenSlots(followedWatts, watts, end);
-          }
-          return watts;
-        });
-  }
-
   /** Returns whether {@code other} differs from the stored plans at most in frozen slots. */
   public boolean equalsInUnfrozenSlots(PlanSet other) {
     return stored.equalsInSlots(
         other,
         request.getFrozenSlotCount(),
         freezesNextDay() ? request.getDaySlotCount() : stored.getSlotCount());
-  }
-
-  /**
-   * Returns whether a plan equals {@code watts} in the lookahead and in the morning that it
-   * repeats.
-   */
-  boolean hasLookaheadOf(int index, int[] watts) {
-    int[] counted = getCountedWatts(index);
-    return watts.length == counted.length
-        && IntStream.range(request.getDaySlotCount(), counted.length)
-            .allMatch(
-                slot ->
-                    counted[slot] == watts[slot]
-                        && counted[daySlots[slot]] == watts[daySlots[slot]]);
   }
 
   private boolean freezesNextDay() {
@@ -157,12 +123,6 @@ public final class HorizonPlans {
         && Arrays.equals(first, dayEnd, end, second, dayEnd, end);
   }
 
-  private void copyFrozenSlots(int[] source, int[] target, int end) {
-    int dayEnd = request.getDaySlotCount();
-    System.arraycopy(source, 0, target, 0, request.getFrozenSlotCount());
-    System.arraycopy(source, dayEnd, target, dayEnd, end - dayEnd);
-  }
-
   /**
    * Returns the candidates that equal the stored plan {@code followedWatts} in all frozen slots.
    */
@@ -175,29 +135,23 @@ public final class HorizonPlans {
         .toArray();
   }
 
-  /** Returns whether the run counts values of these plans after midnight. */
-  boolean hasOwnLookahead() {
-    return request.includesLookahead() && stored.getSlotCount() > request.getDaySlotCount();
+  /**
+   * Returns whether the lookahead of the delta in {@code words} differs from what the extension of
+   * short plans gives: the delta's morning, or 0 for a move under prices.
+   */
+  boolean changesLookahead(long[] words, boolean isOffset) {
+    boolean repeatsMorning = isOffset || !request.countsUnderPrices();
+    for (int slot = request.getDaySlotCount(); slot < request.getSlotCount(); slot++) {
+      if (words[slot] != (repeatsMorning ? words[daySlots[slot]] : 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /**
-   * Returns a plan's counted watts minus those that it would have if it ended at midnight, or an
-   * empty array if they are equal.
-   */
-  int[] computeOwnLookahead(int index) {
-    if (!hasOwnLookahead()) {
-      return NO_WATTS;
-    }
-    int[] counted = getCountedWatts(index);
-    int[] morning = getExtensionSource(index);
-    int[] difference = new int[counted.length - request.getDaySlotCount()];
-    boolean differs = false;
-    for (int offset = 0; offset < difference.length; offset++) {
-      int slot = request.getDaySlotCount() + offset;
-      difference[offset] = counted[slot] - morning[daySlots[slot]];
-      differs |= difference[offset] != 0;
-    }
-    return differs ? difference : NO_WATTS;
+  /** Returns a hash of the stored default plan, which does not depend on the run. */
+  int hashDefaultPlan() {
+    return Arrays.hashCode(stored.getWatts(stored.getDefaultIndex()));
   }
 
   private int[] getExtensionSource(int index) {

@@ -1,90 +1,52 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.ClassicChooser;
-import org.treeplan.core.optimize.MemberSignal;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
-import org.treeplan.protocol.message.ZoneCover;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
 /**
- * The only role that reads an agent's plans. It answers each poll with a masked delta and a fresh
- * token, and keeps no round state: its working plan is in the token that comes with the poll.
+ * The only role that reads an agent's plans. It answers each poll with a masked move and a fresh
+ * token, or once with its masked offset. It keeps no round state: its working plan is in the token
+ * that comes with the poll.
  */
 public final class Member {
-  /** One plan of one plan set. */
-  private record Plan(LoadedPlans set, int index) {
-    boolean hasWattsOf(Plan other) {
-      return Arrays.equals(set.plans().getWatts(index), other.set.plans().getWatts(other.index));
-    }
+  /** The anchor and the latest plans, for which {@code offer} has been derived. */
+  private record KnownOffer(
+      long anchorDigest, LoadedPlans latest, boolean hasRounds, Optional<Offer> offer) {}
 
-    /** Returns whether a change from {@code other}, or a first join, is a lookahead move. */
-    boolean movesLookaheadFrom(@Nullable Plan other) {
-      return other == null
-          ? set.source().hasOwnLookahead()
-          : (index != other.index || set.digest() != other.set.digest())
-              && !Arrays.equals(
-                  set.source().computeOwnLookahead(index),
-                  other.set.source().computeOwnLookahead(other.index));
-    }
-  }
-
-  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
   private static final long[] NO_STATISTICS = {};
 
   private final AgentContext context;
   private final AgentIdentity identity;
-  private final PlanSource source;
-  private final BaseResult baseResult;
   private final SelectionKey key;
+  private final MemberPlans plans;
   private final ReplyMasker masker;
   private final Message.Announcement announcement;
-
-  /** This agent's load in the result that the run amends; empty without one, or if it is lost. */
-  private int[] inheritedWatts = {};
-
   private long lastIteration;
+  private @Nullable KnownOffer knownOffer;
 
-  /** Has the horizon of the latest poll. */
-  private RunRequest request;
-
-  private @Nullable LoadedPlans working;
-  private @Nullable LoadedPlans latest;
-
-  /** The submitted form of {@link #latest}, once that has been aligned. */
-  private @Nullable PlanSet unalignedLatest;
-
-  private boolean isLatestCurrent;
-  private boolean withholdsLatest;
-
-  /** The epoch in which the working token last named {@link #latest}, or 0. */
-  private int openedEpoch;
+  /** The basis of the current offer's last reply, which the relay keeps; 0 before the first. */
+  private long sentOffsetBasis;
 
   public Member(
       AgentContext context, AgentIdentity identity, PlanSource source, BaseResult baseResult) {
     this.context = context;
     this.identity = identity;
-    this.source = source;
-    this.baseResult = baseResult;
-    request = context.getRequest();
     key = new SelectionKey(identity, context.getSpec().key(), context.getRequest().getAncestors());
+    plans = new MemberPlans(context, identity, source, baseResult, key);
     masker = new ReplyMasker(context);
     announcement =
         new Message.Announcement(
@@ -96,14 +58,12 @@ public final class Member {
   /** Makes the next answer read the plan source again. */
   public void invalidatePlans() {
     masker.requestKeyCheck();
-    isLatestCurrent = false;
+    plans.invalidateLatest();
   }
 
   /** Returns whether {@link #answerPoll} needs neither key agreement nor the plan source. */
   public boolean isSetUp(MemberPoll poll) {
-    return isLatestCurrent
-        && hasHorizonOf(poll)
-        && (poll.holders().isEmpty() || masker.hasKeys(poll));
+    return plans.isLoadedFor(poll.request()) && (poll.holders().isEmpty() || masker.hasKeys(poll));
   }
 
   /**
@@ -119,349 +79,264 @@ public final class Member {
     // reused.
     boolean mayBeRepeated = lastIteration == 0 || lastIteration == iteration;
     lastIteration = iteration;
-    if (!hasHorizonOf(poll)) {
-      request = poll.request();
-      working = null;
-      invalidatePlans();
+    MemberStatus status = plans.loadPlans(poll.request(), token);
+    if (status == MemberStatus.REFUSING) {
+      return Optional.of(reportStatus(poll, status));
     }
-    MemberStatus status = restrictCandidates(token, loadPlans(token));
-    if (status == MemberStatus.ACTIVE) {
-      openedEpoch = poll.poll().grant().grant().epoch();
+    if (masker.detectsDamagedKey(poll)) {
+      return Optional.of(reportStatus(poll, MemberStatus.FAULTY));
     }
+    masker.agreeKeys(poll);
+    boolean canReply = masker.hasKeys(poll) && !mayBeRepeated;
+    IterationKind kind = poll.poll().kind();
+    boolean namesLatest = kind == IterationKind.JOIN || poll.poll().hasRounds();
+    if (canReply && namesLatest && status.canMove() && !plans.pinLatest(token)) {
+      status = plans.loadPlans(poll.request(), token);
+    }
+    Optional<Offer> offer = status.canMove() ? findOffer(poll, token) : Optional.empty();
     Optional<MaskedReply> reply = Optional.empty();
-    if (status != MemberStatus.REFUSING) {
-      if (masker.detectsDamagedKey(poll)) {
-        return Optional.of(createAnswer(poll.poll(), MemberStatus.FAULTY, Optional.empty()));
+    if (canReply && kind == IterationKind.DRY_RUN) {
+      reply = Optional.of(createDryRun(poll, token, status));
+    } else if (canReply && namesLatest && status.canMove()) {
+      if (offer.isPresent()
+          && (kind == IterationKind.JOIN || sentOffsetBasis != computeOffsetBasis(poll, token))) {
+        reply = Optional.of(createOffset(poll, token, offer.get()));
+        offer = offer.map(Offer::toReplied);
+      } else if (kind != IterationKind.JOIN && poll.signal().isPresent()) {
+        reply = Optional.of(createMove(poll, token, status));
       }
-      masker.agreeKeys(poll);
-      reply = masker.hasKeys(poll) && !mayBeRepeated ? createReply(poll, token, status) : reply;
     }
-    boolean isJoin =
-        poll.poll().kind() != IterationKind.DRY_RUN
-            && reply.isPresent()
-            && reply.get().token().hasOtherPlansThan(token);
-    return Optional.of(createAnswer(poll.poll(), isJoin ? MemberStatus.JOIN_SENT : status, reply));
+    return Optional.of(
+        new Message.MemberAnswer(
+            context.getSpec().key(),
+            iteration,
+            announcement,
+            status,
+            reply,
+            status.canMove() && hasLongPlans(poll, status),
+            offer));
   }
 
   /** Returns the answer of an agent whose secret is not the enrolled one. */
   public Message.MemberAnswer reportWrongSecret(MemberPoll poll) {
-    return createAnswer(poll.poll(), MemberStatus.FAULTY, Optional.empty());
+    return reportStatus(poll, MemberStatus.FAULTY);
   }
 
-  private boolean hasHorizonOf(MemberPoll poll) {
-    return request.getSlotCount() == poll.request().getSlotCount();
-  }
-
-  private Message.MemberAnswer createAnswer(
-      Poll poll, MemberStatus status, Optional<MaskedReply> reply) {
-    boolean hasLongPlans =
-        !poll.hasRounds()
-            && status != MemberStatus.REFUSING
-            && latest != null
-            && latest.source().getStored().getSlotCount() > request.getDaySlotCount();
+  private Message.MemberAnswer reportStatus(MemberPoll poll, MemberStatus status) {
     return new Message.MemberAnswer(
-        context.getSpec().key(), poll.iteration(), announcement, status, reply, hasLongPlans);
+        context.getSpec().key(),
+        poll.poll().iteration(),
+        announcement,
+        status,
+        Optional.empty(),
+        false,
+        Optional.empty());
   }
 
-  /** Sets {@link #latest}, and {@link #working} to the plan set that {@code token} names. */
-  private MemberStatus loadPlans(Token token) {
-    if (!isLatestCurrent) {
-      isLatestCurrent = true;
-      openedEpoch = 0;
-      unalignedLatest = null;
-      Token initial = baseResult.getToken(context.getIndex());
-      if (initial.isJoined()) {
-        inheritedWatts =
-            key.findPlans(source.getVersions(identity.getNumber(), request.date()), initial)
-                .map(
-                    plans ->
-                        new HorizonPlans(plans, request)
-                            .getCountedWatts(key.decryptPlanIndex(initial)))
-                .orElse(inheritedWatts);
-      }
-      Optional<PlanSet> stored =
-          source
-              .findLatestVersion(
-                  identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
-              .filter(plans -> HorizonPlans.canCount(plans, request));
-      withholdsLatest =
-          stored
-              .filter(plans -> identity.withholdsPlans(plans, context.getRosterPolicy().roster()))
-              .isPresent();
-      if (withholdsLatest) {
-        LOG.warn(
-            "The plans for {} exceed an RMS of {} W, so a sum would not hide them. Set accepts_exposure in host.json to take part with them",
-            request.date(),
-            AgentIdentity.MAX_HIDDEN_RMS_WATTS);
-      }
-      latest =
-          stored
-              .filter(plans -> !withholdsLatest)
-              .map(
-                  plans ->
-                      LoadedPlans.load(plans, key, request, inheritedWatts, context.isResting()))
-              .orElse(null);
-    }
-    if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
-      return MemberStatus.REFUSING;
-    }
-    if (!token.isJoined()) {
-      working = null;
-      return latest == null ? MemberStatus.NO_PLANS : MemberStatus.READY;
-    }
-    if (latest != null && latest.digest() == token.digest()) {
-      working = latest;
-
-      return MemberStatus.ACTIVE;
-    }
-    if (working == null || working.digest() != token.digest()) {
-      working =
-          key.findPlans(source.getVersions(identity.getNumber(), request.date()), token)
-              .map(
-                  plans ->
-                      LoadedPlans.load(plans, key, request, inheritedWatts, context.isResting()))
-              .orElse(null);
-    }
-    if (working == null) {
-      return MemberStatus.UNRESOLVED;
-    }
-    return latest == null ? MemberStatus.ACTIVE : MemberStatus.READY;
+  private boolean hasLongPlans(MemberPoll poll, MemberStatus status) {
+    RunRequest request = poll.request();
+    boolean isLong =
+        plans.getLatest().source().getStored().getSlotCount() > request.getDaySlotCount();
+    return poll.poll().hasRounds()
+        ? request.includesLookahead() && (isLong || status == MemberStatus.REVISED)
+        : isLong;
   }
 
-  /** Limits the candidates to those that agree with what the home does in the frozen slots. */
-  private MemberStatus restrictCandidates(Token token, MemberStatus status) {
-    if (request.amendment().isEmpty()
-        || (status != MemberStatus.READY && status != MemberStatus.ACTIVE)) {
-      return status;
+  private Optional<Offer> findOffer(MemberPoll poll, Token token) {
+    LoadedPlans latest = plans.getLatest();
+    boolean hasRounds = poll.poll().hasRounds();
+    if (knownOffer == null
+        || knownOffer.anchorDigest() != token.getAnchorDigest()
+        || !knownOffer.latest().equals(latest)
+        || knownOffer.hasRounds() != hasRounds) {
+      knownOffer =
+          new KnownOffer(token.getAnchorDigest(), latest, hasRounds, createOffer(poll, token));
+      sentOffsetBasis = 0;
     }
-    int[] countedWatts;
-    if (working == null) {
-      countedWatts = baseResult.computeProfile(context.getIndex());
-    } else {
-      PlanSet counted = working.source().getStored();
-      countedWatts = counted.getWatts(key.decryptPlanIndex(token));
-      working = working.withCandidates(working.source().findAgreeingPlans(countedWatts));
-      if (latest == null) {
-        return status;
-      }
-      if (status == MemberStatus.ACTIVE
-          || working.source().equalsInUnfrozenSlots(latest.source().getStored())) {
-        latest = working;
-        return MemberStatus.ACTIVE;
-      }
-    }
-    if (countedWatts.length > 0) {
-      alignLatestPlans(countedWatts);
-    }
-    return status;
+    return knownOffer.offer();
   }
 
-  /**
-   * No other home can cover a change in a frozen slot, so a join keeps {@code countedWatts} there.
-   * See journal/0231-joins-during-the-day.md.
-   */
-  private void alignLatestPlans(int[] countedWatts) {
-    LoadedPlans set = Objects.requireNonNull(latest);
-    if (unalignedLatest == null) {
-      unalignedLatest = set.source().getStored();
-      int index =
-          set.source()
-              .toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), unalignedLatest));
-      PlanSet aligned = set.source().alignFrozenSlots(index, countedWatts);
-      if (!aligned.hasSameContent(unalignedLatest)) {
-        set = LoadedPlans.load(aligned, key, request, inheritedWatts, context.isResting());
-      }
-      latest = set.withCandidates(set.source().findAgreeingPlans(aligned.getWatts(index)));
-    }
-    if (!set.source().getStored().hasSameContent(unalignedLatest)) {
-      source.storeAlignedVersion(
-          identity.getNumber(), request.date(), unalignedLatest, set.source().getStored());
-    }
-  }
-
-  private Optional<MaskedReply> createReply(MemberPoll poll, Token token, MemberStatus status) {
-    IterationKind kind = poll.poll().kind();
-    SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
-    if (kind == IterationKind.DRY_RUN) {
-      return Optional.of(createDryRun(poll, token, randomness));
-    }
-    Plan current = working == null ? null : new Plan(working, key.decryptPlanIndex(token));
-    // A slow member can miss the poll that opens the joins, so its relay holds its join until then.
-    // After a rejection, it goes on moving among its earlier plans instead.
-    boolean wasRejected = current != null && openedEpoch == poll.poll().grant().grant().epoch();
-    boolean joins = kind == IterationKind.JOIN || (poll.poll().hasRounds() && !wasRejected);
-    if (status == MemberStatus.READY
-        && joins
-        && source.pinVersion(
-            identity.getNumber(),
-            context.getRequest().date(),
-            Objects.requireNonNull(latest).source().getStored())) {
-      Optional<MaskedReply> join = createJoin(poll, token, current, randomness);
-      if (join.isPresent()) {
-        return join;
-      }
-    }
-    if (current == null) {
+  private Optional<Offer> createOffer(MemberPoll poll, Token token) {
+    if (token.getAnchorDigest() == plans.getLatest().digest()) {
       return Optional.empty();
     }
-    return poll.signal().map(signal -> createMove(poll.poll(), signal, token, current, randomness));
-  }
-
-  private MaskedReply createMove(
-      Poll poll,
-      MemberSignal signal,
-      Token token,
-      Plan current,
-      SelectionKey.Randomness randomness) {
-    LoadedPlans set = current.set();
-    long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
-
-    int index =
-        poll.kind() == IterationKind.JOIN
-            ? set.candidates()
-                .chooseCover(
-                    signal,
-                    current.index(),
-                    computeOwnCoverShare(poll, set),
-                    randomness.seed(),
-                    findCoverSeed(poll))
-            : set.candidates().chooseMove(signal, current.index(), randomness.seed(), statistics);
-    Plan next = new Plan(set, set.source().toEligibleIndex(index));
-    if (getCover(poll).lookaheadFactor() == 0 && next.movesLookaheadFrom(current)) {
-      next = current;
+    HorizonPlans latest = plans.getLatest().source();
+    long[] words = computeOffset(poll, plans.getLatest().getDefaultIndex());
+    if (token.isAnchored() && !hasWatts(poll, words)) {
+      return Optional.empty();
     }
-    return createChange(
-        token,
-        current,
-        next,
-        randomness,
-        statistics,
-        next.index() != current.index() && !next.hasWattsOf(current),
-        next.movesLookaheadFrom(current));
+    // A standard profile has 5% more energy than the home declares.
+    boolean changesEnergy =
+        !token.isAnchored()
+            || poll.request().tree().minMovers() == 1
+            || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
+    int traits =
+        (changesEnergy ? Offer.CHANGES_ENERGY : 0)
+            | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
+            | (identity.isExposed(latest.getStored(), context.getRosterPolicy().roster())
+                ? Offer.IS_EXPOSED
+                : 0);
+    return Optional.of(
+        new Offer(
+            key.hashLoad(latest.hashDefaultPlan(), 1),
+            token.getAnchorDigest(),
+            (byte) (countsTowardMinMovers() ? traits : 0),
+            false));
   }
 
-  /** Returns empty if the join would change the lookahead, and {@code poll} forbids that. */
-  private Optional<MaskedReply> createJoin(
-      MemberPoll poll, Token token, @Nullable Plan current, SelectionKey.Randomness randomness) {
-    LoadedPlans set = Objects.requireNonNull(latest);
-    SearchSettings search = context.getRequest().search();
-    double coverShare = poll.poll().hasRounds() ? 0 : getCoverShare(poll.poll());
-    double ownShare = coverShare == 0 ? 0 : computeOwnCoverShare(poll.poll(), set);
+  /** The coordinator subtracts the standard profile, whose shape a member does not know. */
+  private long[] computeOffset(MemberPoll poll, int index) {
+    long[] words = createWords(poll);
+    plans.getLatest().plans().addTo(words, index, 1);
+    plans
+        .findAnchor()
+        .ifPresent(anchor -> anchor.plans().addTo(words, anchor.getDefaultIndex(), -1));
+    Arrays.fill(words, 0, getFirstOffsetSlot(poll), 0);
+    return words;
+  }
+
+  /** Round 0 is the only sum that has the frozen slots. */
+  private static int getFirstOffsetSlot(MemberPoll poll) {
+    return poll.poll().hasRounds() ? poll.request().getFrozenSlotCount() : 0;
+  }
+
+  private long computeOffsetBasis(MemberPoll poll, Token token) {
+    return MaskedReply.computeOffsetBasis(poll.teamId(), context.getIndex(), token, poll.poll());
+  }
+
+  private MaskedReply createOffset(MemberPoll poll, Token base, Offer offer) {
+    LoadedPlans latest = plans.getLatest();
+    SearchSettings search = poll.request().search();
+    // Round 0 of plain I-EPOS is its first iteration.
     int index =
-        search.isClassic()
-            ? ClassicChooser.choosePlan(
-                search.objective(), set.plans(), poll.signal().orElseThrow().total())
-            : set.candidates().chooseJoin(ownShare, randomness.seed());
-    Plan next = new Plan(set, set.source().toEligibleIndex(index));
-    // In a repeated first join, the default plans cancel against the earlier sum.
-    Plan cancelled =
-        coverShare > 0 && coverShare < 1 ? new Plan(set, set.plans().getDefaultIndex()) : current;
-    boolean moved = cancelled == null || !next.hasWattsOf(cancelled) || search.isClassic();
-    boolean movedLookahead =
-        next.movesLookaheadFrom(ownShare < 1 ? cancelled : current)
-            && !(current == null
-                && set.source()
-                    .hasLookaheadOf(next.index(), baseResult.computeProfile(context.getIndex())));
-    return movedLookahead
-            && poll.poll().kind() == IterationKind.JOIN
-            && getCover(poll.poll()).lookaheadFactor() == 0
-        ? Optional.empty()
-        : Optional.of(
-            createChange(token, current, next, randomness, NO_STATISTICS, moved, movedLookahead));
+        search.isClassic() && !poll.poll().hasRounds()
+            ? latest
+                .source()
+                .toEligibleIndex(
+                    ClassicChooser.choosePlan(
+                        search.objective(), latest.plans(), poll.signal().orElseThrow().total()))
+            : latest.getDefaultIndex();
+    int firstSlot = getFirstOffsetSlot(poll);
+    long checksumChange =
+        latest.computeChecksum(index, firstSlot)
+            - plans
+                .findAnchor()
+                .map(anchor -> anchor.computeChecksum(anchor.getDefaultIndex(), firstSlot))
+                .orElse(0L);
+    long[] words = computeOffset(poll, index);
+    long blindingChange = context.getRandom().nextLong();
+    ReplyLayout.complete(
+        words,
+        blindingChange,
+        NO_STATISTICS,
+        offer.hasTrait(Offer.CHANGES_ENERGY),
+        offer.hasTrait(Offer.IS_EXPOSED));
+    sentOffsetBasis = computeOffsetBasis(poll, base);
+    byte ciphertext = (byte) (index ^ key.deriveRandomness(lastIteration).pad());
+    return masker.maskReply(
+        sentOffsetBasis,
+        words,
+        new Token(lastIteration, ciphertext, latest.digest(), 0)
+            .withBlindedChecksum(checksumChange + blindingChange),
+        offer.hasTrait(Offer.CHANGES_LOOKAHEAD));
   }
 
-  private double computeOwnCoverShare(Poll poll, LoadedPlans set) {
-    double factor =
-        set.source().hasOwnLookahead() ? Math.max(1, getCover(poll).lookaheadFactor()) : 1;
-    return Math.min(1, factor * getCoverShare(poll));
+  private MaskedReply createMove(MemberPoll poll, Token base, MemberStatus status) {
+    SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
+    LoadedPlans latest = plans.getLatest();
+    Shift current = plans.getShift();
+    Shift nearest = plans.findNearestShift();
+    long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
+    int index =
+        plans
+            .getCandidates()
+            .chooseMove(
+                poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
+    Shift next = new Shift(latest, latest.source().toEligibleIndex(index));
+    long[] words = computeMove(poll, current, next);
+    boolean movesLookahead = latest.source().changesLookahead(words, false);
+    if (movesLookahead
+        && poll.poll()
+            .fixedLookaheadZones()
+            .get(context.getAuthority().getZone(context.getIndex()))) {
+      next = status == MemberStatus.REVISED ? current : nearest;
+      words = computeMove(poll, current, next);
+      movesLookahead = false;
+    }
+    boolean isMover = countsTowardMinMovers() && hasWatts(poll, words);
+    if (isMover) {
+      ReplyLayout.addToSketch(words, key.hashLoad(next.set().hashShift(next.index()), 0), 1);
+      ReplyLayout.addToSketch(words, key.hashLoad(current.set().hashShift(current.index()), 0), -1);
+    }
+    Token token =
+        base.withShift(
+            lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest());
+    long checksumChange =
+        new Shift(next.set(), Byte.toUnsignedInt(token.ciphertext()) ^ randomness.pad())
+                .getChecksum()
+            - current.getChecksum();
+    return maskMove(
+        poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
   }
 
-  private double getCoverShare(Poll poll) {
-    return hidesOthers() ? getCover(poll).share() : 0;
+  private static long[] computeMove(MemberPoll poll, Shift current, Shift next) {
+    long[] words = createWords(poll);
+    if (next.index() != current.index() || next.set().digest() != current.set().digest()) {
+      next.addTo(words, 1);
+      current.addTo(words, -1);
+      Arrays.fill(words, 0, poll.request().getFrozenSlotCount(), 0);
+    }
+    return words;
   }
 
-  private OptionalLong findCoverSeed(Poll poll) {
-    return hidesOthers()
-        ? getCover(poll).persistent().findDirectionSeed(identity.getCoverKey())
-        : OptionalLong.empty();
-  }
-
-  /** A change that the operator can compute hides nobody. */
-  private boolean hidesOthers() {
-    return context.getRosterPolicy().hidesOthers(context.getIndex());
-  }
-
-  private ZoneCover getCover(Poll poll) {
-    return poll.getCover(context.getAuthority().getZone(context.getIndex()));
-  }
-
-  private MaskedReply createDryRun(
-      MemberPoll poll, Token base, SelectionKey.Randomness randomness) {
-    if (latest != null && poll.signal().isPresent()) {
+  private MaskedReply createDryRun(MemberPoll poll, Token base, MemberStatus status) {
+    if (status.canMove() && poll.signal().isPresent()) {
       // The choice is discarded. It makes this answer take as long as a move.
-      latest
-          .candidates()
+      plans
+          .getCandidates()
           .chooseMove(
               poll.signal().get(),
-              latest.plans().getDefaultIndex(),
-              randomness.seed(),
+              plans.findNearestShift().index(),
+              key.deriveRandomness(lastIteration).seed(),
               new long[PlanChooser.STATISTIC_COUNT]);
     }
     Token token = new Token(lastIteration, (byte) 0, base.digest(), 0);
-    return maskReply(base, token, createWords(), 0, NO_STATISTICS, false, false);
+    return maskMove(poll, base, token, createWords(poll), 0, NO_STATISTICS, false, false);
   }
 
-  private MaskedReply createChange(
-      Token base,
-      @Nullable Plan current,
-      Plan next,
-      SelectionKey.Randomness randomness,
-      long[] statistics,
-      boolean moved,
-      boolean movedLookahead) {
-    Token token =
-        new Token(lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest(), 0);
-    long[] words = createWords();
-    if (current == null || token.hasOtherPlansThan(base) || next.index() != current.index()) {
-      addPlan(words, next, 1);
-      if (current != null) {
-        addPlan(words, current, -1);
-      }
-    }
-    long checksumChange =
-        next.set().checksums()[Byte.toUnsignedInt(token.ciphertext()) ^ randomness.pad()]
-            - (current == null ? 0 : current.set().checksums()[current.index()]);
-    return maskReply(base, token, words, checksumChange, statistics, moved, movedLookahead);
-  }
-
-  private void addPlan(long[] words, Plan plan, int sign) {
-    PlanSet plans = plan.set().plans();
-    plans.addTo(words, plan.index(), sign);
-    if (hidesOthers()) {
-      ReplyLayout.addToSketch(words, key.hashLoad(plans.getWatts(plan.index())), sign);
-    }
-  }
-
-  private MaskedReply maskReply(
+  private MaskedReply maskMove(
+      MemberPoll poll,
       Token base,
       Token token,
       long[] words,
       long checksumChange,
       long[] statistics,
-      boolean moved,
-      boolean movedLookahead) {
+      boolean isMover,
+      boolean movesLookahead) {
     long blindingChange = context.getRandom().nextLong();
-    ReplyLayout.complete(
-        words, blindingChange, statistics, moved && hidesOthers(), movedLookahead && hidesOthers());
-    long[] maskResiduals = masker.addMasks(words, token.iteration());
-    return new MaskedReply(
-        MaskedReply.computeBasis(masker.getTeamId(), context.getIndex(), base),
+    ReplyLayout.complete(words, blindingChange, statistics, isMover, false);
+    return masker.maskReply(
+        MaskedReply.computeBasis(poll.teamId(), context.getIndex(), base),
         words,
         token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange),
-        maskResiduals);
+        movesLookahead);
   }
 
-  private long[] createWords() {
-    return new long[ReplyLayout.getWidth(request.getSlotCount())];
+  /** A change that the operator can compute hides nobody. */
+  private boolean countsTowardMinMovers() {
+    return context.getRosterPolicy().hidesOthers(context.getIndex());
+  }
+
+  private static boolean hasWatts(MemberPoll poll, long[] words) {
+    for (int slot = 0; slot < poll.request().getSlotCount(); slot++) {
+      if (words[slot] != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long[] createWords(MemberPoll poll) {
+    return new long[ReplyLayout.getWidth(poll.request().getSlotCount())];
   }
 }

@@ -53,13 +53,4 @@ public interface PlanSource {
   default boolean pinVersion(int agent, String date, PlanSet plans) {
     return true;
   }
-
-  /**
-   * Starts to store {@code aligned}, which differs from the version {@code submitted} in frozen
-   * slots, unless it is stored. It never becomes the latest version, and cannot be pinned before it
-   * is synced.
-   */
-  default void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    throw new UnsupportedOperationException("this plan source is read-only");
-  }
 }

@@ -3,8 +3,10 @@ package org.treeplan.protocol.member;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.MaskKeys;
+import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.Role;
 import org.treeplan.protocol.topology.Topology;
 
@@ -21,10 +23,6 @@ final class ReplyMasker {
     this.context = context;
     holderKeyIds = new int[context.getRosterPolicy().getHolderCount()];
     keys = new MaskKeys(context.getSpec().key(), holderKeyIds.length);
-  }
-
-  long getTeamId() {
-    return teamId;
   }
 
   boolean hasKeys(MemberPoll poll) {
@@ -73,16 +71,25 @@ final class ReplyMasker {
     teamId = poll.teamId();
   }
 
-  /** Adds every holder's mask, and returns their residuals. No {@code nonce} may be used twice. */
-  long[] addMasks(long[] words, long nonce) {
-    long[] residuals = new long[holderKeyIds.length];
-    long residualSum = ReplyLayout.computeResidual(words);
-    for (int side = 0; side < residuals.length; side++) {
-      keys.addMask(words, side, nonce);
-      residuals[side] = ReplyLayout.computeResidual(words) - residualSum;
-      residualSum += residuals[side];
+  /** Adds every holder's mask to {@code words}. No token iteration may be used twice. */
+  MaskedReply maskReply(long basis, long[] words, Token token, boolean movesLookahead) {
+    int sideCount = holderKeyIds.length;
+    long[] residuals = new long[sideCount];
+    long[] lookaheadCounts = new long[sideCount];
+    long previousResidual = ReplyLayout.computeResidual(words);
+    for (int side = 0; side < sideCount; side++) {
+      keys.addMask(words, side, token.iteration());
+      long countMask = ReplyLayout.takeSpareWord(words);
+      long residual = ReplyLayout.computeResidual(words);
+      lookaheadCounts[side] = countMask + (movesLookahead ? 1 : 0);
+      residuals[side] =
+          residual
+              - previousResidual
+              + ReplyLayout.computeCountResidual(countMask, side, sideCount);
+      previousResidual = residual;
     }
-    return residuals;
+    words[words.length - 1] = context.getRandom().nextLong();
+    return new MaskedReply(basis, words, token, residuals, lookaheadCounts);
   }
 
   /** The holders must be candidates of this member's own cohort, each on another host. */

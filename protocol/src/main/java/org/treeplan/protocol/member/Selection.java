@@ -8,7 +8,7 @@ import org.treeplan.core.plan.PlanSet;
  * How one agent is counted in a round. It stays on the agent's host.
  *
  * @param agent the agent number
- * @param planIndex -1 unless {@code kind} is {@code PLAN}
+ * @param planIndex of the candidate that the token names; -1 without one
  * @param watts the whole plan, from the start of the delivery day; empty if {@code kind} is {@code
  *     UNRESOLVED}
  * @param plans the plan set that {@code planIndex} refers to, unless the plan came from a backup
@@ -26,9 +26,13 @@ public record Selection(
     return plans.map(set -> Burden.computeBurden(set, planIndex));
   }
 
-  /** {@code UNRESOLVED}: the agent is counted at a plan of a set that it no longer has. */
+  /**
+   * {@code ESTIMATE}: an anchor plus a shift that is none of the agent's plans. {@code UNRESOLVED}:
+   * the agent is counted by a plan set that it no longer has.
+   */
   public enum Kind {
     PLAN,
+    ESTIMATE,
     STANDARD_PROFILE,
     UNRESOLVED
   }

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -30,12 +31,14 @@ final class SelectionKey {
   private static final int SIPHASH_KEY_BYTES = 16;
   private static final int GCM_NONCE_BYTES = 12;
   private static final int GCM_TAG_BITS = 128;
+  private static final int ESTIMATE_FLAG = PlanSet.MAX_PLAN_COUNT;
 
   private final AgentIdentity identity;
   private final long run;
   private final long firstRun;
   private final List<Amendment.Ancestor> ancestors;
   private final byte[] tokenKey;
+  private long hashSeed;
 
   SelectionKey(AgentIdentity identity, long run, List<Amendment.Ancestor> ancestors) {
     this.identity = identity;
@@ -62,12 +65,22 @@ final class SelectionKey {
     return new Randomness((int) bits & 0xFF, bits >>> Byte.SIZE);
   }
 
-  /** Returns a hash that nobody else can compute. No poll has iteration 0. */
-  long hashLoad(int[] watts) {
-    return SplitMix.mix(deriveRandomness(0).seed(), Arrays.hashCode(watts));
+  /**
+   * Returns a hash that nobody else can compute, and that is the same in all runs of a date. No
+   * poll has iteration 0.
+   */
+  long hashLoad(int loadHash, int domain) {
+    if (hashSeed == 0) {
+      hashSeed = deriveRandomness(firstRun == run ? tokenKey : deriveTokenKey(firstRun), 0).seed();
+    }
+    return SplitMix.mix(SplitMix.mix(hashSeed, domain), loadHash);
   }
 
-  int decryptPlanIndex(Token token) {
+  /** Returns the index of the candidate of {@code plans} that {@code token} names. */
+  int decryptPlanIndex(Token token, PlanSet plans) {
+    if (token.iteration() == 0) {
+      return plans.getDefaultIndex();
+    }
     return Byte.toUnsignedInt(token.ciphertext())
         ^ deriveRandomness(getTokenKey(token), token.iteration()).pad();
   }
@@ -98,37 +111,41 @@ final class SelectionKey {
         .getLong();
   }
 
-  /** Returns the stored plan set that {@code token} refers to. */
-  Optional<PlanSet> findPlans(List<PlanSet> versions, Token token) {
-    return versions.stream().filter(plans -> computeDigest(plans) == token.digest()).findFirst();
+  Optional<PlanSet> findPlans(List<PlanSet> versions, long digest) {
+    return versions.stream().filter(plans -> computeDigest(plans) == digest).findFirst();
   }
 
   /**
    * Returns the nonce and ciphertext of the final selection. The nonce is a keyed hash of the
    * plaintext, so even a ledger whose disks were rolled back cannot cause its reuse. The watts are
-   * padded to {@code minSlotCount}, which hides the plan's length.
+   * padded to {@code minSlotCount}, which hides the plan's length. Only an estimate has counted
+   * watts, and {@link #ESTIMATE_FLAG} in its plan index.
    *
    * <pre>
-   * | slots after the plan's end (2) | plan index (2) | watts (4 each) |
+   * | slots after the plan's end (2) | plan index (2) | watts (4 each) | counted watts |
    * </pre>
    */
   byte[] encryptBackup(Selection selection, int minSlotCount) {
     int[] longer =
         selection.countedWatts().length > selection.watts().length
-            ? selection.countedWatts()
-            : selection.watts();
+            ? selection.countedWatts().clone()
+            : selection.watts().clone();
+    System.arraycopy(selection.watts(), 0, longer, 0, selection.watts().length);
     int[] watts = Arrays.copyOf(longer, Math.max(longer.length, minSlotCount));
     int extensionCount = watts.length - selection.watts().length;
-    ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * (1 + watts.length));
-    plaintext
-        .putShort((short) extensionCount)
-        .putShort((short) selection.planIndex())
-        .asIntBuffer()
-        .put(watts);
+    boolean isEstimate = selection.kind() == Selection.Kind.ESTIMATE;
+    IntStream.Builder values = IntStream.builder();
+    values.add(
+        extensionCount << Short.SIZE | selection.planIndex() | (isEstimate ? ESTIMATE_FLAG : 0));
+    Arrays.stream(watts).forEach(values);
+    if (isEstimate) {
+      Arrays.stream(selection.countedWatts()).forEach(values);
+    }
+    int[] words = values.build().toArray();
+    ByteBuffer plaintext = ByteBuffer.allocate(Integer.BYTES * words.length);
+    plaintext.asIntBuffer().put(words);
     long[] content =
-        LongStream.concat(
-                LongStream.of(run, plaintext.getInt(0)), Arrays.stream(watts).asLongStream())
-            .toArray();
+        LongStream.concat(LongStream.of(run), Arrays.stream(words).asLongStream()).toArray();
     byte[] nonce = Arrays.copyOf(identity.deriveKey("backup-nonce", content), GCM_NONCE_BYTES);
     byte[] ciphertext =
         applyBackupCipher(Cipher.ENCRYPT_MODE, nonce, plaintext.array()).orElseThrow();
@@ -154,16 +171,18 @@ final class SelectionKey {
 
   private Selection decodeBackup(ByteBuffer plaintext, int slotCount) {
     int extensionCount = plaintext.getShort();
-    int planIndex = plaintext.getShort();
+    int flaggedIndex = plaintext.getShort();
+    boolean isEstimate = (flaggedIndex & ESTIMATE_FLAG) != 0;
     int[] watts = new int[plaintext.remaining() / Integer.BYTES];
     plaintext.asIntBuffer().get(watts);
+    int countedStart = isEstimate ? watts.length - slotCount : 0;
     return new Selection(
         identity.getNumber(),
-        Selection.Kind.PLAN,
-        planIndex,
-        Arrays.copyOf(watts, watts.length - extensionCount),
+        isEstimate ? Selection.Kind.ESTIMATE : Selection.Kind.PLAN,
+        flaggedIndex & ~ESTIMATE_FLAG,
+        Arrays.copyOf(watts, (isEstimate ? countedStart : watts.length) - extensionCount),
         Optional.empty(),
-        Arrays.copyOf(watts, slotCount));
+        Arrays.copyOfRange(watts, countedStart, countedStart + slotCount));
   }
 
   private Optional<byte[]> applyBackupCipher(int mode, byte[] nonce, byte[] input) {

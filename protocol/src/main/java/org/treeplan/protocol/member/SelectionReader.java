@@ -1,11 +1,18 @@
 package org.treeplan.protocol.member;
 
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
@@ -15,8 +22,7 @@ public final class SelectionReader {
   private final SelectionKey key;
   private final PlanSource source;
   private final RunRequest request;
-  private Optional<PlanSet> plans = Optional.empty();
-  private long digest;
+  private final Map<Long, PlanSet> plansByDigest = new HashMap<>(2);
   private @Nullable Selection backup;
 
   public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
@@ -30,32 +36,109 @@ public final class SelectionReader {
     return resolve(token, dailyWattHours, new int[0]);
   }
 
+  /** Returns the selection of {@code token}, as if no slot had been frozen. */
   public Selection resolve(Token token, long dailyWattHours, int[] fallbackWatts) {
+    return resolve(token, dailyWattHours, fallbackWatts, List.of(), 0);
+  }
+
+  /** The agent's tokens in {@code earlier}, which is oldest first, are in {@code row}. */
+  public Selection resolve(
+      Token token, long dailyWattHours, int[] fallbackWatts, List<EarlierTokens> earlier, int row) {
+    Supplier<int[]> profile = () -> request.computeProfile(dailyWattHours, fallbackWatts);
     if (!token.isJoined()) {
       return new Selection(
-          agent,
-          Selection.Kind.STANDARD_PROFILE,
-          -1,
-          request.computeProfile(dailyWattHours, fallbackWatts),
-          Optional.empty());
+          agent, Selection.Kind.STANDARD_PROFILE, -1, profile.get(), Optional.empty());
     }
-    List<PlanSet> versions = source.getVersions(agent, request.date());
-    plans =
-        plans
-            .filter(known -> digest == token.digest() && versions.contains(known))
-            .or(() -> key.findPlans(versions, token));
-    digest = token.digest();
-    if (plans.isEmpty()) {
-      return new Selection(agent, Selection.Kind.UNRESOLVED, -1, new int[0], plans);
+    Optional<int[]> later = computeWatts(token, profile);
+    Optional<int[]> counted = later.map(int[]::clone);
+    for (int age = earlier.size() - 1; age >= 0 && later.isPresent(); age--) {
+      Optional<int[]> before = computeWatts(earlier.get(age).tokens().get(row), profile);
+      for (int slot = 0; before.isPresent() && slot < earlier.get(age).frozenSlotCount(); slot++) {
+        counted.orElseThrow()[slot] += before.get()[slot] - later.get()[slot];
+      }
+      later = before;
     }
-    int planIndex = key.decryptPlanIndex(token);
+    return later.isEmpty()
+        ? new Selection(agent, Selection.Kind.UNRESOLVED, -1, new int[0], Optional.empty())
+        : createSelection(token, counted.orElseThrow());
+  }
+
+  /** A shift from earlier plans can still give one of the anchor's plans. */
+  private Selection createSelection(Token token, int[] counted) {
+    PlanSet named = findPlans(token.digest()).orElseThrow();
+    int namedIndex = key.decryptPlanIndex(token, named);
+    int frozenCount = request.getFrozenSlotCount();
+    if (token.isAnchored()) {
+      PlanSet plans = findPlans(token.getAnchorDigest()).orElseThrow();
+      HorizonPlans horizon = new HorizonPlans(plans, request);
+      OptionalInt match =
+          IntStream.concat(
+                  IntStream.of(namedIndex, plans.getDefaultIndex()),
+                  IntStream.range(0, plans.getPlanCount()))
+              .filter(index -> index < plans.getPlanCount())
+              .filter(
+                  index ->
+                      Arrays.equals(
+                          horizon.getCountedWatts(index),
+                          frozenCount,
+                          counted.length,
+                          counted,
+                          frozenCount,
+                          counted.length))
+              .findFirst();
+      if (match.isPresent()) {
+        int[] watts = plans.getWatts(match.getAsInt()).clone();
+        System.arraycopy(counted, 0, watts, 0, frozenCount);
+        return new Selection(
+            agent, Selection.Kind.PLAN, match.getAsInt(), watts, Optional.of(plans), counted);
+      }
+    }
     return new Selection(
         agent,
-        Selection.Kind.PLAN,
-        planIndex,
-        plans.get().getWatts(planIndex),
-        plans,
-        new HorizonPlans(plans.get(), request).getCountedWatts(planIndex));
+        Selection.Kind.ESTIMATE,
+        namedIndex,
+        named.getWatts(namedIndex),
+        Optional.of(named),
+        counted);
+  }
+
+  /** Returns the anchor plus the shift of {@code token}, unless one of their plan sets is lost. */
+  private Optional<int[]> computeWatts(Token token, Supplier<int[]> profile) {
+    if (!token.isJoined()) {
+      return Optional.of(profile.get());
+    }
+    Optional<int[]> anchor =
+        token.isAnchored()
+            ? findPlans(token.getAnchorDigest())
+                .map(plans -> getCountedWatts(plans, plans.getDefaultIndex()))
+            : Optional.of(profile.get());
+    return anchor.flatMap(
+        anchorWatts ->
+            findPlans(token.digest())
+                .map(
+                    plans -> {
+                      int[] candidate = getCountedWatts(plans, key.decryptPlanIndex(token, plans));
+                      int[] defaultWatts = getCountedWatts(plans, plans.getDefaultIndex());
+                      int[] watts = new int[anchorWatts.length];
+                      Arrays.setAll(
+                          watts, slot -> anchorWatts[slot] + candidate[slot] - defaultWatts[slot]);
+                      return watts;
+                    }));
+  }
+
+  private int[] getCountedWatts(PlanSet plans, int index) {
+    return new HorizonPlans(plans, request).getCountedWatts(index);
+  }
+
+  private Optional<PlanSet> findPlans(long digest) {
+    List<PlanSet> versions = source.getVersions(agent, request.date());
+    return Optional.ofNullable(
+        plansByDigest.compute(
+            digest,
+            (unused, known) ->
+                known != null && versions.contains(known)
+                    ? known
+                    : key.findPlans(versions, digest).orElse(null)));
   }
 
   /** Encrypts the agent's selection in the last round; never call it for another round. */

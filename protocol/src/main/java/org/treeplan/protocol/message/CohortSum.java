@@ -7,6 +7,12 @@ import org.treeplan.protocol.token.TokenTable;
  *
  * @param agents the roster indexes of the members that replied
  * @param residuals the {@link MaskedReply#maskResiduals} of each member in turn
+ * @param lookaheadCounts the sum of the {@link MaskedReply#lookaheadCounts}
  */
 public record CohortSum(
-    int cohort, int[] agents, TokenTable tokens, long[] residuals, long[] words) {}
+    int cohort,
+    int[] agents,
+    TokenTable tokens,
+    long[] residuals,
+    long[] words,
+    long[] lookaheadCounts) {}

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.StopReport;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -69,7 +70,10 @@ public sealed interface Command extends Request {
   /** Before round 0, sets the horizon of the epochs that follow. */
   record SetHorizon(long run, int epoch, boolean includesLookahead) implements Fenced {}
 
-  /** Precedes the first opening of joins, so that any later attempt is known to need cover. */
+  /** Precedes the release of the masks of one batch per zone, whose agents are agent numbers. */
+  record ReleaseBatches(long run, int epoch, List<OfferTable> batches) implements Fenced {}
+
+  /** {@link ReleaseBatches} without the members, in a log of ledger format 4. */
   record OpenJoins(long run, int epoch) implements Fenced {}
 
   /**
@@ -79,6 +83,7 @@ public sealed interface Command extends Request {
    * @param updates the tokens that have changed
    * @param addedLimitWatts the sum of the power limits of the agents that join
    * @param zoneBlindings see {@link RoundProposal}
+   * @param addedOffsets for every zone, the batches that this round adds; empty without any
    */
   record RoundContent(
       long[] total,
@@ -86,7 +91,19 @@ public sealed interface Command extends Request {
       List<TokenUpdate> updates,
       long addedLimitWatts,
       ZoneTotals zoneTotals,
-      long[] zoneBlindings) {
+      long[] zoneBlindings,
+      ZoneTotals addedOffsets) {
+    /** Creates the content of a round that adds no batch. */
+    public RoundContent(
+        long[] total,
+        long blinding,
+        List<TokenUpdate> updates,
+        long addedLimitWatts,
+        ZoneTotals zoneTotals,
+        long[] zoneBlindings) {
+      this(total, blinding, updates, addedLimitWatts, zoneTotals, zoneBlindings, ZoneTotals.NONE);
+    }
+
     /** Creates the content of a run without enforced nodes. */
     public RoundContent(
         long[] total, long blinding, List<TokenUpdate> updates, long addedLimitWatts) {

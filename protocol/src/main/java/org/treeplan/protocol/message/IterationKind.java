@@ -6,7 +6,7 @@ public enum IterationKind {
   ROLL_CALL,
   /** Members send zero deltas, which sets up keys and finds faulty devices and slow roles. */
   DRY_RUN,
-  /** Opens the joins and revisions, together with their cover, as one sum. */
+  /** Opens a batch: the offsets of each zone as one sum. In round 0 they are the default plans. */
   JOIN,
   /** Members choose a plan. */
   MOVE

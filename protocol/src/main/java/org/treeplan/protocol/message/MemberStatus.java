@@ -1,20 +1,22 @@
 package org.treeplan.protocol.message;
 
-/** What a member reports about itself in each answer. */
+/** What a member reports about itself in each answer. It states its offset separately. */
 public enum MemberStatus {
   /** It has not answered yet. */
   UNKNOWN,
   NO_PLANS,
-  /** It has plans that the run does not count yet: its first ones, or a revision. */
-  READY,
-  /** It has sent a join or a revision, which its relay keeps until joins are opened. */
-  JOIN_SENT,
-  /** It is counted at one of its latest plans. */
+  /** None of its latest plans has its counted shift, so it offers a move until one is approved. */
+  REVISED,
+  /** One of its latest plans has its counted shift. */
   ACTIVE,
-  /** It is counted at a plan set that it no longer has. */
+  /** It is counted by a plan set that it no longer has. */
   UNRESOLVED,
   /** The run is below its privacy floors. */
   REFUSING,
   /** It fails its own checks, or its answer is malformed. */
-  FAULTY
+  FAULTY;
+
+  public boolean canMove() {
+    return this == REVISED || this == ACTIVE;
+  }
 }

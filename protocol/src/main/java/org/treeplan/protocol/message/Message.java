@@ -3,6 +3,8 @@ package org.treeplan.protocol.message;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import org.treeplan.protocol.admission.Offer;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
@@ -84,8 +86,8 @@ public sealed interface Message {
   /**
    * Which replies a relay accepts, and how long it waits for them.
    *
-   * @param firstValidIteration replies to earlier polls are void
-   * @param releasedJoinIteration joins that were summed in this iteration or before are spent
+   * @param firstValidIteration moves in answer to earlier polls are void
+   * @param releasedJoinIteration offsets that were summed in this iteration or before are void
    * @param waitNanos how long each member is awaited; 0 to close after most have answered
    */
   record RelayRules(
@@ -106,7 +108,8 @@ public sealed interface Message {
   /**
    * Member to its gateway: the answer to the poll of {@code iteration}.
    *
-   * @param hasLongPlans before round 0, whether its plans reach into the run's lookahead
+   * @param hasLongPlans whether its plans reach into the lookahead, or a move may change that
+   * @param offer present if it has an offset
    */
   record MemberAnswer(
       long run,
@@ -114,7 +117,8 @@ public sealed interface Message {
       Announcement member,
       MemberStatus status,
       Optional<MaskedReply> reply,
-      boolean hasLongPlans)
+      boolean hasLongPlans,
+      Optional<Offer> offer)
       implements Message {}
 
   /** A member's key in one run, and the largest magnitude that its plans can have. */
@@ -131,6 +135,7 @@ public sealed interface Message {
    * @param isFirst whether the relay knows of no earlier poll, as after a restart
    * @param longPlanAgents those of {@code answers} with {@link MemberAnswer#hasLongPlans}
    * @param lateAgents members that have answered between polls
+   * @param offers of the members in {@code answers}
    */
   record RelayReply(
       long run,
@@ -141,8 +146,9 @@ public sealed interface Message {
       List<Announcement> announcements,
       int[] requestingAgents,
       boolean isFirst,
-      int[] longPlanAgents,
-      int[] lateAgents)
+      BitSet longPlanAgents,
+      int[] lateAgents,
+      OfferTable offers)
       implements Message {}
 
   /**

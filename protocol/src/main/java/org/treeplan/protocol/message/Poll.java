@@ -1,6 +1,6 @@
 package org.treeplan.protocol.message;
 
-import java.util.List;
+import java.util.BitSet;
 import java.util.Optional;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.protocol.authority.SignedGrant;
@@ -8,8 +8,8 @@ import org.treeplan.protocol.authority.SignedGrant;
 /**
  * What all members are told in one iteration.
  *
- * @param hasRounds whether round 0 is committed. Members then answer any poll with their join
- * @param covers one per zone, or empty if all are {@link ZoneCover#NONE}
+ * @param hasRounds whether round 0 is committed. Members then answer any poll with a new offset
+ * @param fixedLookaheadZones the zones in which no move may change the lookahead
  */
 public record Poll(
     SignedGrant grant,
@@ -18,11 +18,7 @@ public record Poll(
     int layout,
     boolean hasRounds,
     Optional<Signal> signal,
-    List<ZoneCover> covers) {
-  public ZoneCover getCover(int zone) {
-    return zone < covers.size() ? covers.get(zone) : ZoneCover.NONE;
-  }
-
+    BitSet fixedLookaheadZones) {
   public long getRun() {
     return grant.grant().run();
   }

@@ -30,16 +30,13 @@ public sealed interface Reply {
    * @param seedCommitment see {@link Grant}
    * @param inheritingAgents in an amendment, the roster indexes of the host's agents
    * @param inheritedTokens their tokens in the result that is amended
-   * @param dailyWattHours with {@code fallbackWatts}, what their standard profiles follow from
    */
   record Spec(
       RunSpec spec,
       int firstEnrolledHost,
       byte[] seedCommitment,
       int[] inheritingAgents,
-      TokenTable inheritedTokens,
-      long[] dailyWattHours,
-      int[] fallbackWatts)
+      TokenTable inheritedTokens)
       implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}
@@ -57,6 +54,7 @@ public sealed interface Reply {
    * @param isLast whether no round can follow this one
    * @param backedUpRows the indexes into {@code agents} that have a backup of the last round
    * @param initialTotalWatts the total of round 0
+   * @param earlierTokens oldest first; empty unless a run of this result had frozen slots
    */
   record Tokens(
       long run,
@@ -72,7 +70,8 @@ public sealed interface Reply {
       boolean isLast,
       BitSet backedUpRows,
       int[] fallbackWatts,
-      long[] initialTotalWatts)
+      long[] initialTotalWatts,
+      List<EarlierTokens> earlierTokens)
       implements Reply {}
 
   /**
@@ -80,7 +79,7 @@ public sealed interface Reply {
    *
    * @param hasStarted whether plans may have been polled for round 0
    * @param isOpen whether the agent is on the roster and further rounds are possible
-   * @param digest the plan set digest of the agent's committed token, if it has joined
+   * @param digest the plan set digest of the agent's committed token, if it is anchored there
    * @param firstRun the key of the first ancestor, or {@code run} without one
    */
   record Join(

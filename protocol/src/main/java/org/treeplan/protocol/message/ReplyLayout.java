@@ -17,9 +17,10 @@ import org.treeplan.protocol.token.Token;
  * delta:      | an Aggregate | SelectionSketch | blinding |       its checksum follows from the tokens
  * statistics: | statistics | mover flags | check word |           its checksum is zero
  * count:      | mover flags * COUNT_FACTOR |                      it decodes to a possible count
+ * spare:      | ignored |                                         its masks hide the lookahead counts
  * </pre>
  *
- * <p>The flags are bit 0 for a mover and bit 32 for a lookahead mover; see {@link SumSize}. The
+ * <p>The flags are bit 0 for a mover and bit 32 for an exposed site; see {@link SumSize}. The
  * blinding word is the change of the token's blinding, less the checksum of the sketch.
  */
 public final class ReplyLayout {
@@ -33,7 +34,7 @@ public final class ReplyLayout {
   private ReplyLayout() {}
 
   public static int getWidth(int slotCount) {
-    return getDeltaWidth(slotCount) + STATISTICS_WIDTH + 1;
+    return getDeltaWidth(slotCount) + STATISTICS_WIDTH + 2;
   }
 
   public static int getDeltaWidth(int slotCount) {
@@ -52,12 +53,12 @@ public final class ReplyLayout {
 
   /** Sets every word that follows the sketch. */
   public static void complete(
-      long[] words, long blindingChange, long[] statistics, boolean moved, boolean movedLookahead) {
+      long[] words, long blindingChange, long[] statistics, boolean moved, boolean isExposed) {
     int start = getStatisticsStart(words);
-    int countIndex = words.length - 1;
+    int countIndex = words.length - 2;
     words[start - 1] += blindingChange;
     System.arraycopy(statistics, 0, words, start, statistics.length);
-    words[countIndex - 2] = (moved ? 1 : 0) + (movedLookahead ? 1L << Integer.SIZE : 0);
+    words[countIndex - 2] = (moved ? 1 : 0) + (isExposed ? 1L << Integer.SIZE : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
     words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
   }
@@ -69,11 +70,26 @@ public final class ReplyLayout {
    */
   public static long computeResidual(long[] words) {
     int start = getStatisticsStart(words);
-    int countIndex = words.length - 1;
+    int countIndex = words.length - 2;
     return computeChecksum(words, 0, start)
         + computeChecksum(words, start, countIndex)
         + words[countIndex]
         - COUNT_FACTOR * words[countIndex - 2];
+  }
+
+  /** Returns the spare word and sets it to 0. */
+  public static long takeSpareWord(long[] words) {
+    long word = words[words.length - 1];
+    words[words.length - 1] = 0;
+    return word;
+  }
+
+  /**
+   * Returns what the lookahead count of {@code side} adds to a residual. Equal counts of all {@code
+   * sideCount} sides add up to 0.
+   */
+  public static long computeCountResidual(long count, int side, int sideCount) {
+    return side == 0 ? (1 - sideCount) * count : count;
   }
 
   /** Returns the checksum of a delta or statistics section. */
@@ -107,7 +123,7 @@ public final class ReplyLayout {
   }
 
   public static long[] getStatisticsSection(long[] words) {
-    return Arrays.copyOfRange(words, getStatisticsStart(words), words.length - 1);
+    return Arrays.copyOfRange(words, getStatisticsStart(words), words.length - 2);
   }
 
   public static long[] getStatistics(long[] statisticsSection) {
@@ -119,7 +135,7 @@ public final class ReplyLayout {
   }
 
   public static long getCountWord(long[] words) {
-    return words[words.length - 1];
+    return words[words.length - 2];
   }
 
   /** Returns the movers among {@code memberCount} members, or empty if a word is damaged. */
@@ -127,14 +143,14 @@ public final class ReplyLayout {
       long maskedCount, long[] countMasks, int memberCount) {
     long counts = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
     int moverCount = (int) counts;
-    int lookaheadMoverCount = (int) (counts >> Integer.SIZE);
+    int exposedCount = (int) (counts >> Integer.SIZE);
     return Integer.compareUnsigned(moverCount, memberCount) <= 0
-            && Integer.compareUnsigned(lookaheadMoverCount, memberCount) <= 0
-        ? Optional.of(new SumSize(0, moverCount, 0, lookaheadMoverCount, 0))
+            && Integer.compareUnsigned(exposedCount, memberCount) <= 0
+        ? Optional.of(new SumSize(0, moverCount, exposedCount, 0, 0))
         : Optional.empty();
   }
 
   private static int getStatisticsStart(long[] words) {
-    return words.length - 1 - STATISTICS_WIDTH;
+    return words.length - 2 - STATISTICS_WIDTH;
   }
 }

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.message;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.run.TreeHealth;
 
@@ -19,7 +20,19 @@ public sealed interface RoleResult {
    */
   record ListChecked(long countMask, long[] residuals, long checksum) implements RoleResult {}
 
-  record SealedOutput(byte[] ciphertext) implements RoleResult {}
+  /**
+   * The masks of a holder, or the report of a collector.
+   *
+   * @param padCiphertext a part of forwarded masks that is sealed to the collector instead; empty
+   *     if the list could be opened by itself
+   * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
+   */
+  record SealedOutput(byte[] ciphertext, byte[] padCiphertext, int lookaheadMoverCount)
+      implements RoleResult {
+    public SealedOutput(byte[] ciphertext) {
+      this(ciphertext, new byte[0], 0);
+    }
+  }
 
   /** The approved change of a collector's subtree. */
   record Feedback(long[] delta) implements RoleResult {}
@@ -36,10 +49,13 @@ public sealed interface RoleResult {
    * The root's answer.
    *
    * @param approvedPools the pools whose tokens replace the working ones
-   * @param round to be committed; before round 0 its total is the sum of the joins
+   * @param round to be committed; before round 0 its total is the sum of the default plans
    * @param deferredBlinding of a round that the root may propose later, or 0. When it changes, that
    *     round has the working tokens
    * @param order present with {@link Action#ITERATE}
+   * @param addedOffsets the approved sums, if they are a batch after round 0
+   * @param subtractedBatchCount the latest batches that the root has subtracted again, after {@code
+   *     round}
    */
   record Decision(
       int[] approvedPools,
@@ -47,9 +63,11 @@ public sealed interface RoleResult {
       long deferredBlinding,
       Action action,
       Optional<Order> order,
-      SearchStatus status)
+      SearchStatus status,
+      List<SealedContent.Proposal> addedOffsets,
+      int subtractedBatchCount)
       implements RoleResult {}
 
   /** The root's part of the {@link TreeHealth}. */
-  record SearchStatus(int iterationCount, boolean isIdle, boolean hasRejectedJoins) {}
+  record SearchStatus(int iterationCount, boolean isIdle) {}
 }

@@ -20,9 +20,17 @@ public sealed interface RoleTask {
    *
    * @param offsets the members' offsets in the cohort
    * @param nonceAges per member, the iteration minus the reply's nonce; 0 unless it is late
+   * @param hasOffsets whether the replies are offsets, and not moves
+   * @param side the rank of this holder among those of the cohort
    * @param newKeys the listed members whose current key the holder may not have
    */
-  record CheckList(Scope scope, int[] offsets, long[] nonceAges, int joinCount, List<Party> newKeys)
+  record CheckList(
+      Scope scope,
+      int[] offsets,
+      long[] nonceAges,
+      boolean hasOffsets,
+      List<Party> newKeys,
+      int side)
       implements RoleTask {}
 
   /** Where a holder's masks go. */
@@ -31,7 +39,7 @@ public sealed interface RoleTask {
     FORWARD,
     /** To a collector, without the delta section. */
     STATISTICS,
-    /** To a collector. */
+    /** To a collector; like {@link #STATISTICS} if too few members change the lookahead. */
     DELTA
   }
 
@@ -40,17 +48,20 @@ public sealed interface RoleTask {
    *
    * @param maskedCount the relays' sum of the count words
    * @param countMasks each holder's sum of its masks of that word
-   * @param participantCount the members of the cohort's zone that have plans and are connected
+   * @param maskedLookaheadCount this holder's word of {@link CohortSum#lookaheadCounts}
+   * @param collector opens the pool; it is the {@code recipient} unless the masks are forwarded
    */
   record ReleaseMasks(
       Scope scope,
       Release release,
       long maskedCount,
       long[] countMasks,
-      int participantCount,
+      long maskedLookaheadCount,
       List<Sealed> parts,
       int recipientCohort,
-      Party recipient)
+      Party recipient,
+      int collectorCohort,
+      Party collector)
       implements RoleTask {
     @Override
     public Stream<Sealed> streamSealed() {
@@ -89,7 +100,7 @@ public sealed interface RoleTask {
    * To the root: the outcome of its previous decision. Deadlines are durations, because a home's
    * wall clock is not trusted.
    *
-   * @param baseline present at first, after round 0 and after a rollback
+   * @param baseline present at first and after each {@link RoleResult.Action#RELOAD}
    * @param sums the root's input as the collector of cohort 0, if the iteration released any masks
    */
   record Decide(

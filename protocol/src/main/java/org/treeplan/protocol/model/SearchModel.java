@@ -282,8 +282,8 @@ public final class SearchModel {
       for (List<Integer> pool : formPools(batches)) {
         Batch sum = sumBatches(pool.stream().map(batches::get).toList());
         int memberCount = pool.stream().mapToInt(cohort -> cohortMembers.get(cohort).size()).sum();
-        SumSize size = new SumSize(memberCount, sum.movers().size(), 0);
-        if (settings.toOpeningPolicy().canOpenDelta(size, joinedCount) && !isDropped()) {
+        SumSize size = new SumSize(memberCount, sum.movers().size(), 0, 0, 0);
+        if (settings.toOpeningPolicy().canOpenMoves(size) && !isDropped()) {
           offered.get(awaits ? pool.get(0) : tree.getOpeningNode(pool.get(0))).add(sum);
         }
       }

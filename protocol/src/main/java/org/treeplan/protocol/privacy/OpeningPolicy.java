@@ -10,11 +10,6 @@ import java.util.function.ToIntFunction;
  */
 public record OpeningPolicy(int minMovers) {
 
-  /**
-   * Fewer other changes let regression recover a latecomer (journal/0100-who-holds-the-masks.md).
-   */
-  private static final int JOIN_COVER_COUNT = 512;
-
   /** More openings let linear combinations isolate a member (journal/0002-privacy.md). */
   private static final double OPENINGS_PER_MEMBER = 0.4;
 
@@ -22,36 +17,30 @@ public record OpeningPolicy(int minMovers) {
     return minMovers > 1;
   }
 
-  /**
-   * Slow homes are a known group, so their late replies do not count as members of a sum. The joins
-   * of round 0, with a {@code participantCount} of 0, are kept for a retry and are never late.
-   */
-  public boolean canOpenStatistics(SumSize size, int participantCount) {
-    boolean isFirstJoin = participantCount == 0 && size.joinCount() >= size.memberCount();
-    return size.memberCount() - (isPrivate() && !isFirstJoin ? size.lateCount() : 0) >= minMovers;
+  /** Slow homes are a known group, so their late replies do not count as members of a sum. */
+  public boolean canOpenStatistics(SumSize size) {
+    return size.memberCount() - (isPrivate() ? size.lateCount() : 0) >= minMovers;
   }
 
-  public boolean canOpenDelta(SumSize size, int participantCount) {
-    return hidesLookahead(size)
-        && size.moverCount()
-            >= (size.joinCount() > 0 ? getMinJoinMovers(participantCount) : minMovers);
+  public boolean canOpenMoves(SumSize size) {
+    return canOpenStatistics(size) && hidesMovers(size);
+  }
+
+  public boolean canOpenOffsets(SumSize size) {
+    return hidesMovers(size)
+        || (size.exposedCount() > 0 && size.exposedCount() == size.memberCount());
+  }
+
+  private boolean hidesMovers(SumSize size) {
+    return size.moverCount() >= minMovers && hidesLookahead(size.lookaheadMoverCount());
   }
 
   /**
    * A run extends short plans by a public rule, so their share can be subtracted from a sum's
    * lookahead. Returns whether the remainder is empty or has enough movers of its own.
    */
-  public boolean hidesLookahead(SumSize size) {
-    return size.lookaheadMoverCount() == 0 || size.lookaheadMoverCount() >= minMovers;
-  }
-
-  /**
-   * Returns the fewest movers in a sum with a join, when {@code participantCount} homes take part.
-   */
-  public int getMinJoinMovers(int participantCount) {
-    return isPrivate()
-        ? Math.max(minMovers, 1 + Math.min(JOIN_COVER_COUNT, participantCount / 3))
-        : 1;
+  public boolean hidesLookahead(int lookaheadMoverCount) {
+    return lookaheadMoverCount == 0 || lookaheadMoverCount >= minMovers;
   }
 
   /** Returns whether cohorts of {@code memberCount} members must be drawn again. */

@@ -72,6 +72,17 @@ public record PublicationGuard(List<Zone> zones) {
         Collections.nCopies(zoneCount, new Zone(isInherited ? new long[0] : working, working, 0)));
   }
 
+  /** Returns the guard of a fresh run, whose totals start as those of the date's round 0 did. */
+  public PublicationGuard withoutShifts() {
+    return new PublicationGuard(
+        zones.stream()
+            .map(
+                zone ->
+                    new Zone(zone.published(), new long[SelectionSketch.WIDTH], 1)
+                        .addPublication(MAX_SKETCH_COUNT))
+            .toList());
+  }
+
   public boolean canPublish(OpeningPolicy policy) {
     int minDistance = Math.min(policy.minMovers(), SelectionSketch.MAX_DISTANCE);
     return !policy.isPrivate() || zones.stream().allMatch(zone -> zone.canPublish(minDistance));

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.search.IterationOutcome;
+import org.treeplan.protocol.admission.BatchPolicy;
+import org.treeplan.protocol.admission.ReservePolicy;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
@@ -24,7 +26,7 @@ import org.treeplan.protocol.tree.Collector;
  * <pre>
  * before round 0:  LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
  * after round 0:   LOADING -> SEARCHING, ADMITTING, CERTIFYING, IDLE, in any order -> FINISHED
- *                  SEARCHING, CERTIFYING -> LOADING, if joins or the last moves cannot be committed
+ *                  SEARCHING, CERTIFYING -> LOADING, if the last moves cannot be committed
  * in an amendment: LOADING -> AWAITING_MEMBERS, until the start -> the states after round 0
  * </pre>
  */
@@ -36,12 +38,12 @@ public final class Root {
     /** A roll call before the start. */
     WAITING,
     WARMING_UP,
-    /** The joins of round 0. */
+    /** The default plans of round 0. */
     JOINING,
     /** A roll call before the start of an amendment. */
     AWAITING_MEMBERS,
     SEARCHING,
-    /** Late joins and revisions. */
+    /** A batch of offsets. */
     ADMITTING,
     /** A move that awaits every connected member, so that its proof covers them all. */
     CERTIFYING,
@@ -68,6 +70,7 @@ public final class Root {
   private final StartPolicy start;
   private final ResumptionPolicy resumption;
 
+  private final BatchPolicy batches;
   private final ReservePolicy reserve;
   private final IterationClock clock = new IterationClock();
   private State state = State.LOADING;
@@ -81,7 +84,8 @@ public final class Root {
     this.spec = spec;
     start = new StartPolicy(spec);
     resumption = new ResumptionPolicy(spec);
-    reserve = new ReservePolicy(spec);
+    batches = new BatchPolicy(spec);
+    reserve = new ReservePolicy(spec, batches);
     search = new Search(spec, baseline, Optional.empty());
   }
 
@@ -107,10 +111,12 @@ public final class Root {
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).orElse(List.of());
     clock.recordDecision(task.millisUntilFinal(), state == State.SEARCHING);
-    updateDeadline(task);
+    List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
     Optional<RoundProposal> round = applyOutcome(task, outcome, approved);
     State next;
+    int subtractedBatchCount = 0;
     if (hasRounds) {
+      subtractedBatchCount = search.subtractUnfitBatches();
       next = selectSearchState(task);
 
     } else {
@@ -135,21 +141,19 @@ public final class Root {
         createOrder(task),
         new RoleResult.SearchStatus(
             search.getIterationCount(),
-            (state == State.IDLE && !search.isDeferred()) || state == State.FINISHED,
-            resumption.hasRejectedJoins(task)));
-  }
-
-  private void updateDeadline(RoleTask.Decide task) {
-    if (hasRounds) {
-      reserve.recordIteration(task, state == State.ADMITTING);
-    }
-    search.getLoop().setTimeLimit(clock.estimateRemainingCount());
+            (state == State.IDLE && !search.isDeferred()) || state == State.FINISHED),
+        offsets,
+        subtractedBatchCount);
   }
 
   private Optional<RoundProposal> applyOutcome(
       RoleTask.Decide task,
       Optional<Collector.Outcome> outcome,
       List<SealedContent.Proposal> approved) {
+    search.getLoop().setTimeLimit(clock.estimateRemainingCount());
+    if (hasRounds) {
+      batches.recordCensus(task.census(), -task.millisUntilStart(), task.millisUntilFinal());
+    }
     switch (state) {
       case LOADING -> {
         hasRounds = task.baseline().orElseThrow().isRound();
@@ -166,8 +170,8 @@ public final class Root {
             : Optional.of(search.createJoinRound(approved));
       }
       case ADMITTING -> {
-        resumption.recordJoinAttempt(task, !approved.isEmpty(), search.isDeferred());
-        search.applyJoins(approved, task.census());
+        batches.recordAttempt(!approved.isEmpty());
+        search.addBatch(approved);
       }
       case SEARCHING, CERTIFYING ->
           outcome.ifPresent(sums -> search.applyMoves(sums, task.census()));
@@ -176,7 +180,7 @@ public final class Root {
     if (task.census().returnedCount() > 0) {
       search.getLoop().recordReturn();
     }
-    return hasRounds ? search.proposeRound(reserve.keepsReserve()) : Optional.empty();
+    return hasRounds ? search.proposeRound(reserve.updateShare()) : Optional.empty();
   }
 
   private State selectSearchState(RoleTask.Decide task) {
@@ -185,17 +189,10 @@ public final class Root {
           || (state == State.AWAITING_MEMBERS && !start.canStartAmendment(task))) {
         return State.AWAITING_MEMBERS;
       }
-      // Only the first round may raise the cost, so the waiting plans precede every move.
-      if (!search.hasUncommittedJoins() && resumption.hasPendingJoins(task)) {
+      // Only the first round may raise the cost, so the waiting offsets precede every move.
+      if (batches.isPending()) {
         return State.ADMITTING;
       }
-    }
-    if (search.isConverged() && search.hasUncommittedJoins() && !search.isDeferred()) {
-      if (!resumption.claimRepetition(task, search)) {
-
-        return State.LOADING;
-      }
-      search.resume();
     }
     if (resumption.shouldResume(task, search)) {
       search.resume();
@@ -205,7 +202,7 @@ public final class Root {
         && resumption.claimRetry(task)) {
       search.getLoop().awaitAllReplies();
     }
-    if (reserve.needsLastJoin() || resumption.shouldAdmit(task, search)) {
+    if (batches.isDue()) {
       return State.ADMITTING;
     }
     if (!search.isConverged() && task.census().joinedCount() > 0) {
@@ -214,7 +211,7 @@ public final class Root {
     if (search.isDeferred()) {
       return State.IDLE;
     }
-    if (spec.request().finalizeWhenConverged() && !resumption.hasPendingJoins(task)) {
+    if (spec.request().finalizeWhenConverged() && !batches.isPending()) {
       return State.FINISHED;
     }
     // A home that leaves an idle run follows its committed plan, so the search must resume from
@@ -261,9 +258,7 @@ public final class Root {
           createOrder(
               IterationKind.JOIN,
               search.createSignal(),
-              search.isInherited() || (search.isConverged() && resumption.hasFailedAttempt())
-                  ? fullWaitNanos
-                  : waitNanos);
+              search.isInherited() || batches.hasFailed() ? fullWaitNanos : waitNanos);
       case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };

@@ -26,7 +26,11 @@ final class RoundSelector {
   private PublicationGuard reserveGuard;
 
   private PublicationGuard lastGuard;
-  private boolean hasUncommittedJoins;
+
+  /** The batches of this root that the last round and the deferred round have. */
+  private int lastBatchCount;
+
+  private int deferredBatchCount;
   private boolean isDeferred;
 
   RoundSelector(RunSpec spec, RoundProposal committed, PublicationGuard guard) {
@@ -42,8 +46,8 @@ final class RoundSelector {
     return new WorkingTotals(spec, lastRound);
   }
 
-  boolean hasUncommittedJoins() {
-    return hasUncommittedJoins;
+  int getLastBatchCount() {
+    return lastBatchCount;
   }
 
   boolean hasUncommittedMoves(WorkingTotals working) {
@@ -59,8 +63,9 @@ final class RoundSelector {
     return reserve.getDeferredBlinding();
   }
 
-  void recordJoins() {
-    hasUncommittedJoins = true;
+  void discardDeferredRound() {
+    reserve.discardRound();
+    reserveGuard = guard;
   }
 
   void recordSketches(Map<Integer, List<long[]>> sketchesByZone) {
@@ -70,27 +75,28 @@ final class RoundSelector {
 
   /** Returns whether {@code working}, or an earlier working total, has become the last round. */
   boolean offerTotals(
-      WorkingTotals working, SearchLoop loop, boolean mayRaiseCost, boolean keepsReserve) {
+      WorkingTotals working,
+      int batchCount,
+      SearchLoop loop,
+      boolean mayRaiseCost,
+      double reserveShare) {
     boolean isEligible =
-        (hasUncommittedJoins || hasUncommittedMoves(working))
+        (batchCount > lastBatchCount || hasUncommittedMoves(working))
             && (mayRaiseCost
                 || (canCommit(working) && loop.permitsRound(working.copyUnfrozenSlots())))
             && guard.canPublish(openingPolicy);
     double saving = loop.computeSaving(working.copyUnfrozenSlots());
-    double lastSaving = loop.computeSaving(getLastTotals().copyUnfrozenSlots());
-    isDeferred =
-        isEligible
-            && keepsReserve
-            && !(hasUncommittedJoins && Reserve.isNegligible(saving, lastSaving));
+    isDeferred = isEligible && reserveShare > 0;
     if (isDeferred) {
-      return reserveGuard.canPublish(openingPolicy) && deferTotals(working, loop, saving);
+      return reserveGuard.canPublish(openingPolicy)
+          && deferTotals(working, batchCount, loop, saving, reserveShare);
     }
     if (isEligible) {
       reserve.discardRound();
       guard = guard.addPublication();
       reserveGuard = guard;
       lastRound = createRound(working, loop, guard);
-      hasUncommittedJoins = false;
+      lastBatchCount = batchCount;
       lastGuard = guard;
     }
     return isEligible;
@@ -115,20 +121,24 @@ final class RoundSelector {
     return guard.canPublish(openingPolicy);
   }
 
-  private boolean deferTotals(WorkingTotals working, SearchLoop loop, double saving) {
+  private boolean deferTotals(
+      WorkingTotals working, int batchCount, SearchLoop loop, double saving, double share) {
+    int earlierBatchCount = deferredBatchCount;
     PublicationGuard nextGuard = reserveGuard.addPublication();
     RoundProposal round = createRound(working, loop, nextGuard);
-    Optional<RoundProposal> earlier = reserve.deferRound(round, saving);
+    Optional<RoundProposal> earlier = reserve.deferRound(round, saving, share);
     if (earlier.isPresent()) {
       guard = reserveGuard;
     }
     if (reserve.getDeferredBlinding() == round.blinding()) {
       reserveGuard = nextGuard;
+      deferredBatchCount = batchCount;
     }
     // The reserve compares savings, but the violation of node limits ranks before them.
     Optional<RoundProposal> selected =
         earlier.filter(candidate -> canCommit(new WorkingTotals(spec, candidate)));
     lastRound = selected.orElse(lastRound);
+    lastBatchCount = selected.isPresent() ? earlierBatchCount : lastBatchCount;
     return selected.isPresent();
   }
 

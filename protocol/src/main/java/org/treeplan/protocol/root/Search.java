@@ -1,5 +1,7 @@
 package org.treeplan.protocol.root;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +40,10 @@ final class Search {
   private Optional<StopReport> proposedReport;
 
   private int iterationCount;
-  private boolean hasNewPlans;
+
+  /** The batches in the working total that no round has, oldest first. */
+  private final List<List<SealedContent.Proposal>> uncommittedBatches = new ArrayList<>();
+
   private Optional<Certificate> proposedBound;
 
   private boolean isInherited;
@@ -58,7 +63,10 @@ final class Search {
     loop =
         stopped
             .map(search -> search.loop)
-            .orElseGet(() -> createLoop(checkpoint.map(RootCheckpoint::search)));
+            .orElseGet(
+                () ->
+                    createLoop(
+                        checkpoint.filter(unused -> !isInherited).map(RootCheckpoint::search)));
     loop.revertTotals(totals.copyUnfrozenSlots());
 
     int zoneCount = spec.getGrid().getZoneCount();
@@ -69,7 +77,8 @@ final class Search {
             checkpoint
                 .map(RootCheckpoint::guard)
                 .filter(saved -> saved.zones().size() == zoneCount)
-                .orElse(PublicationGuard.create(zoneCount, baseline.isInherited())));
+                .map(saved -> isInherited && request.dropsShifts() ? saved.withoutShifts() : saved)
+                .orElse(PublicationGuard.create(zoneCount, isInherited && !request.dropsShifts())));
   }
 
   RoundProposal createJoinRound(List<SealedContent.Proposal> joins) {
@@ -89,10 +98,6 @@ final class Search {
   /** Returns whether this is an amendment that has proposed no round yet. */
   boolean isInherited() {
     return isInherited;
-  }
-
-  boolean hasUncommittedJoins() {
-    return rounds.hasUncommittedJoins();
   }
 
   boolean isDeferred() {
@@ -128,13 +133,33 @@ final class Search {
     loop.resume();
   }
 
-  void applyJoins(List<SealedContent.Proposal> joins, Census census) {
-    if (!joins.isEmpty()) {
-      hasNewPlans |= census.openedJoinCount() > 0;
-      addProposals(joins);
-      rounds.recordJoins();
+  /** Offsets are no shifts, so the guard does not count them. */
+  void addBatch(List<SealedContent.Proposal> offsets) {
+    if (!offsets.isEmpty()) {
+      uncommittedBatches.add(offsets);
+      offsets.forEach(sum -> totals.addDelta(getZone(sum), sum.words()));
       loop.replaceTotals(totals.copyUnfrozenSlots());
     }
+  }
+
+  /**
+   * Subtracts the batches with which the search has stopped above the committed cost, and searches
+   * on. Returns their number.
+   */
+  int subtractUnfitBatches() {
+    int count = isConverged() && !isDeferred() ? uncommittedBatches.size() : 0;
+    if (count > 0) {
+      uncommittedBatches.stream()
+          .flatMap(List::stream)
+          .forEach(
+              sum ->
+                  totals.addDelta(
+                      getZone(sum), Arrays.stream(sum.words()).map(word -> -word).toArray()));
+      uncommittedBatches.clear();
+      rounds.discardDeferredRound();
+      loop.replaceTotals(totals.copyUnfrozenSlots());
+    }
+    return count;
   }
 
   void applyMoves(Collector.Outcome sums, Census census) {
@@ -160,19 +185,22 @@ final class Search {
 
   /**
    * Returns the next round, if its total, its bound or its stop report has changed. An amendment's
-   * first joins may raise the cost, once the search has converged.
+   * first batch may raise the cost, once the search has converged.
    */
-  Optional<RoundProposal> proposeRound(boolean keepsReserve) {
-
-    boolean mayRaiseCost = isInherited() && hasNewPlans && isConverged();
-    boolean advances = rounds.offerTotals(totals, loop, mayRaiseCost, keepsReserve);
+  Optional<RoundProposal> proposeRound(double reserveShare) {
+    boolean mayRaiseCost = isInherited() && !uncommittedBatches.isEmpty() && isConverged();
+    int committedCount = rounds.getLastBatchCount();
+    boolean advances =
+        rounds.offerTotals(
+            totals, committedCount + uncommittedBatches.size(), loop, mayRaiseCost, reserveShare);
+    uncommittedBatches.subList(0, rounds.getLastBatchCount() - committedCount).clear();
     long peakWatts = Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots());
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
         loop.getCertificate()
-            .filter(proof -> !hasUncommittedJoins() && proof.lowerBoundWatts() <= peakWatts);
+            .filter(proof -> uncommittedBatches.isEmpty() && proof.lowerBoundWatts() <= peakWatts);
     Optional<StopReport> report =
-        loop.getStopReport().filter(unused -> !isDeferred() && !hasUncommittedJoins());
+        loop.getStopReport().filter(unused -> !isDeferred() && uncommittedBatches.isEmpty());
     if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }
@@ -203,7 +231,7 @@ final class Search {
     if (committed.checkpoint().length > 0) {
       try {
         RootCheckpoint checkpoint = RootCheckpoint.CODEC.decode(committed.checkpoint());
-        createLoop(Optional.of(checkpoint.search())).getSignal();
+        createLoop(Optional.of(checkpoint.search()).filter(unused -> !isInherited)).getSignal();
         return Optional.of(checkpoint);
       } catch (RuntimeException e) {
         LOG.info("Run {} continues without its search checkpoint: {}", spec.id(), e.toString());

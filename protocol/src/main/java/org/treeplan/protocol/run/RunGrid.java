@@ -75,6 +75,11 @@ public record RunGrid(
     return grid.isEmpty() ? ZoneTotals.NONE : ZoneTotals.of(totals);
   }
 
+  /** Returns what a host needs. A grid can have thousands of unchecked nodes. */
+  RunGrid withoutUncheckedNodes() {
+    return new RunGrid(grid, zoneSizes, zoneBits, List.of(), List.of());
+  }
+
   RunGrid withoutAgents() {
     return new RunGrid(grid, zoneSizes, new BitSet(), omittedNodeIds, smallNodeIds);
   }

@@ -24,7 +24,7 @@ import org.treeplan.core.optimize.SearchSettings;
  *     plans earlier
  * @param lookahead absent for plans without a calendar. While it is included, {@code profileShape}
  *     and the objective cover its slots too
- * @param amendment empty for a fresh run, which ignores any earlier result of its date
+ * @param amendment empty in the request for a fresh run
  */
 public record RunRequest(
     long nonce,
@@ -147,9 +147,20 @@ public record RunRequest(
     return search.withObjective(search.objective().dropFrozenSlots());
   }
 
-  /** Returns the run whose result this one starts from. */
+  /** Returns the run whose result this one amends. */
   public Optional<Amendment.Ancestor> findBase() {
+    return findParent().filter(unused -> !dropsShifts());
+  }
+
+  /**
+   * Returns the run whose anchors this one starts from: its base, or the result that it replaces.
+   */
+  public Optional<Amendment.Ancestor> findParent() {
     return getAncestors().stream().reduce((older, newer) -> newer);
+  }
+
+  public boolean dropsShifts() {
+    return amendment.filter(Amendment::dropsShifts).isPresent();
   }
 
   /** Returns the slots of the delivery day, which are the first of {@link #getSlotCount}. */

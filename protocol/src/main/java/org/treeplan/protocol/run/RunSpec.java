@@ -37,6 +37,11 @@ public record RunSpec(
     return new ZoneIndex(roster.getAgentCount(), getGrid().getZoneCount(), runGrid::getZone);
   }
 
+  public RunSpec withoutUncheckedNodes() {
+    return new RunSpec(
+        key, number, id, repeat, openedAtMillis, request, roster, runGrid.withoutUncheckedNodes());
+  }
+
   /** Returns this without the parts that grow with the roster. */
   public RunSpec withoutAgents() {
     return new RunSpec(

@@ -7,9 +7,8 @@ package org.treeplan.protocol.run;
  * @param rootAgent -1 before the first report
  * @param rootChildAgents the collectors directly below the root
  * @param replyCount joined members that answer polls
- * @param maskedJoinerCount members whose plans are not in a committed round yet
+ * @param maskedJoinerCount present members with an offset
  * @param latencyMicros the duration of the latest iteration
- * @param hasRejectedJoins whether late joins could not be hidden, or would have raised the cost
  * @param faultyAgents the devices that are excluded
  */
 public record TreeHealth(
@@ -22,8 +21,7 @@ public record TreeHealth(
     long latencyMicros,
     int iterationCount,
     boolean converged,
-    boolean hasRejectedJoins,
     int[] faultyAgents) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, false, new int[0]);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0]);
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.Optional;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
@@ -22,12 +23,17 @@ final class AnswerEncoding extends MessageEncoding {
       new ArrayField(2, FieldDescriptorProto.Type.TYPE_SFIXED64);
   private static final ArrayField RESIDUALS =
       new ArrayField(4, FieldDescriptorProto.Type.TYPE_SFIXED64);
+  private static final ArrayField COUNTS =
+      new ArrayField(5, FieldDescriptorProto.Type.TYPE_SFIXED64);
   private static final BytesEncoding CIPHERTEXT = new BytesEncoding(BytesEncoding.Kind.SINGLE_BYTE);
   private static final Message.Announcement NO_MEMBER = new Message.Announcement(0, new byte[0], 0);
 
   private final ValueEncoding statusEncoding;
 
-  AnswerEncoding(ValueEncoding statusEncoding) {
+  private final ValueEncoding offerEncoding;
+
+  AnswerEncoding(ValueEncoding statusEncoding, ValueEncoding offerEncoding) {
+    this.offerEncoding = offerEncoding;
     this.statusEncoding = statusEncoding;
   }
 
@@ -47,6 +53,10 @@ final class AnswerEncoding extends MessageEncoding {
     if (answer.hasLongPlans()) {
       output.getStream(0).writeBool(10, true);
     }
+    if (answer.offer().isPresent()) {
+      output.getStream(0).writeTag(11, DELIMITED);
+      offerEncoding.writeValue(output, answer.offer().get());
+    }
   }
 
   @Override
@@ -57,6 +67,7 @@ final class AnswerEncoding extends MessageEncoding {
     Object status = statusEncoding.createDefault();
     Optional<MaskedReply> reply = Optional.empty();
     boolean hasLongPlans = false;
+    Optional<Offer> offer = Optional.empty();
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
         case 1 << 3 | VARINT -> run = input.readSInt64();
@@ -65,17 +76,24 @@ final class AnswerEncoding extends MessageEncoding {
         case 4 << 3 | VARINT -> status = statusEncoding.readValue(input);
         case 5 << 3 | DELIMITED -> reply = Optional.of(readReply(input));
         case 10 << 3 | VARINT -> hasLongPlans = input.readBool();
+        case 11 << 3 | DELIMITED -> offer = Optional.of((Offer) offerEncoding.readValue(input));
         default -> skipField(input, tag);
       }
     }
     return new Message.MemberAnswer(
-        run, iteration, member, (MemberStatus) status, reply, hasLongPlans);
+        run, iteration, member, (MemberStatus) status, reply, hasLongPlans, offer);
   }
 
   @Override
   Object createDefault() {
     return new Message.MemberAnswer(
-        0, 0, NO_MEMBER, (MemberStatus) statusEncoding.createDefault(), Optional.empty(), false);
+        0,
+        0,
+        NO_MEMBER,
+        (MemberStatus) statusEncoding.createDefault(),
+        Optional.empty(),
+        false,
+        Optional.empty());
   }
 
   private static void writeAnnouncement(WireWriter output, int number, Message.Announcement member)
@@ -113,6 +131,7 @@ final class AnswerEncoding extends MessageEncoding {
     WORDS.writeArray(output, reply.words());
     writeToken(output, 3, reply.token());
     RESIDUALS.writeArray(output, reply.maskResiduals());
+    COUNTS.writeArray(output, reply.lookaheadCounts());
     output.finishDelimited(start);
   }
 
@@ -121,6 +140,7 @@ final class AnswerEncoding extends MessageEncoding {
     Object words = null;
     Token token = Token.STANDARD_PROFILE;
     Object residuals = null;
+    Object counts = null;
     int outerLimit = input.pushLimit(input.readRawVarint32());
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
@@ -129,12 +149,17 @@ final class AnswerEncoding extends MessageEncoding {
         case 3 << 3 | DELIMITED -> token = readToken(input);
         case 4 << 3 | DELIMITED, 4 << 3 | FIXED ->
             residuals = RESIDUALS.readField(input, tag, residuals);
+        case 5 << 3 | DELIMITED, 5 << 3 | FIXED -> counts = COUNTS.readField(input, tag, counts);
         default -> skipField(input, tag);
       }
     }
     input.popLimit(outerLimit);
     return new MaskedReply(
-        basis, (long[]) WORDS.toComponent(words), token, (long[]) RESIDUALS.toComponent(residuals));
+        basis,
+        (long[]) WORDS.toComponent(words),
+        token,
+        (long[]) RESIDUALS.toComponent(residuals),
+        (long[]) COUNTS.toComponent(counts));
   }
 
   private static void writeToken(WireWriter output, int number, Token token) throws IOException {
@@ -144,6 +169,7 @@ final class AnswerEncoding extends MessageEncoding {
     CIPHERTEXT.writeValue(output, token.ciphertext());
     writeFixed(output, 3, token.digest());
     writeFixed(output, 4, token.tag());
+    writeFixed(output, 5, token.anchor());
     output.finishDelimited(start);
   }
 
@@ -152,6 +178,7 @@ final class AnswerEncoding extends MessageEncoding {
     byte ciphertext = 0;
     long digest = 0;
     long tokenTag = 0;
+    long anchor = 0;
     int outerLimit = input.pushLimit(input.readRawVarint32());
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
@@ -159,11 +186,12 @@ final class AnswerEncoding extends MessageEncoding {
         case 2 << 3 | DELIMITED -> ciphertext = (Byte) CIPHERTEXT.readValue(input);
         case 3 << 3 | FIXED -> digest = input.readSFixed64();
         case 4 << 3 | FIXED -> tokenTag = input.readSFixed64();
+        case 5 << 3 | FIXED -> anchor = input.readSFixed64();
         default -> skipField(input, tag);
       }
     }
     input.popLimit(outerLimit);
-    return new Token(iteration, ciphertext, digest, tokenTag);
+    return new Token(iteration, ciphertext, digest, tokenTag, anchor);
   }
 
   private static int startMessage(WireWriter output, int number) throws IOException {

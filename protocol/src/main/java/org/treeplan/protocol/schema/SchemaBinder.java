@@ -17,6 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 
@@ -81,12 +83,13 @@ final class SchemaBinder {
       throw createMismatch(type, messageName, "the Java type lacks fields " + fields.keySet());
     }
     if (type == Message.MemberAnswer.class) {
-      FieldDescriptorProto status =
+      Map<String, FieldDescriptorProto> declared =
           schema.getMessage(messageName).getFieldList().stream()
-              .filter(field -> field.getName().equals("status"))
-              .findFirst()
-              .orElseThrow();
-      encoding = new AnswerEncoding(bindValue(MemberStatus.class, status));
+              .collect(Collectors.toMap(FieldDescriptorProto::getName, field -> field));
+      encoding =
+          new AnswerEncoding(
+              bindValue(MemberStatus.class, Objects.requireNonNull(declared.get("status"))),
+              bindValue(Offer.class, Objects.requireNonNull(declared.get("offer"))));
     }
     encodings.put(key, Optional.of(encoding));
     return encoding;

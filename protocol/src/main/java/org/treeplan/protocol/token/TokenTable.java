@@ -6,36 +6,44 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A mutable array of {@link Token}s, stored by column. Not thread-safe.
  *
  * @param tags empty if all are 0, as in a final run; such a table must be copied to be modified
+ * @param anchors like {@code tags}
  */
-public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, long[] tags) {
+public record TokenTable(
+    long[] iterations, byte[] ciphertexts, long[] digests, long[] tags, long[] anchors) {
+  private static final long[] ZEROS = {};
+
   public TokenTable {
     if (ciphertexts.length != iterations.length
         || digests.length != iterations.length
-        || (tags.length != 0 && tags.length != iterations.length)) {
+        || (tags.length != 0 && tags.length != iterations.length)
+        || (anchors.length != 0 && anchors.length != iterations.length)) {
       throw new IllegalArgumentException("token columns differ in length");
     }
   }
 
   /** Returns a table with every agent at its standard profile. */
   public static TokenTable create(int size) {
-    return new TokenTable(new long[size], new byte[size], new long[size], new long[size]);
+    return new TokenTable(
+        new long[size], new byte[size], new long[size], new long[size], new long[size]);
   }
 
-  /** Returns a new table with the rows of all {@code parts} in turn. */
+  /** Returns a compact table with the rows of all {@code parts} in turn. */
   public static TokenTable concatenate(List<TokenTable> parts) {
     TokenTable joined = create(parts.stream().mapToInt(TokenTable::getSize).sum());
     int row = 0;
     for (TokenTable part : parts) {
       for (int index = 0; index < part.getSize(); index++) {
-        joined.copyRow(row++, part, index);
+        joined.set(row++, part.get(index));
       }
     }
-    return joined;
+    return joined.compactAnchors();
   }
 
   public int getSize() {
@@ -44,7 +52,11 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
 
   public Token get(int index) {
     return new Token(
-        iterations[index], ciphertexts[index], digests[index], tags.length == 0 ? 0 : tags[index]);
+        iterations[index],
+        ciphertexts[index],
+        digests[index],
+        getValue(tags, index),
+        getValue(anchors, index));
   }
 
   public void set(int index, Token token) {
@@ -52,24 +64,21 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
     ciphertexts[index] = token.ciphertext();
     digests[index] = token.digest();
     tags[index] = token.tag();
-  }
-
-  /** Sets the token at {@code index} to that of {@code source} at {@code sourceIndex}. */
-  private void copyRow(int index, TokenTable source, int sourceIndex) {
-    iterations[index] = source.iterations[sourceIndex];
-    ciphertexts[index] = source.ciphertexts[sourceIndex];
-    digests[index] = source.digests[sourceIndex];
-    tags[index] = source.tags.length == 0 ? 0 : source.tags[sourceIndex];
+    anchors[index] = token.anchor();
   }
 
   public boolean isJoined(int index) {
-    return iterations[index] != 0;
+    return get(index).isJoined();
   }
 
   public int countJoined() {
+    return countTokens(Token::isJoined);
+  }
+
+  public int countTokens(Predicate<Token> filter) {
     int count = 0;
     for (int index = 0; index < getSize(); index++) {
-      count += isJoined(index) ? 1 : 0;
+      count += filter.test(get(index)) ? 1 : 0;
     }
     return count;
   }
@@ -92,20 +101,37 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
         Arrays.copyOf(iterations, size),
         Arrays.copyOf(ciphertexts, size),
         Arrays.copyOf(digests, size),
-        Arrays.copyOf(tags, size));
+        Arrays.copyOf(tags, size),
+        Arrays.copyOf(anchors, size));
   }
 
   public TokenTable withoutTags() {
-    return new TokenTable(iterations, ciphertexts, digests, new long[0]);
+    return new TokenTable(iterations, ciphertexts, digests, ZEROS, anchors).compactAnchors();
   }
 
-  /** Returns a new table of the tokens at {@code indexes}. */
+  public TokenTable withoutShifts() {
+    TokenTable anchored = create(getSize());
+    IntStream.range(0, getSize()).forEach(index -> anchored.set(index, get(index).withoutShift()));
+    return anchored;
+  }
+
+  /** Returns this table without the column of anchors if all are 0, as for punctual homes. */
+  public TokenTable compactAnchors() {
+    for (long anchor : anchors) {
+      if (anchor != 0) {
+        return this;
+      }
+    }
+    return new TokenTable(iterations, ciphertexts, digests, tags, ZEROS);
+  }
+
+  /** Returns a compact table of the tokens at {@code indexes}. */
   public TokenTable select(int[] indexes) {
     TokenTable selected = create(indexes.length);
     for (int row = 0; row < indexes.length; row++) {
-      selected.copyRow(row, this, indexes[row]);
+      selected.set(row, get(indexes[row]));
     }
-    return selected;
+    return selected.compactAnchors();
   }
 
   public void apply(TokenUpdate update) {
@@ -129,7 +155,8 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
               update.iteration(),
               update.ciphertexts()[rank],
               update.digests().length > 0 ? update.digests()[rank] : digests[row],
-              update.tags().length > 0 ? update.tags()[rank] : 0));
+              getValue(update.tags(), rank),
+              getValue(update.anchors(), rank)));
     }
   }
 
@@ -138,7 +165,7 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
     // The key is twice the iteration, plus 1 if the digest changes.
     Map<Long, BitSet> agentsByKey = new TreeMap<>();
     for (int index = 0; index < getSize(); index++) {
-      if (iterations[index] != base.iterations[index]) {
+      if (!get(index).equals(base.get(index))) {
         long key = 2 * iterations[index] + (digests[index] == base.digests[index] ? 0 : 1);
         agentsByKey.computeIfAbsent(key, unused -> new BitSet()).set(index);
       }
@@ -152,9 +179,14 @@ public record TokenTable(long[] iterations, byte[] ciphertexts, long[] digests, 
                   key / 2,
                   agents,
                   changed.ciphertexts,
-                  key % 2 == 0 ? new long[0] : changed.digests,
-                  changed.tags));
+                  key % 2 == 0 ? ZEROS : changed.digests,
+                  changed.tags,
+                  changed.anchors));
         });
     return updates;
+  }
+
+  private static long getValue(long[] column, int index) {
+    return column.length == 0 ? 0 : column[index];
   }
 }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.agent.AgentContext;
-import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.crypto.MaskKeys;
 import org.treeplan.protocol.message.Party;
@@ -33,24 +32,31 @@ import org.treeplan.protocol.topology.Topology;
  */
 public final class Holder {
   private record CheckedList(
-      RoleTask.CheckList list, long[] masks, RoleResult.ListChecked result) {}
+      RoleTask.CheckList list, long[] masks, long lookaheadMask, RoleResult.ListChecked result) {}
 
   private final AgentContext context;
+  private final OpeningPolicy policy;
   private final Topology topology;
   private final MaskKeys maskKeys;
   private final int[] keyIds;
   private final BitSet hidingMembers = new BitSet();
-  private final long[] releasedNonces;
+
+  /** A relay keeps an offset while later moves are released, so each kind has its own nonces. */
+  private final long[] releasedMoveNonces;
+
+  private final long[] releasedOffsetNonces;
   private @Nullable CheckedList checked;
 
   /** Creates the holder of a cohort, which releases no nonce up to {@code releasedNonce}. */
   public Holder(AgentContext context, Scope scope, long releasedNonce) {
     this.context = context;
+    policy = context.getRequest().tree().toOpeningPolicy();
     topology = context.getAuthority().getTopology(scope.layout());
     keyIds = new int[topology.getMemberCount(scope.cohort())];
     maskKeys = new MaskKeys(context.getSpec().key(), keyIds.length);
-    releasedNonces = new long[keyIds.length];
-    Arrays.fill(releasedNonces, releasedNonce);
+    releasedMoveNonces = new long[keyIds.length];
+    Arrays.fill(releasedMoveNonces, releasedNonce);
+    releasedOffsetNonces = releasedMoveNonces.clone();
   }
 
   /** Agrees the new keys in the background, and then passes the result to {@code onResult}. */
@@ -65,37 +71,26 @@ public final class Holder {
 
   /** Returns the sealed masks. {@code onFaulty} receives the senders of damaged parts. */
   public RoleResult releaseMasks(RoleTask.ReleaseMasks task, IntConsumer onFaulty) {
-    DropCounter drops = context.getDrops();
+
     CheckedList own = checked;
     if (own == null || !own.list().scope().equals(task.scope())) {
       return decline(DropReason.OUT_OF_TURN);
     }
     Role recipientRole = task.release() == RoleTask.Release.FORWARD ? Role.HOLDER : Role.COLLECTOR;
-    if (!permitsRole(recipientRole, task, task.recipientCohort(), task.recipient().agent())) {
+    if (!permitsRole(recipientRole, task, task.recipientCohort(), task.recipient().agent())
+        || !permitsRole(Role.COLLECTOR, task, task.collectorCohort(), task.collector().agent())) {
       return decline(DropReason.OUT_OF_ROLE);
     }
     RoleTask.CheckList list = own.list();
-    Optional<SumSize> movers =
-        ReplyLayout.openMoverCounts(task.maskedCount(), task.countMasks(), list.offsets().length);
-    if (movers.isEmpty()
-        || Arrays.stream(task.countMasks()).noneMatch(mask -> mask == own.result().countMask())) {
+    Optional<SumSize> counted = countMembers(own, task);
+    if (counted.isEmpty()) {
       return decline(DropReason.CHECKSUM);
     }
-    SumSize size =
-        new SumSize(
-                (int) Arrays.stream(list.offsets()).filter(hidingMembers::get).count(),
-                0,
-                list.joinCount(),
-                0,
-                (int)
-                    IntStream.range(0, list.offsets().length)
-                        .filter(
-                            row ->
-                                list.nonceAges()[row] > 0 && hidingMembers.get(list.offsets()[row]))
-                        .count())
-            .add(movers.get());
+    SumSize size = counted.get();
     long[] words = own.masks().clone();
-    long residual = Arrays.stream(own.result().residuals()).sum();
+    long residual =
+        Arrays.stream(own.result().residuals()).sum()
+            - computeCountResidual(own.lookaheadMask(), list);
     Set<Integer> cohorts = new HashSet<>(Set.of(task.scope().cohort()));
     for (Sealed sealed : task.parts()) {
       if (!cohorts.add(sealed.cohort())
@@ -115,13 +110,16 @@ public final class Holder {
       residual += part.get().masks().residual();
       size = size.add(part.get().size());
     }
-    if (!drops.check(hasOnlyUnreleasedNonces(list) && canRelease(task, size), DropReason.PRIVACY)) {
-      return new RoleResult.Declined();
+    if (!hasOnlyUnreleasedNonces(list) || !canRelease(task, list, size)) {
+      return decline(DropReason.PRIVACY);
     }
     for (int row = 0; row < list.offsets().length; row++) {
-      releasedNonces[list.offsets()[row]] = getNonce(list, row);
+      getReleasedNonces(list)[list.offsets()[row]] = getNonce(list, row);
     }
-    return sealMasks(task, words, residual, size);
+    SealedContent.MaskSum masks = new SealedContent.MaskSum(words, residual);
+    return task.release() == RoleTask.Release.FORWARD
+        ? forwardMasks(task, list, masks, size)
+        : sealPoolMasks(task, list, masks, size);
   }
 
   /** Returns whether {@code masks} has {@code width} words that match its residual. */
@@ -130,31 +128,94 @@ public final class Holder {
         && ReplyLayout.computeResidual(masks.words()) == masks.residual();
   }
 
-  private RoleResult sealMasks(
-      RoleTask.ReleaseMasks task, long[] words, long residual, SumSize size) {
-    long withheldResidual = 0;
-    if (task.release() == RoleTask.Release.STATISTICS) {
-      withheldResidual = ReplyLayout.computeChecksum(ReplyLayout.getDeltaSection(words));
-      ReplyLayout.clearDeltaSection(words);
-    }
-    SealedContent.MaskSum masks = new SealedContent.MaskSum(words, residual - withheldResidual);
-    SealedContent content =
-        task.release() == RoleTask.Release.FORWARD
-            ? new SealedContent.ForwardedMasks(masks, size)
-            : new SealedContent.ReleasedMasks(masks);
-    return new RoleResult.SealedOutput(
-        context.getKey().seal(task.scope(), task.recipient(), content));
+  /** Returns the size of this holder's own list, or empty if a count is damaged. */
+  private Optional<SumSize> countMembers(CheckedList own, RoleTask.ReleaseMasks task) {
+    RoleTask.CheckList list = own.list();
+    int[] hidingRows =
+        IntStream.range(0, list.offsets().length)
+            .filter(row -> hidingMembers.get(list.offsets()[row]))
+            .toArray();
+    int lateCount =
+        (int) Arrays.stream(hidingRows).filter(row -> list.nonceAges()[row] > 0).count();
+    int lookaheadCount = (int) (task.maskedLookaheadCount() - own.lookaheadMask());
+    boolean isIntact =
+        Integer.compareUnsigned(lookaheadCount, list.offsets().length) <= 0
+            && Arrays.stream(task.countMasks()).anyMatch(mask -> mask == own.result().countMask());
+    return ReplyLayout.openMoverCounts(task.maskedCount(), task.countMasks(), list.offsets().length)
+        .filter(unused -> isIntact)
+        .map(new SumSize(hidingRows.length, 0, 0, lookaheadCount, lateCount)::add);
   }
 
-  private boolean canRelease(RoleTask.ReleaseMasks task, SumSize size) {
-    OpeningPolicy policy = context.getRequest().tree().toOpeningPolicy();
+  /**
+   * With the operator, the pool's leading holders could open a list that is too small. So the first
+   * holder of such a list seals a random part of its masks to the collector instead.
+   */
+  private RoleResult forwardMasks(
+      RoleTask.ReleaseMasks task,
+      RoleTask.CheckList list,
+      SealedContent.MaskSum masks,
+      SumSize size) {
+    long[] words = masks.words();
+    long padResidual = 0;
+    byte[] padCiphertext = {};
+    if (list.side() == 0 && policy.isPrivate() && !canOpenDelta(list, size)) {
+      long[] pad = context.getRandom().longs(words.length).toArray();
+      Arrays.setAll(words, index -> words[index] - pad[index]);
+      padResidual = ReplyLayout.computeResidual(pad);
+      padCiphertext = sealToCollector(task, new SealedContent.MaskSum(pad, padResidual));
+    }
+    SealedContent content =
+        new SealedContent.ForwardedMasks(
+            new SealedContent.MaskSum(words, masks.residual() - padResidual), size);
+    return new RoleResult.SealedOutput(
+        context.getKey().seal(task.scope(), task.recipient(), content), padCiphertext, 0);
+  }
+
+  private RoleResult sealPoolMasks(
+      RoleTask.ReleaseMasks task,
+      RoleTask.CheckList list,
+      SealedContent.MaskSum masks,
+      SumSize size) {
+    boolean asksForDelta = task.release() == RoleTask.Release.DELTA;
+    long residual = masks.residual();
+    if (!asksForDelta || !canOpenDelta(list, size)) {
+      residual -= ReplyLayout.computeChecksum(ReplyLayout.getDeltaSection(masks.words()));
+      ReplyLayout.clearDeltaSection(masks.words());
+    }
+    return new RoleResult.SealedOutput(
+        sealToCollector(task, new SealedContent.MaskSum(masks.words(), residual)),
+        new byte[0],
+        asksForDelta && !list.hasOffsets() ? size.lookaheadMoverCount() : 0);
+  }
+
+  private byte[] sealToCollector(RoleTask.ReleaseMasks task, SealedContent.MaskSum masks) {
+    return context
+        .getKey()
+        .seal(task.scope(), task.collector(), new SealedContent.ReleasedMasks(masks));
+  }
+
+  private boolean canRelease(RoleTask.ReleaseMasks task, RoleTask.CheckList list, SumSize size) {
     return switch (task.release()) {
       case FORWARD -> task.parts().isEmpty();
-      case STATISTICS -> policy.canOpenStatistics(size, task.participantCount());
+      case STATISTICS -> policy.canOpenStatistics(size);
       case DELTA ->
-          policy.canOpenStatistics(size, task.participantCount())
-              && policy.canOpenDelta(size, task.participantCount());
+          list.hasOffsets()
+              ? policy.canOpenOffsets(size)
+              : policy.canOpenStatistics(size) && size.moverCount() >= policy.minMovers();
     };
+  }
+
+  private boolean canOpenDelta(RoleTask.CheckList list, SumSize size) {
+    return list.hasOffsets() ? policy.canOpenOffsets(size) : policy.canOpenMoves(size);
+  }
+
+  private long computeCountResidual(long lookaheadMask, RoleTask.CheckList list) {
+    return ReplyLayout.computeCountResidual(
+        lookaheadMask, list.side(), context.getRosterPolicy().getHolderCount());
+  }
+
+  private long[] getReleasedNonces(RoleTask.CheckList list) {
+    return list.hasOffsets() ? releasedOffsetNonces : releasedMoveNonces;
   }
 
   private boolean permitsRole(Role role, RoleTask.ReleaseMasks task, int cohort, int agent) {
@@ -188,16 +249,24 @@ public final class Holder {
     }
     long[] masks = new long[ReplyLayout.getWidth(context.getRequest().getSlotCount())];
     long[] residuals = new long[list.offsets().length];
+    long lookaheadMask = 0;
     long residualSum = 0;
     for (int row = 0; row < residuals.length; row++) {
       maskKeys.addMask(masks, list.offsets()[row], getNonce(list, row));
-      residuals[row] = ReplyLayout.computeResidual(masks) - residualSum;
+      lookaheadMask += ReplyLayout.takeSpareWord(masks);
+      residuals[row] =
+          ReplyLayout.computeResidual(masks)
+              + computeCountResidual(lookaheadMask, list)
+              - residualSum;
       residualSum += residuals[row];
     }
     long countMask = ReplyLayout.getCountWord(masks);
     checked =
         new CheckedList(
-            list, masks, new RoleResult.ListChecked(countMask, residuals, countMask + residualSum));
+            list,
+            masks,
+            lookaheadMask,
+            new RoleResult.ListChecked(countMask, residuals, countMask + residualSum));
     return checked.result();
   }
 
@@ -214,7 +283,8 @@ public final class Holder {
 
   private boolean hasOnlyUnreleasedNonces(RoleTask.CheckList list) {
     for (int row = 0; row < list.offsets().length; row++) {
-      if (list.nonceAges()[row] < 0 || getNonce(list, row) <= releasedNonces[list.offsets()[row]]) {
+      if (list.nonceAges()[row] < 0
+          || getNonce(list, row) <= getReleasedNonces(list)[list.offsets()[row]]) {
         return false;
       }
     }

@@ -2,7 +2,7 @@ package org.treeplan.protocol.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.BitSet;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +29,6 @@ class ReplyValidityTest {
         0,
         false,
         Optional.empty(),
-        List.of());
+        new BitSet());
   }
 }

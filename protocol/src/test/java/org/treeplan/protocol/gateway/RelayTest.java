@@ -3,10 +3,12 @@ package org.treeplan.protocol.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.optimize.ZoneSignal;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
@@ -79,15 +81,42 @@ class RelayTest {
   }
 
   @Test
-  void lateMoveDoesNotTakeTheRowOfARevision() {
+  void keepsAnOffsetThroughMovesUntilTheBatch() {
     startPoll(2, IterationKind.MOVE, BASE_TOKEN);
+    relay.receiveAnswer(HOST, createOffset(2, 200));
     assertThat(awaitSummedWatts()).isEmpty();
-    relay.receiveAnswer(HOST, createAnswer(2, MemberStatus.READY, DIGEST, 100));
 
-    startPoll(3, IterationKind.JOIN, BASE_TOKEN);
-    relay.receiveAnswer(HOST, createAnswer(3, MemberStatus.JOIN_SENT, REVISED_DIGEST, 200));
-
+    startPoll(3, IterationKind.JOIN, BASE_TOKEN.withShift(2, (byte) 1, REVISED_DIGEST));
     assertThat(awaitSummedWatts()).containsExactly(200L);
+  }
+
+  @Test
+  void sumsNoLateMoveInABatch() {
+    answerMoveLate();
+    startPoll(3, IterationKind.JOIN, BASE_TOKEN);
+    relay.receiveAnswer(HOST, createOffset(3, 200));
+    assertThat(awaitSummedWatts()).containsExactly(200L);
+  }
+
+  private static Message.MemberAnswer createOffset(long iteration, long offsetWatts) {
+    Message.MemberAnswer move =
+        createAnswer(iteration, MemberStatus.ACTIVE, REVISED_DIGEST, offsetWatts);
+    MaskedReply reply = move.reply().orElseThrow();
+    long basis =
+        MaskedReply.computeOffsetBasis(
+            createCohort(BASE_TOKEN).computeTeamId(0),
+            AGENT,
+            BASE_TOKEN,
+            new Poll(
+                GRANT, iteration, IterationKind.JOIN, 0, true, Optional.empty(), new BitSet()));
+    return new Message.MemberAnswer(
+        RUN,
+        iteration,
+        move.member(),
+        move.status(),
+        Optional.of(new MaskedReply(basis, reply.words(), reply.token(), new long[0], new long[0])),
+        false,
+        Optional.of(new Offer(1, DIGEST, (byte) Offer.CHANGES_ENERGY, true)));
   }
 
   /** Answers iteration 2 with a delta of 100 W after its poll has closed. */
@@ -103,7 +132,7 @@ class RelayTest {
     relay.startPoll(
         RecordingNetwork.REPLICA,
         new Message.RelayPoll(
-            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), List.of()),
+            new Poll(GRANT, iteration, kind, 0, true, Optional.empty(), new BitSet()),
             0,
             List.of(createCohort(token)),
             new int[] {HOST},
@@ -139,7 +168,8 @@ class RelayTest {
         iteration,
         new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000),
         status,
-        Optional.of(new MaskedReply(basis, words, token, new long[0])),
-        false);
+        Optional.of(new MaskedReply(basis, words, token, new long[0], new long[0])),
+        false,
+        Optional.empty());
   }
 }

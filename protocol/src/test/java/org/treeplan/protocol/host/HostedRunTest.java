@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -107,7 +108,13 @@ class HostedRunTest {
     run.receivePoll(
         new Message.HostPoll(
             new Poll(
-                grant, iteration, IterationKind.ROLL_CALL, 0, false, Optional.empty(), List.of()),
+                grant,
+                iteration,
+                IterationKind.ROLL_CALL,
+                0,
+                false,
+                Optional.empty(),
+                new BitSet()),
             List.of(
                 new CohortPoll(
                     0,

@@ -28,23 +28,24 @@ class OpeningPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 40000, 32", "1, 40000, 513", "1, 300, 101", "1, 64, 32"})
-  void opensADeltaOnlyWithEnoughMovers(int joinCount, int participantCount, int requiredCount) {
-    assertThat(policy.canOpenDelta(new SumSize(1000, requiredCount, joinCount), participantCount))
-        .isTrue();
-    assertThat(
-            policy.canOpenDelta(new SumSize(1000, requiredCount - 1, joinCount), participantCount))
-        .isFalse();
+  @CsvSource({"32, 0, true", "31, 0, false", "40, 31, false", "40, 32, true"})
+  void opensADeltaOnlyWithEnoughMovers(int moverCount, int lookaheadCount, boolean expected) {
+    SumSize size = new SumSize(1000, moverCount, 0, lookaheadCount, 0);
+    assertThat(policy.canOpenMoves(size)).isEqualTo(expected);
+    assertThat(policy.canOpenOffsets(size)).isEqualTo(expected);
+  }
+
+  @Test
+  void opensFewOffsetsOnlyIfAllAreOfExposedSites() {
+    assertThat(policy.canOpenOffsets(new SumSize(2, 2, 2, 0, 0))).isTrue();
+    assertThat(policy.canOpenOffsets(new SumSize(3, 3, 2, 0, 0))).isFalse();
+    assertThat(policy.canOpenMoves(new SumSize(2, 2, 2, 0, 0))).isFalse();
   }
 
   @ParameterizedTest
-  @CsvSource({"68, 0, 500, true", "69, 0, 500, false", "100, 100, 500, false", "100, 100, 0, true"})
-  void lateRepliesNeedMinMoversPunctualOnes(
-      int lateCount, int joinCount, int participantCount, boolean expected) {
-    assertThat(
-            new OpeningPolicy(32)
-                .canOpenStatistics(
-                    new SumSize(100, 100, joinCount, 0, lateCount), participantCount))
+  @CsvSource({"68, true", "69, false"})
+  void lateRepliesNeedMinMoversPunctualOnes(int lateCount, boolean expected) {
+    assertThat(policy.canOpenStatistics(new SumSize(100, 100, 0, 0, lateCount)))
         .isEqualTo(expected);
   }
 }

@@ -15,7 +15,7 @@ class ReserveTest {
 
     List<Long> returned =
         Stream.of(500L, 800L, 820L, 930L, 990L, 999L, 1000L)
-            .flatMap(saving -> reserve.deferRound(createRound(saving), saving).stream())
+            .flatMap(saving -> reserve.deferRound(createRound(saving), saving, 0.05).stream())
             .map(RoundProposal::blinding)
             .toList();
 

@@ -66,7 +66,7 @@ class TreeSettingsTest {
   void openingPolicyRequiresMinMovers() {
     OpeningPolicy policy = TreeSettings.create(12, 512, 20, 1).toOpeningPolicy();
 
-    assertThat(policy.canOpenDelta(new SumSize(512, 20, 0), 512)).isTrue();
-    assertThat(policy.canOpenDelta(new SumSize(512, 19, 0), 512)).isFalse();
+    assertThat(policy.canOpenMoves(new SumSize(512, 20, 0, 0, 0))).isTrue();
+    assertThat(policy.canOpenMoves(new SumSize(512, 19, 0, 0, 0))).isFalse();
   }
 }

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.MaskedReply;
-import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -69,7 +69,8 @@ final class CiphertextChecker {
         () -> "agent " + agent + " encrypts two plan indexes with one pad");
     replyLengths.add(reply.words().length);
     require(
-        replyLengths.size() == 1 && truth.isJoin() == (answer.status() == MemberStatus.JOIN_SENT),
+        replyLengths.size() == 1
+            && truth.isJoin() == answer.offer().filter(Offer::isReplied).isPresent(),
         PRIVATE,
         () -> "the reply of agent " + agent + " differs from others in its length or status");
     boolean isMover = truth.isMover();

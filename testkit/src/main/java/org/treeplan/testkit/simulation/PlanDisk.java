@@ -1,11 +1,9 @@
 package org.treeplan.testkit.simulation;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private boolean damaged;
-  private final Set<PlanSet> alignedVersions = new HashSet<>();
+
   private final @Nullable PlanDisk mirror;
 
   PlanDisk(@Nullable PlanDisk mirror) {
@@ -32,21 +30,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
-    return getVersions(agent, date).stream()
-        .filter(plans -> !alignedVersions.contains(plans))
-        .findFirst();
-  }
-
-  /** The checkers read the version from the {@link #mirror}, which is never damaged. */
-  @Override
-  public void storeAlignedVersion(int agent, String date, PlanSet submitted, PlanSet aligned) {
-    if (getVersions(agent, date).stream().noneMatch(plans -> plans.hasSameContent(aligned))) {
-      alignedVersions.add(aligned);
-      addVersion(agent, date, aligned);
-    }
-    if (mirror != null) {
-      mirror.storeAlignedVersion(agent, date, submitted, aligned);
-    }
+    return getVersions(agent, date).stream().findFirst();
   }
 
   @Override

@@ -109,11 +109,6 @@ public final class SimulatedCryptography implements Cryptography, LedgerKey {
     return Keys.deriveKey(ledgerSecret, "seed-share", run);
   }
 
-  @Override
-  public int derivePseudonym(int agentNumber) {
-    return ByteBuffer.wrap(Keys.deriveKey(ledgerSecret, "pseudonym", agentNumber)).getInt();
-  }
-
   private static byte[] createCiphertext(byte[] publicKey, int contextChecksum, byte[] plaintext) {
     return ByteBuffer.allocate(HEADER_BYTES + plaintext.length)
         .put(publicKey)

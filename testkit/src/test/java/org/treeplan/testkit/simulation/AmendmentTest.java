@@ -229,30 +229,41 @@ class AmendmentTest {
 
   @Test
   void changesNoLoadOfANextDayThatIsFinal() {
-    int[][] watts = new int[3][SLOT_COUNT + 8];
-    watts[0][40] = 3000;
-    watts[1][SLOT_COUNT + 2] = 3000;
-    watts[2][44] = 3000;
-    Objective flat = Objective.of("price", new long[SLOT_COUNT]);
-    RunRequest request = createRequest(flat).withLookahead(8, flat);
-    long[] curve = new long[SLOT_COUNT];
-    curve[40] = 2_000_000;
-    curve[44] = 1_000_000;
-    Objective prices = Objective.of("price", curve);
-    IntStream.range(0, AGENT_COUNT)
-        .forEach(
-            agent ->
-                simulation.submitPlans(agent, request.date(), new PlanSet(watts, new long[3], 0)));
-    simulation.startMachines();
-    executeRun(request);
+    executeDayWithNightPlans();
     executeNextDay();
 
-    RunTruth second =
-        executeRun(
-            createRequest(prices).withLookahead(8, prices).withAmendment(Amendment.REQUESTED));
+    RunTruth second = executeRun(createNightAmendment());
 
     assertThat(second.getLatestRound().total()[44]).isPositive();
     assertThat(second.getLatestRound().total()[SLOT_COUNT + 2]).isZero();
+  }
+
+  @Test
+  void commitsNoChangeAfterTheNextDayBecomesFinal() {
+    executeDayWithNightPlans();
+    IntStream.range(0, 300)
+        .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 150 * SECOND));
+    RunRequest amendment =
+        cluster.createRequest(
+            TreeSettings.create(4, 256, 32, 1),
+            createNightAmendment().search(),
+            10 * SECOND,
+            300 * SECOND,
+            false);
+    cluster.openRun(
+        amendment
+            .withLookahead(8, amendment.search().objective())
+            .withAmendment(Amendment.REQUESTED),
+        0);
+    simulation.getEvents().runFor(20 * SECOND);
+    RunTruth second = cluster.getLatestRun();
+    long nightWatts = second.getLatestRound().total()[SLOT_COUNT + 2];
+
+    cluster.openRun(createNextDayRequest(), 0);
+    simulation.getEvents().runFor(300 * SECOND);
+
+    assertThat(second.isFinal()).isTrue();
+    assertThat(second.getLatestRound().total()[SLOT_COUNT + 2]).isEqualTo(nightWatts);
   }
 
   @Test
@@ -285,21 +296,49 @@ class AmendmentTest {
     assertThat(instruction.plan().watts()[SLOT_COUNT + 1]).isEqualTo(100);
   }
 
+  /** Each home has a default plan at slot 40, and others at slot 44 and after midnight. */
+  private void executeDayWithNightPlans() {
+    int[][] watts = new int[3][SLOT_COUNT + 8];
+    watts[0][40] = 3000;
+    watts[1][SLOT_COUNT + 2] = 3000;
+    watts[2][44] = 3000;
+    Objective flat = Objective.of("price", new long[SLOT_COUNT]);
+    RunRequest request = createRequest(flat).withLookahead(8, flat);
+    IntStream.range(0, AGENT_COUNT)
+        .forEach(
+            agent ->
+                simulation.submitPlans(agent, request.date(), new PlanSet(watts, new long[3], 0)));
+    simulation.startMachines();
+    executeRun(request);
+  }
+
+  /** Returns an amendment under whose prices the plan after midnight is the cheapest. */
+  private RunRequest createNightAmendment() {
+    long[] curve = new long[SLOT_COUNT];
+    curve[40] = 2_000_000;
+    curve[44] = 1_000_000;
+    Objective prices = Objective.of("price", curve);
+    return createRequest(prices).withLookahead(8, prices).withAmendment(Amendment.REQUESTED);
+  }
+
   private void executeNextDay() {
+    executeRun(createNextDayRequest());
+  }
+
+  private RunRequest createNextDayRequest() {
     RunRequest next = createRequest(PEAK);
-    executeRun(
-        new RunRequest(
-            next.nonce(),
-            LocalDate.parse(next.date()).plusDays(1).toString(),
-            next.timeZone(),
-            next.dayStartMillis() + Duration.ofDays(1).toMillis(),
-            next.slotSeconds(),
-            next.profileShape(),
-            next.startAtMillis(),
-            next.cutoffMillis(),
-            true,
-            next.tree(),
-            next.search()));
+    return new RunRequest(
+        next.nonce(),
+        LocalDate.parse(next.date()).plusDays(1).toString(),
+        next.timeZone(),
+        next.dayStartMillis() + Duration.ofDays(1).toMillis(),
+        next.slotSeconds(),
+        next.profileShape(),
+        next.startAtMillis(),
+        next.cutoffMillis(),
+        true,
+        next.tree(),
+        next.search());
   }
 
   private RunTruth executeFirstRun(int joinedCount) {

@@ -25,6 +25,7 @@ import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.topology.Topology;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Simulation;
@@ -89,11 +90,11 @@ public final class RoundChecker implements Observer {
       runs.stream()
           .filter(
               earlier ->
-                  run.getRequest().amendment().isPresent()
+                  run.getRequest().findParent().isPresent()
                       && earlier.isFinal()
                       && earlier.getRequest().date().equals(run.getRequest().date()))
           .reduce((older, newer) -> newer)
-          .ifPresent(run::inheritResult);
+          .ifPresent(run.getRequest().dropsShifts() ? run::inheritAnchors : run::inheritResult);
       runs.add(run);
       unfinishedRuns.add(run);
     }
@@ -106,7 +107,7 @@ public final class RoundChecker implements Observer {
               round -> {
                 if (round.number() == 1
                     && run.getRounds().isEmpty()
-                    && run.findBase().isPresent()) {
+                    && run.getRequest().findParent().isPresent()) {
                   // The inherited result becomes round 0 together with the first improvement.
                   checkRound(run, state.getRounds(run.getId()).get(0));
                 }
@@ -129,6 +130,7 @@ public final class RoundChecker implements Observer {
         () -> name + " follows " + run.getRounds().size() + " rounds");
     if (command instanceof Command.CommitJoins commit && !round.isFinal()) {
       run.applyUpdates(commit.joins());
+      run.freezeTokens();
     } else if (command instanceof Command.CommitRound commit
         && round.number() == 0
         && !round.isFinal()) {
@@ -163,13 +165,28 @@ public final class RoundChecker implements Observer {
           selection.kind() != Selection.Kind.UNRESOLVED,
           Invariant.EXACT,
           () -> name + " counts agent " + selection.agent() + " at plans that it never submitted");
-      watts[agent] = selection.watts();
+      watts[agent] =
+          selection.kind() == Selection.Kind.ESTIMATE
+              ? selection.countedWatts()
+              : selection.watts();
       planIndexes[agent] = (short) selection.planIndex();
-      selection
-          .plans()
-          .map(plans -> fitToHorizon(plans, run.getRequest()))
-          .orElseGet(() -> new PlanSet(new int[][] {selection.watts()}, new long[1], 0))
-          .addTo(zoneSums[grid.getZone(agent)], Math.max(0, selection.planIndex()), 1);
+      long[] recorded = computeRecordedPlan(run, agent);
+      int frozenCount =
+          run.getRequest().getAncestors().isEmpty()
+              ? run.getRequest().getFrozenSlotCount()
+              : run.getRequest().getDaySlotCount();
+      for (int slot = 0; slot < selection.countedWatts().length; slot++) {
+        require(
+            slot < frozenCount || recorded[slot] == selection.countedWatts()[slot],
+            Invariant.EXACT,
+            () ->
+                name
+                    + " does not count agent "
+                    + selection.agent()
+                    + " at its anchor plus its shift");
+        recorded[slot] = selection.countedWatts()[slot];
+      }
+      Aggregate.add(zoneSums[grid.getZone(agent)], recorded);
     }
     long[] sum = Aggregate.sum(List.of(zoneSums));
     require(
@@ -190,6 +207,28 @@ public final class RoundChecker implements Observer {
             new RunTruth.CommittedRound(
                 round, simulation.getEvents().getNanos(), planIndexes, watts));
     AmendmentChecker.checkLatestRound(simulation, run);
+  }
+
+  /** Returns the agent's anchor plus its shift, as if no slot were frozen. */
+  private static long[] computeRecordedPlan(RunTruth run, int agent) {
+    RunRequest request = run.getRequest();
+    long[] sum = new long[Aggregate.getWidth(request.getSlotCount())];
+    Token token = run.getToken(agent);
+    Selection anchor = run.resolveToken(agent, token.withoutShift());
+    anchor
+        .plans()
+        .map(plans -> fitToHorizon(plans, request))
+        .orElseGet(() -> new PlanSet(new int[][] {anchor.watts()}, new long[1], 0))
+        .addTo(sum, Math.max(0, anchor.planIndex()), 1);
+    if (token.isJoined()) {
+      Selection candidate =
+          run.resolveToken(
+              agent, new Token(token.iteration(), token.ciphertext(), token.digest(), 0));
+      PlanSet plans = fitToHorizon(candidate.plans().orElseThrow(), request);
+      plans.addTo(sum, candidate.planIndex(), 1);
+      plans.addTo(sum, plans.getDefaultIndex(), -1);
+    }
+    return sum;
   }
 
   /** Restates the members' rule, for days without a DST transition. */

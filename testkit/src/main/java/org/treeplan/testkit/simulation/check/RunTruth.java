@@ -5,11 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -37,6 +39,9 @@ public final class RunTruth {
 
   private @Nullable RunTruth base;
   private boolean finalized;
+
+  /** The tokens from which the frozen slots follow, oldest first. */
+  private final List<EarlierTokens> earlierTokens = new ArrayList<>();
 
   RunTruth(Population population, RunStatus status) {
     this.population = population;
@@ -79,15 +84,13 @@ public final class RunTruth {
   /** Decrypts {@code token} with the secret of {@code agent}. */
   public Selection resolveToken(int agent, Token token) {
     if (!token.isJoined()) {
-      int[] watts =
-          StandardProfile.computeWatts(
-              request.profileShape(), population.getEnrollment(agent).dailyWattHours());
+      int[] watts = StandardProfile.computeWatts(request.profileShape(), getDailyWattHours(agent));
       return new Selection(agent, Selection.Kind.STANDARD_PROFILE, -1, watts, Optional.empty());
     }
     if (readers[agent] == null) {
       readers[agent] = createReader(agent);
     }
-    return readers[agent].resolve(token, 0);
+    return readers[agent].resolve(token, getDailyWattHours(agent));
   }
 
   /** Returns the load at which {@code agent} is counted in round {@code roundNumber}. */
@@ -96,10 +99,40 @@ public final class RunTruth {
   }
 
   public Selection getLatestSelection(int agent) {
-    if (base != null && tokens.get(agent).equals(base.tokens.get(agent))) {
+    if (base != null && tokens.get(agent).equals(base.tokens.get(agent).withoutTag())) {
       return base.getLatestSelection(agent);
     }
-    return resolveToken(agent, tokens.get(agent));
+    Selection selection = resolveToken(agent, tokens.get(agent));
+    return earlierTokens.isEmpty() || !tokens.isJoined(agent)
+        ? selection
+        : readers[agent].resolve(
+            tokens.get(agent), getDailyWattHours(agent), new int[0], earlierTokens, agent);
+  }
+
+  public Token getToken(int agent) {
+    return tokens.get(agent);
+  }
+
+  /** Starts from the anchors of {@code replaced}, as a fresh run with enrolled homes does. */
+  void inheritAnchors(RunTruth replaced) {
+    IntStream.range(0, tokens.getSize())
+        .forEach(agent -> tokens.set(agent, replaced.tokens.get(agent).withoutShift()));
+    replaced.earlierTokens.forEach(
+        step ->
+            earlierTokens.add(
+                new EarlierTokens(step.tokens().withoutShifts(), step.frozenSlotCount())));
+    earlierTokens.add(new EarlierTokens(tokens.copy(), 0));
+  }
+
+  /** Makes the current tokens those that the frozen slots keep. */
+  void freezeTokens() {
+    if (request.getFrozenSlotCount() > 0) {
+      earlierTokens.add(new EarlierTokens(tokens.copy(), request.getFrozenSlotCount()));
+    }
+  }
+
+  private long getDailyWattHours(int agent) {
+    return population.getEnrollment(agent).dailyWattHours();
   }
 
   /** Returns the run whose result this one amends. */
@@ -110,8 +143,10 @@ public final class RunTruth {
   void inheritResult(RunTruth amended) {
     base = amended;
     for (int agent = 0; agent < tokens.getSize(); agent++) {
-      tokens.set(agent, amended.tokens.get(agent));
+      tokens.set(agent, amended.tokens.get(agent).withoutTag());
     }
+    earlierTokens.addAll(amended.earlierTokens);
+    earlierTokens.add(new EarlierTokens(tokens.copy(), request.getFrozenSlotCount()));
   }
 
   void setSpec(RunSpec spec) {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.IterationKind;
@@ -77,8 +78,9 @@ final class DeviceOutputs implements Observer {
                 .isPresent();
     Optional<RoleResult.Decision> decision = findResult(message, RoleResult.Decision.class);
     return switch (output) {
-      case JOIN, JOIN_TOKEN -> hasChange(message, MemberStatus.JOIN_SENT);
-      case MOVE, MOVE_TOKEN -> hasChange(message, MemberStatus.ACTIVE);
+      case JOIN, JOIN_TOKEN -> message instanceof Message.MemberAnswer answer && hasOffset(answer);
+      case MOVE, MOVE_TOKEN ->
+          hasChange(message, MemberStatus.ACTIVE) && !hasOffset((Message.MemberAnswer) message);
       case MEMBER_ANY_FIELD -> message instanceof Message.MemberAnswer;
       case HOLDER_CHECK, HOLDER_RESIDUAL ->
           findResult(message, RoleResult.ListChecked.class).isPresent();
@@ -114,6 +116,10 @@ final class DeviceOutputs implements Observer {
       Arrays.setAll(delta, slot -> (long) next[slot] - previous[slot]);
     }
     return delta;
+  }
+
+  private static boolean hasOffset(Message.MemberAnswer answer) {
+    return answer.offer().filter(Offer::isReplied).isPresent();
   }
 
   private boolean hasChange(Message message, MemberStatus status) {

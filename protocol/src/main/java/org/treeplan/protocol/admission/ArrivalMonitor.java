@@ -1,11 +1,10 @@
-package org.treeplan.protocol.root;
+package org.treeplan.protocol.admission;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
@@ -16,17 +15,16 @@ final class ArrivalMonitor {
   private static final int SAMPLE_COUNT = 50;
   private static final int TAIL_DIVISOR = 5;
 
-  /** Keeps a burst, as after an outage or a rollback, from displacing the samples of the stream. */
+  /** Keeps a burst, as after an outage, from displacing the samples of the stream. */
   private static final int MAX_SAMPLES_PER_CENSUS = SAMPLE_COUNT / TAIL_DIVISOR;
 
   /** Times are in milliseconds from the run's start. */
   private final List<Long> arrivalMillis = new ArrayList<>();
 
   private long nowMillis;
-  private int pendingCount;
 
-  /** Spreads the plans that are new in {@code census} evenly over the time since the last one. */
-  void recordCensus(Census census, long censusMillis) {
+  /** Spreads {@code count} arrivals evenly over the time since the last census. */
+  void recordArrivals(int count, long censusMillis) {
     // The first census of a root follows none, and can even precede the start.
     long intervalMillis =
         Math.max(
@@ -34,12 +32,12 @@ final class ArrivalMonitor {
             Math.min(
                 censusMillis - nowMillis,
                 TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS)));
-    int newCount = Math.min(MAX_SAMPLES_PER_CENSUS, census.countPendingJoins() - pendingCount);
+    int newCount = Math.min(MAX_SAMPLES_PER_CENSUS, count);
     for (int rank = newCount - 1; rank >= 0; rank--) {
       arrivalMillis.add(censusMillis - intervalMillis * rank / newCount);
     }
     arrivalMillis.subList(0, Math.max(0, arrivalMillis.size() - SAMPLE_COUNT)).clear();
-    pendingCount = Math.max(0, census.countPendingJoins() - census.openedJoinCount());
+
     nowMillis = censusMillis;
   }
 

@@ -1,4 +1,4 @@
-package org.treeplan.protocol.root;
+package org.treeplan.protocol.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,10 +6,10 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.treeplan.protocol.message.Census;
 
 class ArrivalMonitorTest {
   private final ArrivalMonitor monitor = new ArrivalMonitor();
+  private int previousCount;
 
   @ParameterizedTest
   @ValueSource(ints = {100, 5_000})
@@ -46,6 +46,7 @@ class ArrivalMonitorTest {
   }
 
   private void recordWaitingCount(int waitingCount, long nowMillis) {
-    monitor.recordCensus(new Census(0, 0, 0, waitingCount, 0, 0, 0, 0, false), nowMillis);
+    monitor.recordArrivals(waitingCount - previousCount, nowMillis);
+    previousCount = waitingCount;
   }
 }

@@ -1,0 +1,102 @@
+package org.treeplan.protocol.admission;
+
+import java.util.Arrays;
+import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.run.RunSpec;
+
+/**
+ * Decides when the root opens offsets: when arrivals have stopped, or else at two fixed times. Each
+ * batch is an equation about the homes that are often late, so a run has few.
+ */
+public final class BatchPolicy {
+  /** The batches of one epoch that follow the end of a stream of arrivals. */
+  private static final int MAX_UNSCHEDULED_COUNT = 3;
+
+  /** The least time that the search gets for the last batch, in a window of a minute or more. */
+  private static final long MIN_CLOSING_MILLIS = 15_000;
+
+  private static final long FIRST_BACKOFF_MILLIS = 250;
+
+  /** After this many failed attempts in a row, nothing waits for the batch any more. */
+  private static final int MAX_AWAITED_ATTEMPTS = 5;
+
+  private final ArrivalMonitor arrivals = new ArrivalMonitor();
+  private final boolean isAwaited;
+
+  /** Times are in milliseconds until the run closes, so they fall. */
+  private final long[] scheduledMillis;
+
+  private long nowMillis;
+  private long lastBatchMillis;
+  private long retryMillis = Long.MAX_VALUE;
+  private Census census = Census.EMPTY;
+  private int openedCount;
+  private int failedCount;
+
+  public BatchPolicy(RunSpec spec) {
+    long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
+    isAwaited = spec.request().finalizeWhenConverged() || spec.request().findBase().isPresent();
+    scheduledMillis =
+        new long[] {
+          windowMillis / 3,
+          Math.min(windowMillis / 4, Math.max(MIN_CLOSING_MILLIS, windowMillis / 20))
+        };
+    lastBatchMillis = windowMillis;
+    nowMillis = windowMillis;
+  }
+
+  public void recordCensus(Census latest, long millisSinceStart, long millisUntilClose) {
+    census = latest;
+    nowMillis = millisUntilClose;
+    arrivals.recordArrivals(latest.arrivalCount(), millisSinceStart);
+  }
+
+  /** Records the outcome of an iteration that was to open a batch. */
+  public void recordAttempt(boolean wasOpened) {
+    if (wasOpened) {
+      openedCount++;
+      failedCount = 0;
+      lastBatchMillis = nowMillis;
+      // The census of this iteration still has the offsets that it has opened.
+      census = Census.EMPTY;
+    } else {
+      retryMillis =
+          nowMillis - (FIRST_BACKOFF_MILLIS << Math.min(failedCount++, MAX_AWAITED_ATTEMPTS));
+    }
+  }
+
+  /** Returns whether the next iteration should open a batch. */
+  public boolean isDue() {
+    return isRequired() && nowMillis <= retryMillis;
+  }
+
+  /** Returns whether a batch is due now or after a backoff, and the result should wait for it. */
+  public boolean isPending() {
+    return isRequired() && failedCount < MAX_AWAITED_ATTEMPTS;
+  }
+
+  public boolean hasFailed() {
+    return failedCount > 0;
+  }
+
+  /** Returns whether plans keep arriving that a later batch will open. */
+  boolean expectsBatch() {
+    return !isAwaited
+        && nowMillis > scheduledMillis[scheduledMillis.length - 1]
+        && arrivals.expectsArrivals();
+  }
+
+  long getLastBatchMillis() {
+    return lastBatchMillis;
+  }
+
+  private boolean isRequired() {
+    boolean isScheduled =
+        Arrays.stream(scheduledMillis)
+            .anyMatch(millis -> nowMillis <= millis && millis < lastBatchMillis);
+    boolean isUnscheduled =
+        openedCount < MAX_UNSCHEDULED_COUNT
+            && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
+    return census.batchSize() > 0 && (isScheduled || isUnscheduled || census.hasExposedBatch());
+  }
+}

@@ -1,0 +1,28 @@
+package org.treeplan.protocol.admission;
+
+/**
+ * What a member states about its offset: its latest default plan minus its anchor.
+ *
+ * @param id a keyed hash of that default plan, which is the same in all runs of a date
+ * @param anchorDigest of the token that the offset applies to
+ * @param traits the bits below
+ * @param isReplied whether the answer's masked reply is this offset, and not a move
+ */
+public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) {
+  /** It changes the home's energy, and the operator cannot compute it. */
+  public static final int CHANGES_ENERGY = 1;
+
+  /** Its lookahead does not follow from its delivery day, and the operator cannot compute it. */
+  public static final int CHANGES_LOOKAHEAD = 2;
+
+  /** It is too large for a sum to hide, and the site has accepted that. */
+  public static final int IS_EXPOSED = 4;
+
+  public boolean hasTrait(int trait) {
+    return (traits & trait) != 0;
+  }
+
+  public Offer toReplied() {
+    return new Offer(id, anchorDigest, traits, true);
+  }
+}

@@ -1,0 +1,77 @@
+package org.treeplan.protocol.admission;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The {@link Offer}s of some agents, by column. */
+public record OfferTable(int[] agents, long[] ids, byte[] traits) {
+  public static final OfferTable EMPTY = new OfferTable(new int[0], new long[0], new byte[0]);
+
+  /** Collects rows. Not thread-safe. */
+  public static final class Builder {
+    private final IntStream.Builder agents = IntStream.builder();
+    private final LongStream.Builder ids = LongStream.builder();
+    private final ByteArrayOutputStream traits = new ByteArrayOutputStream();
+
+    public void add(int agent, long id, byte traitBits) {
+      agents.add(agent);
+      ids.add(id);
+      traits.write(traitBits);
+    }
+
+    public void addRow(OfferTable source, int row) {
+      add(source.agents[row], source.ids[row], source.traits[row]);
+    }
+
+    public OfferTable build() {
+      return new OfferTable(agents.build().toArray(), ids.build().toArray(), traits.toByteArray());
+    }
+  }
+
+  public OfferTable {
+    if (ids.length != agents.length || traits.length != agents.length) {
+      throw new IllegalArgumentException("offer columns differ in length");
+    }
+  }
+
+  public int getSize() {
+    return agents.length;
+  }
+
+  public IntStream streamRows() {
+    return IntStream.range(0, getSize());
+  }
+
+  public boolean hasTrait(int row, int trait) {
+    return (traits[row] & trait) != 0;
+  }
+
+  public int countTrait(int trait) {
+    return (int) streamRows().filter(row -> hasTrait(row, trait)).count();
+  }
+
+  public OfferTable selectRows(IntStream rows) {
+    Builder selected = new Builder();
+    rows.forEach(row -> selected.addRow(this, row));
+    return selected.build();
+  }
+
+  public OfferTable filterRows(IntPredicate filter) {
+    return selectRows(streamRows().filter(filter));
+  }
+
+  public OfferTable appendRows(OfferTable other) {
+    Builder joined = new Builder();
+    streamRows().forEach(row -> joined.addRow(this, row));
+    other.streamRows().forEach(row -> joined.addRow(other, row));
+    return joined.build();
+  }
+
+  public OfferTable mapAgents(IntUnaryOperator mapper) {
+    return new OfferTable(Arrays.stream(agents).map(mapper).toArray(), ids, traits);
+  }
+}

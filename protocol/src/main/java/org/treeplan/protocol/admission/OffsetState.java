@@ -1,0 +1,103 @@
+package org.treeplan.protocol.admission;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * What the coordinator knows about each member's latest plans: its offset, and whether its shift is
+ * one of theirs. Agents are named by roster index. Not thread-safe.
+ */
+public final class OffsetState {
+  private static final long REVISED = Long.MAX_VALUE;
+
+  private final BitSet offeringAgents = new BitSet();
+  private final long[] ids;
+  private final byte[] traits;
+
+  /** The members that have missed a batch and have not answered since. */
+  private final BitSet missingAgents = new BitSet();
+
+  /** The first token iteration whose shift is one of the latest plans, or {@link #REVISED}. */
+  private final long[] currentSinceIterations;
+
+  private int arrivalCount;
+
+  public OffsetState(int agentCount) {
+    ids = new long[agentCount];
+    traits = new byte[agentCount];
+    currentSinceIterations = new long[agentCount];
+  }
+
+  /** Records that {@code agent} has answered a poll with {@code token}, without its offer. */
+  public void recordAnswer(int agent, Token token, boolean isRevised) {
+    arrivalCount += isRevised && !isEstimated(agent) ? 1 : 0;
+    currentSinceIterations[agent] =
+        isRevised ? REVISED : Math.min(currentSinceIterations[agent], token.iteration());
+    missingAgents.clear(agent);
+  }
+
+  /** Replaces the offers of {@code answeredAgents}, after {@link #recordAnswer}. */
+  public void recordOffers(BitSet answeredAgents, OfferTable offers) {
+    for (int row = 0; row < offers.getSize(); row++) {
+      int agent = offers.agents()[row];
+      arrivalCount += isEstimated(agent) ? 0 : 1;
+      ids[agent] = offers.ids()[row];
+      traits[agent] = offers.traits()[row];
+    }
+    offeringAgents.andNot(answeredAgents);
+    Arrays.stream(offers.agents()).forEach(offeringAgents::set);
+  }
+
+  /** Records that the root has approved the shift in {@code token}. */
+  public void recordShift(int agent, Token token) {
+    currentSinceIterations[agent] = Math.min(currentSinceIterations[agent], token.iteration());
+  }
+
+  /** Records that the root has added the offset of {@code agent}, or has subtracted it again. */
+  public void recordOffset(int agent, boolean isAdded) {
+    offeringAgents.set(agent, !isAdded);
+  }
+
+  public void recordMissing(int agent) {
+    missingAgents.set(agent);
+  }
+
+  public boolean isAvailable(int agent) {
+    return offeringAgents.get(agent) && !missingAgents.get(agent);
+  }
+
+  public boolean hasOffer(int agent) {
+    return offeringAgents.get(agent);
+  }
+
+  /** Returns whether the {@code committed} token counts the latest plans only by an estimate. */
+  public boolean isEstimated(int agent, Token committed, Token working) {
+    return hasOffer(agent)
+        || committed.iteration() < currentSinceIterations[agent]
+        || committed.getAnchorDigest() != working.getAnchorDigest();
+  }
+
+  /** Returns the members that have got an offset or a revised shift since the last call. */
+  public int takeArrivalCount() {
+    int count = arrivalCount;
+    arrivalCount = 0;
+    return count;
+  }
+
+  /** Returns the members whose offsets a relay may hold or get. */
+  public IntStream streamAvailable() {
+    return offeringAgents.stream().filter(this::isAvailable);
+  }
+
+  public OfferTable listOffers(IntStream agents) {
+    OfferTable.Builder offers = new OfferTable.Builder();
+    agents.forEach(agent -> offers.add(agent, ids[agent], traits[agent]));
+    return offers.build();
+  }
+
+  private boolean isEstimated(int agent) {
+    return hasOffer(agent) || currentSinceIterations[agent] == REVISED;
+  }
+}

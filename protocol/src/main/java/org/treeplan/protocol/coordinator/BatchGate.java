@@ -1,0 +1,153 @@
+package org.treeplan.protocol.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.admission.BatchRule;
+import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.timing.Timeouts;
+
+/**
+ * Chooses the members of each batch in one epoch, and records them in the ledger before their masks
+ * are released.
+ */
+final class BatchGate {
+  /** Round 0 is attempted this often before it leaves out the cohorts that have failed. */
+  private static final int MAX_FIRST_ATTEMPTS = 3;
+
+  /** With this share of the cohorts, the others come in a batch instead of delaying round 0. */
+  private static final double MIN_FIRST_COHORT_SHARE = 0.9;
+
+  private final CoordinatedRun run;
+  private final Committer committer;
+  private final Consumer<Boolean> changeHorizon;
+
+  /** Whether the ledger may have no record of a release of this date's default plans. */
+  private boolean hasUnrecordedRelease;
+
+  /** The members that the latest batch was planned with, and those that it has lacked. */
+  private BitSet plannedAgents = new BitSet();
+
+  private BitSet lackedAgents = new BitSet();
+  private int firstAttemptCount;
+  private long firstAttemptNanos;
+
+  BatchGate(
+      CoordinatedRun run,
+      Committer committer,
+      Consumer<Boolean> changeHorizon,
+      boolean hasUnrecordedRelease) {
+    this.run = run;
+    this.committer = committer;
+    this.changeHorizon = changeHorizon;
+    this.hasUnrecordedRelease = hasUnrecordedRelease && run.rosterPolicy.includesEnrolledHomes();
+  }
+
+  /** Returns the offsets of each zone that could be opened now, by agent number. */
+  List<OfferTable> selectBatches() {
+    List<OfferTable> batches = selectBatches(agent -> !lackedAgents.get(agent));
+    return batches.isEmpty() && !lackedAgents.isEmpty() ? selectBatches(agent -> true) : batches;
+  }
+
+  /** Returns who is polled for the next batch. Round 0 also polls those who have made no offer. */
+  IntPredicate planBatch(boolean hasRounds) {
+    BitSet planned = new BitSet();
+    selectBatches()
+        .forEach(
+            batch ->
+                Arrays.stream(batch.agents())
+                    .map(run.rosterPolicy.roster()::findIndex)
+                    .forEach(planned::set));
+    plannedAgents = planned;
+    return agent -> planned.get(agent) || (!hasRounds && !run.offsets.isAvailable(agent));
+  }
+
+  /** Returns whether round 0 should be attempted again instead of opening {@code checked}. */
+  boolean postponesFirstBatch(IterationContext context, List<Batch> checked) {
+    return checked.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
+        && claimFirstRetry(context.startNanos());
+  }
+
+  /** Ends the epoch unless it has the horizon that round 0 needs. Returns whether it has. */
+  boolean checkHorizon() {
+    boolean isExpected = run.lookaheadPolicy.isExpected();
+    if (isExpected != run.spec.request().includesLookahead()) {
+      changeHorizon.accept(isExpected);
+      return false;
+    }
+    return true;
+  }
+
+  /** Passes {@code onRecorded} the zones' {@code pools} that may be opened. */
+  void requestRelease(List<Pool> pools, Consumer<List<Pool>> onRecorded) {
+    BatchRule rule = createRule();
+    List<Pool> permitted = new ArrayList<>();
+    List<OfferTable> batches = new ArrayList<>();
+    lackedAgents = (BitSet) plannedAgents.clone();
+    for (Pool pool : pools) {
+      pool.streamAgents().forEach(lackedAgents::clear);
+      OfferTable batch = listOffers(pool.streamAgents());
+      if (rule.permitsBatch(batch)) {
+        permitted.add(pool);
+        batches.add(hasUnrecordedRelease ? addUnknownOffer(batch) : batch);
+      }
+    }
+    long nowNanos = run.scheduler.getNanoTime();
+    lackedAgents.stream()
+        .filter(agent -> !run.attendance.isReachable(agent, nowNanos))
+        .forEach(run.offsets::recordMissing);
+    if (permitted.isEmpty() || !run.openingPolicy.isPrivate()) {
+      onRecorded.accept(permitted);
+      return;
+    }
+    List<Pool> released = hasUnrecordedRelease ? List.of() : permitted;
+    hasUnrecordedRelease = false;
+    committer.recordRelease(batches, () -> onRecorded.accept(released));
+  }
+
+  /** An unrecorded batch may have had any other member, so the next one must differ from this. */
+  private static OfferTable addUnknownOffer(OfferTable batch) {
+    return batch.appendRows(
+        new OfferTable(new int[] {-1}, new long[] {batch.agents()[0]}, new byte[1]));
+  }
+
+  private List<OfferTable> selectBatches(IntPredicate filter) {
+    Map<Integer, IntStream.Builder> agentsByZone = new TreeMap<>();
+    run.offsets
+        .streamAvailable()
+        .filter(filter.and(agent -> !run.attendance.isFaulty(agent)))
+        .forEach(
+            agent ->
+                agentsByZone
+                    .computeIfAbsent(run.zones.getZone(agent), unused -> IntStream.builder())
+                    .add(agent));
+    BatchRule rule = createRule();
+    return agentsByZone.values().stream()
+        .map(agents -> rule.selectBatch(listOffers(agents.build())))
+        .filter(batch -> batch.getSize() > 0)
+        .toList();
+  }
+
+  private OfferTable listOffers(IntStream agents) {
+    return run.offsets.listOffers(agents).mapAgents(run::getAgentNumber);
+  }
+
+  private BatchRule createRule() {
+    return new BatchRule(run.openingPolicy, run.getState().getReleasedOffers(run.spec.key()));
+  }
+
+  /** Attempts can fail faster than dead holders are replaced, so they also go on for that long. */
+  private boolean claimFirstRetry(long attemptNanos) {
+    if (firstAttemptCount++ == 0) {
+      firstAttemptNanos = attemptNanos;
+    }
+    return firstAttemptCount < MAX_FIRST_ATTEMPTS
+        || attemptNanos - firstAttemptNanos < 2 * Timeouts.MAX_STALL_NANOS;
+  }
+}

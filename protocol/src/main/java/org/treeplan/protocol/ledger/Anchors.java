@@ -1,0 +1,48 @@
+package org.treeplan.protocol.ledger;
+
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.ReleasedOffers;
+import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.token.TokenTable;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/**
+ * What the ledger knows about a run's anchors. A later run of the date continues from it.
+ *
+ * @param totals for every zone, the sum of all anchors, standard profiles included; empty if it is
+ *     unknown, as in a run of ledger format 4
+ * @param firstTokens those of round 0, if that has opened frozen slots
+ */
+record Anchors(ReleasedOffers released, ZoneTotals totals, Optional<TokenTable> firstTokens) {
+  static final Anchors NONE = new Anchors(ReleasedOffers.NONE, ZoneTotals.NONE, Optional.empty());
+
+  boolean hasTotals() {
+    return totals.words().length > 0;
+  }
+
+  Anchors addBatches(List<OfferTable> batches) {
+    ReleasedOffers next = released;
+    for (OfferTable batch : batches) {
+      next = next.addBatch(batch);
+    }
+    return new Anchors(next, totals, firstTokens);
+  }
+
+  /** Returns the state after a round that has changed {@code base} to {@code next}. */
+  Anchors addRound(ZoneTotals addedTotals, RosterIndex roster, TokenTable base, TokenTable next) {
+    return new Anchors(
+        released.removeCommitted(
+            number -> {
+              int index = roster.findIndex(number);
+              return index >= 0
+                  && base.get(index).getAnchorDigest() != next.get(index).getAnchorDigest();
+            }),
+        hasTotals() && addedTotals.words().length > 0
+            ? new ZoneTotals(Aggregate.sum(List.of(totals.words(), addedTotals.words())))
+            : totals,
+        firstTokens);
+  }
+}

@@ -1,0 +1,25 @@
+package org.treeplan.protocol.member;
+
+/** The candidate {@code index} of {@code set}, minus the default plan of that set. */
+record Shift(LoadedPlans set, int index) {
+  /** Returns the squared distance to {@code other} in the slots that are not frozen. */
+  double computeDistance(Shift other) {
+    double sum = 0;
+    for (int slot = set.frozenSlotCount(); slot < set.plans().getSlotCount(); slot++) {
+      double difference =
+          (double) set.getShiftWatts(index, slot) - other.set.getShiftWatts(other.index, slot);
+      sum += difference * difference;
+    }
+    return sum;
+  }
+
+  /** Adds {@code sign} (1 or -1) times this shift to the {@link Aggregate} in {@code words}. */
+  void addTo(long[] words, int sign) {
+    set.plans().addTo(words, index, sign);
+    set.plans().addTo(words, set.getDefaultIndex(), -sign);
+  }
+
+  long getChecksum() {
+    return set.shiftChecksums()[index];
+  }
+}

@@ -1,0 +1,113 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+
+/** No home joins, so a run's rounds consist of standard profiles. */
+class NextDayGuardTest {
+  private static final String AMENDMENT = "2027-01-12-2";
+  private static final Objective PEAK = Objective.of("peak");
+
+  private final LedgerState state = new LedgerState(TestRegistries.createRegistry(0));
+  private long nowMillis;
+
+  @BeforeEach
+  void finalizeTheFirstDay() {
+    openRun("2027-01-12", 100_000, Amendment.REQUESTED);
+    finalizeAtCutoff("2027-01-12-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900000,true", "1100000,false"})
+  void freezesAtTheOpeningIfTheNextDayIsDueFirst(long nextCutoffMillis, boolean expected) {
+    openRun("2027-01-13", nextCutoffMillis, Amendment.REQUESTED);
+    openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
+
+    assertThat(isFrozen()).isEqualTo(expected);
+  }
+
+  @Test
+  void reopensAnAmendmentWithoutRounds() {
+    openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
+    long key = getKey(AMENDMENT);
+    finalizeTheNextDay();
+
+    assertThat(isFrozen()).isTrue();
+    assertThat(state.getRun(AMENDMENT).phase()).isEqualTo(RunPhase.JOINING);
+    assertThat(state.getRun(AMENDMENT).request().startAtMillis()).isGreaterThan(nowMillis);
+    assertThat(apply(new Command.ClaimEpoch(key, 0, 5, 11))).isInstanceOf(Reply.Refused.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,FINAL", "false,OPTIMIZING"})
+  void endsAnAmendmentWithRoundsUnlessAnEarlierReleaseOpenedIt(
+      boolean tracksNextDay, RunPhase expected) {
+    openRun("2027-01-12", 1_000_000, new Amendment(List.of(), false, false, tracksNextDay, false));
+    state.readRuns(runs -> runs.getById(AMENDMENT)).startWithoutRoot(nowMillis);
+    finalizeTheNextDay();
+
+    assertThat(state.getRun(AMENDMENT).phase()).isEqualTo(expected);
+  }
+
+  private void finalizeTheNextDay() {
+    openRun("2027-01-13", 500_000, Amendment.REQUESTED);
+    finalizeAtCutoff("2027-01-13-1");
+  }
+
+  private void finalizeAtCutoff(String id) {
+    nowMillis = state.getRun(id).request().cutoffMillis();
+    apply(new Command.FinalizeIfDue(getKey(id)));
+  }
+
+  private void openRun(String date, long cutoffMillis, Amendment amendment) {
+    RunRequest request =
+        new RunRequest(
+            state.listRuns().size() + 1,
+            date,
+            "UTC",
+            LocalDate.parse(date).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli(),
+            3600,
+            StandardProfile.createShape(24),
+            nowMillis,
+            cutoffMillis,
+            false,
+            TreeSettings.create(4, 512, 32, 1),
+            SearchSettings.create(PEAK));
+    assertThat(
+            apply(
+                new Command.OpenRun(
+                    request
+                        .withLookahead(12, PEAK)
+                        .withLookaheadIncluded(true)
+                        .withAmendment(amendment))))
+        .isInstanceOf(Reply.Opened.class);
+  }
+
+  private boolean isFrozen() {
+    return state.getRun(AMENDMENT).request().amendment().orElseThrow().freezesNextDay();
+  }
+
+  private long getKey(String id) {
+    return state.readRuns(runs -> runs.getById(id).getSpec().key());
+  }
+
+  private Reply apply(Command command) {
+    return LedgerFormat.REPLY.decode(state.apply(LedgerFormat.encodeCommand(command), nowMillis));
+  }
+}
