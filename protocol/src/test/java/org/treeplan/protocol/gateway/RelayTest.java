@@ -19,6 +19,7 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.runtime.ManualScheduler;
@@ -136,7 +137,7 @@ class RelayTest {
             0,
             List.of(createCohort(token)),
             new int[] {HOST},
-            new int[1],
+            new int[] {Party.computeKeyId(Keys.computePublicKey(new byte[Keys.KEY_BYTES]))},
             new Message.RelayRules(SLOT_COUNT, 0, 0, 1, 0)));
   }
 

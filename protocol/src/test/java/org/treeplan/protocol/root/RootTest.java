@@ -62,10 +62,12 @@ class RootTest {
   }
 
   @Test
-  void idlesWithoutMembersUntilJoinsArrive() {
+  void idlesWithoutMembersUntilABatchCanBeOpened() {
     assertThat(root.decide(createLoadTask(true, ABSENT), Optional.empty()).status().isIdle())
         .isTrue();
-    assertThat(decideKind(createTask(READY, 0))).isEqualTo(IterationKind.JOIN);
+    Census late =
+        new Census(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, AGENT_COUNT, false);
+    assertThat(decideKind(createTask(late, 0))).isEqualTo(IterationKind.JOIN);
   }
 
   @Test

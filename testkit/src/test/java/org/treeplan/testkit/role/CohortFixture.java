@@ -5,6 +5,7 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -170,15 +171,14 @@ final class CohortFixture {
   List<RoleResult> checkList(int age, int... offsets) {
     long[] ages = new long[offsets.length];
     Arrays.fill(ages, age);
-    RoleTask.CheckList list =
-        new RoleTask.CheckList(
-            new Scope(SCOPE.iteration() + age, 0, 0),
-            offsets,
-            ages,
-            offsets.length,
-            Arrays.stream(topology.getMembers(0)).mapToObj(this::getParty).toList());
+    List<Party> keys = Arrays.stream(topology.getMembers(0)).mapToObj(this::getParty).toList();
+    Scope scope = new Scope(SCOPE.iteration() + age, 0, 0);
     List<RoleResult> results = new ArrayList<>();
-    holders.forEach(holder -> holder.checkList(list, results::add));
+    for (int side = 0; side < holders.size(); side++) {
+      holders
+          .get(side)
+          .checkList(new RoleTask.CheckList(scope, offsets, ages, true, keys, side), results::add);
+    }
     return results;
   }
 
@@ -190,26 +190,32 @@ final class CohortFixture {
   }
 
   List<RoleResult> releaseMasks(
-      RoleTask.Release release,
-      List<MaskedReply> replies,
-      long[] countMasks,
-      int participantCount,
-      Party recipient) {
-    RoleTask.ReleaseMasks task =
-        new RoleTask.ReleaseMasks(
-            SCOPE,
-            release,
-            ReplyLayout.getCountWord(sumWords(replies)),
-            countMasks,
-            participantCount,
-            List.of(),
-            0,
-            recipient);
-    return holders.stream().map(holder -> holder.releaseMasks(task, accusedAgents::add)).toList();
+      RoleTask.Release release, List<MaskedReply> replies, long[] countMasks, Party recipient) {
+    return IntStream.range(0, holders.size())
+        .mapToObj(
+            side ->
+                holders
+                    .get(side)
+                    .releaseMasks(
+                        new RoleTask.ReleaseMasks(
+                            SCOPE,
+                            release,
+                            ReplyLayout.getCountWord(sumWords(replies)),
+                            countMasks,
+                            replies.stream()
+                                .mapToLong(reply -> reply.lookaheadCounts()[side])
+                                .sum(),
+                            List.of(),
+                            0,
+                            recipient,
+                            0,
+                            getParty(ROOT)),
+                        accusedAgents::add))
+        .toList();
   }
 
   List<RoleResult> releaseToRoot(RoleTask.Release release, List<MaskedReply> replies) {
-    return releaseMasks(release, replies, collectCountMasks(replies.size()), 0, getParty(ROOT));
+    return releaseMasks(release, replies, collectCountMasks(replies.size()), getParty(ROOT));
   }
 
   static long[] sumWords(List<MaskedReply> replies) {
@@ -218,7 +224,7 @@ final class CohortFixture {
 
   private Optional<MaskedReply> pollMember(
       Member member, IterationKind kind, long iteration, List<Party> polledTeam) {
-    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), List.of());
+    Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), new BitSet());
     CohortPoll cohort =
         new CohortPoll(
             0, polledTeam, new long[0], new int[0], TokenTable.create(0), ZoneSignal.NONE);

@@ -7,6 +7,7 @@ import static org.treeplan.testkit.role.CohortFixture.ROOT;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.RoleResult;
@@ -35,20 +36,21 @@ class HolderTest {
             Release.DELTA,
             cohort.pollJoins(1),
             cohort.collectCountMasks(MIN_MOVERS),
-            0,
             cohort.getParty(ROOT)));
   }
 
-  @Test
-  void refusesALateJoinWithoutCover() {
-    assertDeclined(
-        DropReason.PRIVACY,
+  @ParameterizedTest
+  @CsvSource({"3, 1", "4, 0"})
+  void padsAForwardedListThatCouldNotBeOpenedByItself(int memberCount, int expectedPadCount) {
+    List<RoleResult> outputs =
         cohort.releaseMasks(
-            Release.DELTA,
-            cohort.pollJoins(MIN_MOVERS),
-            cohort.collectCountMasks(MIN_MOVERS),
-            64,
-            cohort.getParty(ROOT)));
+            Release.FORWARD,
+            cohort.pollJoins(memberCount),
+            cohort.collectCountMasks(memberCount),
+            cohort.team.get(0));
+    assertThat(outputs)
+        .filteredOn(output -> ((RoleResult.SealedOutput) output).padCiphertext().length > 0)
+        .hasSize(expectedPadCount);
   }
 
   @ParameterizedTest
@@ -60,7 +62,6 @@ class HolderTest {
             release,
             cohort.pollJoins(MIN_MOVERS),
             cohort.collectCountMasks(MIN_MOVERS),
-            0,
             cohort.findOutsider()));
   }
 

@@ -1,0 +1,102 @@
+package org.treeplan.protocol.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.privacy.OpeningPolicy;
+
+class BatchRuleTest {
+  private static final int MIN_MOVERS = 4;
+  private static final int ENERGY = Offer.CHANGES_ENERGY;
+  private static final int LOOKAHEAD = ENERGY | Offer.CHANGES_LOOKAHEAD;
+
+  @Test
+  void requiresMinMoversOffsetsThatChangeTheEnergy() {
+    OfferTable few = createOffers(0, 3, ENERGY).appendRows(createOffers(3, 20, 0));
+    assertThat(createRule().selectBatch(few).getSize()).isZero();
+    assertThat(createRule().selectBatch(few.appendRows(createOffers(20, 21, ENERGY))).getSize())
+        .isEqualTo(21);
+  }
+
+  @Test
+  void leavesOutTooFewLookaheadChanges() {
+    OfferTable offers = createOffers(0, 5, ENERGY).appendRows(createOffers(5, 8, LOOKAHEAD));
+    assertThat(createRule().permitsBatch(offers)).isFalse();
+    assertThat(createRule().selectBatch(offers).agents()).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void opensAnExposedSiteWithoutTheHomesThatWait() {
+    OfferTable offers =
+        createOffers(0, 2, ENERGY).appendRows(createOffers(2, 3, ENERGY | Offer.IS_EXPOSED));
+    assertThat(createRule().selectBatch(offers).agents()).containsExactly(2);
+  }
+
+  @Test
+  void repeatsABatchWithTheSameMembersOrWithoutMinMoversOfThem() {
+    BatchRule rule = createRule(createOffers(0, 12, ENERGY));
+    assertThat(rule.selectBatch(createOffers(0, 13, ENERGY)).getSize()).isEqualTo(12);
+    assertThat(rule.permitsBatch(createOffers(1, 12, ENERGY))).isFalse();
+    assertThat(rule.selectBatch(createOffers(1, 12, ENERGY)).getSize()).isEqualTo(12 - MIN_MOVERS);
+  }
+
+  @Test
+  void refusesTheSumOfTwoBatchesPlusOneHome() {
+    BatchRule rule = createRule(createOffers(0, 4, ENERGY), createOffers(4, 8, ENERGY));
+    assertThat(rule.permitsBatch(createOffers(0, 8, ENERGY))).isTrue();
+    assertThat(rule.permitsBatch(createOffers(0, 9, ENERGY))).isFalse();
+  }
+
+  @Test
+  void treatsARevisedOffsetAsAnotherMember() {
+    OfferTable revised = createOffers(0, 12, ENERGY);
+    revised.ids()[0] = 2;
+    assertThat(createRule(createOffers(0, 12, ENERGY)).permitsBatch(revised)).isFalse();
+  }
+
+  /** A linear combination of batches is constant on the agents that were in the same batches. */
+  @Test
+  void agentsThatShareAllBatchesAreNeverFewerThanMinMovers() {
+    SplittableRandom random = new SplittableRandom(1);
+    int batchCount = 0;
+    for (int trial = 0; trial < 200; trial++) {
+      OfferTable all = createOffers(0, 20, ENERGY).appendRows(createOffers(20, 30, LOOKAHEAD));
+      ReleasedOffers released = ReleasedOffers.NONE;
+      int[] signatures = new int[all.getSize()];
+      for (int attempt = 0; attempt < 6; attempt++) {
+        BatchRule rule = new BatchRule(new OpeningPolicy(MIN_MOVERS), released);
+        OfferTable batch = rule.selectBatch(all.filterRows(row -> random.nextInt(8) > 0));
+        assertThat(rule.permitsBatch(batch)).isEqualTo(batch.getSize() > 0);
+        batchCount += Integer.signum(batch.getSize());
+        released = released.addBatch(batch);
+        for (int agent : batch.agents()) {
+          signatures[agent] |= 1 << attempt;
+        }
+      }
+      for (int signature : Arrays.stream(signatures).filter(bits -> bits != 0).toArray()) {
+        OfferTable group = all.filterRows(row -> signatures[row] == signature);
+        assertThat(group.getSize()).isGreaterThanOrEqualTo(MIN_MOVERS);
+        assertThat(group.countTrait(Offer.CHANGES_LOOKAHEAD))
+            .matches(count -> count == 0 || count >= MIN_MOVERS);
+      }
+    }
+    assertThat(batchCount).isGreaterThan(1000);
+  }
+
+  private static BatchRule createRule(OfferTable... batches) {
+    ReleasedOffers released = ReleasedOffers.NONE;
+    for (OfferTable batch : batches) {
+      released = released.addBatch(batch);
+    }
+    return new BatchRule(new OpeningPolicy(MIN_MOVERS), released);
+  }
+
+  private static OfferTable createOffers(int firstAgent, int endAgent, int traits) {
+    OfferTable.Builder offers = new OfferTable.Builder();
+    IntStream.range(firstAgent, endAgent).forEach(agent -> offers.add(agent, 1, (byte) traits));
+    return offers.build();
+  }
+}
