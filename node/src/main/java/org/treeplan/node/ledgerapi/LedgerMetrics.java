@@ -41,7 +41,8 @@ final class LedgerMetrics {
           new RunGauge("joined.agents", "agents that joined", RunView::joinedCount),
           new RunGauge(
               "offset.agents", "agents that are counted by an estimate", RunView::offsetCount),
-          new RunGauge("waiting.agents", "joiners that are not yet counted", RunView::waitingCount),
+          new RunGauge(
+              "waiting.agents", "agents whose late plans await a batch", RunView::waitingCount),
           new RunGauge(
               "offline.agents",
               "joined agents that do not reply",

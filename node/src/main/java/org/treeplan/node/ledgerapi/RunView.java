@@ -21,7 +21,7 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param amendedLoad the latest round against the result of {@code amends}, over the whole horizon
  * @param frozenSlotCount the first slots, which the run does not change and leaves out of its cost,
  *     bound and gap
- * @param waitingCount late joiners that are recorded but not yet counted at their own plans
+ * @param waitingCount connected agents whose offset awaits a batch; 0 before round 0
  * @param offsetCount homes whose latest plans the latest round counts only by an estimate. The
  *     limits and the bound refer to those estimates
  * @param baselinePeakWatts the peak of round 0
@@ -93,7 +93,7 @@ public record RunView(
    *
    * @param rootAgentId null before the first report
    * @param offlineCount joined agents that are disconnected or silent
-   * @param maskedJoinerCount joiners whose sum stays masked until there are {@code min_movers}
+   * @param maskedJoinerCount connected agents whose offset is not in the working total
    * @param faultyAgentIds devices that are excluded because their messages failed a check
    */
   public record Tree(

@@ -163,10 +163,12 @@ final class RunWarnings {
           AgentStatus.WAITING,
           offsetCount,
           "waiting with late or revised plans, which the total counts only by an estimate",
-          run.phase().isActive()
-              ? "They are admitted if privacy and cost allow. If they still wait at the cutoff, "
-                  + repeatStep
-              : "To include this load, " + repeatStep);
+          "These homes follow their own plans. Late plans are counted in batches of at least %s per zone. %s"
+              .formatted(
+                  formatCount(minMovers, "home"),
+                  run.phase().isActive()
+                      ? "If that many still wait at the cutoff, " + repeatStep
+                      : "If that many are waiting, " + repeatStep));
     }
   }
 

@@ -433,7 +433,10 @@ components:
           type: boolean
           nullable: true
           description: That run will not count these plans. Null if admission is if_cost_allows or unknown.
-    CountedAs: {type: string, enum: [plan, estimate, standard_profile]}
+    CountedAs:
+      type: string
+      enum: [plan, estimate, standard_profile]
+      description: An estimate is the standard profile or an earlier default plan, plus a candidate's difference from its default plan.
     Instruction:
       allOf:
         - $ref: "#/components/schemas/AgentPlan"

@@ -698,6 +698,8 @@ components:
             Plans the whole day from the default plans, including elapsed slots. Otherwise the run, whose cost, curves,
             weights, limits and lookahead then default to those of the earlier run, amends the
             date's result, if it has one. Classic runs and runs for past dates are always fresh.
+            With enrolled homes, a fresh run keeps the default plans that the result counts. It gets 409 after the
+            zones or the slot count have changed, for a result of ledger format 4 or older, and while a run for the date is unfinished.
         no_limits:
           type: boolean
           default: false
@@ -785,7 +787,7 @@ components:
         cost: {type: string}
         agent_count: {type: integer}
         joined_count: {type: integer}
-        waiting_count: {type: integer, description: Joiners still at their standard profile.}
+        waiting_count: {type: integer, description: Connected homes whose late or revised default plan awaits a batch. 0 before round 0.}
         offset_count: {type: integer, description: "Homes whose latest plans the latest round counts only by an estimate. The limits and the bound refer to those estimates."}
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
@@ -919,7 +921,7 @@ components:
         failed_cohort_count: {type: integer}
         reply_count: {type: integer, description: Members that replied in the last iteration.}
         offline_count: {type: integer, description: Joined agents that are disconnected or silent.}
-        masked_joiner_count: {type: integer, description: Joiners whose sum is still masked.}
+        masked_joiner_count: {type: integer, description: Connected homes whose latest default plan is not in the working total.}
         latency_micros: {type: integer, format: int64, description: Typical reply time of members.}
         iteration_count: {type: integer}
         converged: {type: boolean}
