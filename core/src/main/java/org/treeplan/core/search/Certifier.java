@@ -49,7 +49,10 @@ final class Certifier {
   private int[][] sentWeights = {};
   private double weightsPerPrice;
   private Optional<NodeLimit> testedLimit = Optional.empty();
-  private boolean hasFailedProof;
+
+  /** The limits whose proof has failed since the last cycle. */
+  private final List<NodeLimit> unprovableLimits = new ArrayList<>();
+
   private List<NodeLimit> violatedLimits = List.of();
   private Optional<Certificate> certificate;
   private boolean hasHeardAll;
@@ -94,15 +97,15 @@ final class Certifier {
   }
 
   boolean provesAllViolations() {
-    return !violatedLimits.isEmpty() && !hasUnprovenLimit();
+    return !violatedLimits.isEmpty() && violatedLimits.stream().allMatch(this::isProven);
   }
 
-  boolean hasUnprovenLimit() {
-    return findUnprovenLimit().isPresent();
+  boolean provesAnyViolation() {
+    return violatedLimits.stream().anyMatch(this::isProven);
   }
 
-  boolean hasFailedProof() {
-    return hasFailedProof;
+  boolean hasUntestedLimit() {
+    return findUntestedLimit().isPresent();
   }
 
   /** Keeps the prices of the last weights, which have given the best estimate. */
@@ -112,7 +115,10 @@ final class Certifier {
 
   /** Returns the weights of each term for an iteration of {@code schedule}. */
   int[][] selectWeights(Schedule schedule, double[][] averagePrices) {
-    testedLimit = findUnprovenLimit().filter(unused -> schedule.phase() == Schedule.Phase.PROOF);
+    if (schedule.isSearching()) {
+      unprovableLimits.clear();
+    }
+    testedLimit = findUntestedLimit().filter(unused -> schedule.phase() == Schedule.Phase.PROOF);
     // The prices at the end of a cycle level single slots, and give a weaker bound.
     sentPrices = schedule.isSearching() || bestPrices.length == 0 ? averagePrices : bestPrices;
     if (testedLimit.isPresent()) {
@@ -195,7 +201,9 @@ final class Certifier {
     if (shortfallWatts.isPresent() && isComplete) {
       proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get()));
     }
-    hasFailedProof = shortfallWatts.isEmpty();
+    if (shortfallWatts.isEmpty()) {
+      unprovableLimits.add(limit);
+    }
   }
 
   /**
@@ -216,10 +224,14 @@ final class Certifier {
     return sentWeights[1 + limits.indexOf(limit)];
   }
 
-  private Optional<NodeLimit> findUnprovenLimit() {
+  private Optional<NodeLimit> findUntestedLimit() {
     return violatedLimits.stream()
-        .filter(limit -> proofs.stream().noneMatch(proof -> proof.nodeIndex() == limit.nodeIndex()))
+        .filter(limit -> !isProven(limit) && !unprovableLimits.contains(limit))
         .findFirst();
+  }
+
+  private boolean isProven(NodeLimit limit) {
+    return proofs.stream().anyMatch(proof -> proof.nodeIndex() == limit.nodeIndex());
   }
 
   /** A total is an integer, so a bound on it may be rounded up. */

@@ -206,7 +206,7 @@ final class PhaseSelector {
           schedule.share() == 1 || stopPolicy.isAmendmentDone(progress)
               ? endCycle()
               : schedule.advanceShare(attendance, countRemaining());
-      case PROOF -> certifier.hasFailedProof() ? repeatCycle() : endCycle();
+      case PROOF -> endCycle();
       case PROBE -> endProbe();
       case BOUND -> endBound();
       case STOPPED -> schedule;
@@ -230,7 +230,7 @@ final class PhaseSelector {
       progress = progress.endCycle();
       return stopFor(found.get());
     }
-    return progress.best().meetsLimits() || !certifier.hasUnprovenLimit()
+    return progress.best().meetsLimits() || !certifier.hasUntestedLimit()
         ? repeatCycle()
         : Schedule.createFixed(Phase.PROOF);
   }
@@ -281,7 +281,11 @@ final class PhaseSelector {
         progress, schedule.share() == 1, certifier.provesAllViolations());
   }
 
+  /** The other limits may be violated only because of one that is infeasible. */
   private StopReason selectLimitReason() {
+    if (certifier.provesAnyViolation()) {
+      return StopReason.LIMIT_INFEASIBLE;
+    }
     return hasTimeLeft() ? StopReason.BUDGET : StopReason.DEADLINE;
   }
 

@@ -14,6 +14,7 @@ import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.optimize.Vectors;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.validation.Arguments;
 
 /**
  * The private search. The cost and each limit are {@link PriceTerm}s with prices of their own,
@@ -62,6 +63,8 @@ final class PricePolicy implements SignalPolicy {
       Certifier certifier,
       int slotCount,
       PriceState state) {
+    int termCount = 1 + limits.size();
+    Arguments.requireRange("term count of the state", state.prices().size(), termCount, termCount);
     this.problem = problem;
     this.certifier = certifier;
     costTerms = new CostTerms(problem, limits);

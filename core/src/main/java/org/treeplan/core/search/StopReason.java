@@ -6,7 +6,7 @@ public enum StopReason {
   OPTIMAL,
   /** The limits are met, and further polls have stopped lowering the cost. */
   STALLED,
-  /** Every violated limit has a {@link LimitProof}. */
+  /** A violated limit has a {@link LimitProof}. If another has none, time or budget has run out. */
   LIMIT_INFEASIBLE,
   /** The search has had {@code max_iterations}, or the polls of a day. */
   BUDGET,

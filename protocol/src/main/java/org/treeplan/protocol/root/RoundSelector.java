@@ -33,11 +33,14 @@ final class RoundSelector {
   private int deferredBatchCount;
   private boolean isDeferred;
 
-  RoundSelector(RunSpec spec, RoundProposal committed, PublicationGuard guard) {
+  /**
+   * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
+   */
+  RoundSelector(RunSpec spec, RoundProposal committed, SearchLoop loop, PublicationGuard guard) {
     this.spec = spec;
     this.guard = guard;
     openingPolicy = spec.request().tree().toOpeningPolicy();
-    lastRound = committed;
+    lastRound = createRound(new WorkingTotals(spec, committed), loop, guard);
     lastGuard = guard;
     reserveGuard = guard;
   }

@@ -74,6 +74,7 @@ final class Search {
         new RoundSelector(
             spec,
             committed,
+            loop,
             checkpoint
                 .map(RootCheckpoint::guard)
                 .filter(saved -> saved.zones().size() == zoneCount)
@@ -199,6 +200,10 @@ final class Search {
     Optional<Certificate> certificate =
         loop.getCertificate()
             .filter(proof -> uncommittedBatches.isEmpty() && proof.lowerBoundWatts() <= peakWatts);
+    if (!advances) {
+      // The last round keeps its bound, which states its coverage, until there is a newer one.
+      certificate = certificate.or(() -> proposedBound);
+    }
     Optional<StopReport> report =
         loop.getStopReport().filter(unused -> !isDeferred() && uncommittedBatches.isEmpty());
     if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
