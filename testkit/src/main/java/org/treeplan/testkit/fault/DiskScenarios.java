@@ -57,8 +57,7 @@ record DiskScenarios(FaultCluster cluster, FaultRun run, Random random) {
     DurableFiles.deleteRecursively(
         oldCopy.resolve("plans").resolve(run.fetchStatus().date().toString()));
     damage.damageDirectory(Path.of(host.dataDirectory()), oldCopy, random);
-    processes.restartProcess(host, host.command().subList(0, host.command().indexOf("--plans")));
-    processes.waitUntilHealthy(List.of(host));
+    processes.restartWithoutPlans(host);
     run.waitForProgress();
     processes.restartProcess(host, host.command());
   }

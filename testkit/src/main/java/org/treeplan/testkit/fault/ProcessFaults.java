@@ -48,6 +48,12 @@ public final class ProcessFaults implements Closeable {
     handles.put(process.name(), ProcessHandle.of(pid).orElseThrow());
   }
 
+  /** Restarts {@code host} without importing its plan files, and waits until it serves requests. */
+  void restartWithoutPlans(ProcessEntry host) throws IOException, InterruptedException {
+    restartProcess(host, host.command().subList(0, host.command().indexOf("--plans")));
+    waitUntilHealthy(List.of(host));
+  }
+
   /** Restarts {@code process} under libfaketime, which offsets only its wall clock. */
   void restartWithClockOffset(ProcessEntry process, long offsetSeconds) throws IOException {
     List<String> command = new ArrayList<>(ClockOffset.createCommandPrefix(offsetSeconds));

@@ -119,7 +119,7 @@ record ProcessScenarios(FaultCluster cluster, FaultRun run, Random random) {
     run.waitForStatus("has a new root", status -> status.tree().epoch() > epoch);
   }
 
-  private ProcessEntry findProcess(Target target) throws IOException, InterruptedException {
+  ProcessEntry findProcess(Target target) throws IOException, InterruptedException {
     return switch (target) {
       case ROOT -> run.findRootHost();
       case ROOT_CHILD -> cluster.local().getManifest().findHost(run.chooseRootChild());
