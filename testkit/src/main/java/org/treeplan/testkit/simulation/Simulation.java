@@ -27,6 +27,7 @@ public final class Simulation {
   private final AgentFaultTable agentFaults;
   private final SimulatedNetwork network;
   private final SimulatedLog log;
+  private final long[] submittedAtMillis;
   private Mutation mutation = new Mutation() {};
   private long wallClockOriginMillis = Instant.parse("2030-01-01T12:00:00Z").toEpochMilli();
 
@@ -36,6 +37,7 @@ public final class Simulation {
    */
   public Simulation(long seed, ClusterShape shape, Optional<IntToLongFunction> declaredWattHours) {
     this.shape = shape;
+    submittedAtMillis = new long[shape.agentCount()];
     random = new SplittableRandom(seed);
     cryptography = new SimulatedCryptography(new SplittableRandom(seed));
     population = new Population(shape, declaredWattHours, cryptography, random.split());
@@ -69,9 +71,15 @@ public final class Simulation {
 
   /** Stores {@code plans} on the agent's host, as its newest version for the ISO {@code date}. */
   public void submitPlans(int agent, String date, PlanSet plans) {
+    submittedAtMillis[agent] = getWallClockMillis();
     population.getSubmittedPlans().addVersion(agent, date, plans);
     hosts.get(shape.getHost(agent)).getDisk().addVersion(agent, date, plans);
     hosts.get(shape.getHost(agent)).notifyPlans(agent, date);
+  }
+
+  /** Returns the time of the latest submission of {@code agent}, or 0. */
+  public long getSubmittedAtMillis(int agent) {
+    return submittedAtMillis[agent];
   }
 
   /** Returns the true time of day, from which each replica's clock differs by its skew. */

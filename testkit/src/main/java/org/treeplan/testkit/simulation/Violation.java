@@ -17,6 +17,7 @@ public final class Violation extends RuntimeException {
     LIVE,
     CONTAINED,
     PERSISTENT,
+    REPORTED,
     FENCED,
     DETERMINISTIC,
     NO_EXCEPTION

@@ -36,18 +36,17 @@ public final class AmendmentChecker {
         () -> "run " + run.getId() + " differs from its base in " + changedCount + " agents");
   }
 
-  /** Without a base, an agent has followed its default plan. */
+  /** Without a base, an agent keeps its default plan or the profile of round 0. */
   private static void checkFrozenSlots(RunTruth run, int agent) {
     int count = run.getRequest().search().objective().frozenSlotCount();
     Selection selection = run.getLatestSelection(agent);
     int[] expected =
-        run.findBase()
-            .map(base -> base.getLatestSelection(agent))
-            .map(Selection::watts)
+        run.findBase().map(base -> base.getLatestSelection(agent).countedWatts())
+            .or(() -> run.getRounds().stream().findFirst().filter(first -> run.getRounds().size() > 1).map(first -> first.watts()[agent]))
             .or(() -> selection.plans().map(plans -> plans.getWatts(plans.getDefaultIndex())))
-            .orElse(selection.watts());
+            .orElse(selection.countedWatts());
     Violation.require(
-        Arrays.equals(selection.watts(), 0, count, expected, 0, count),
+        Arrays.equals(selection.countedWatts(), 0, count, expected, 0, count),
         Violation.Invariant.EXACT,
         () -> "run " + run.getId() + " changes a frozen slot of agent " + agent);
   }

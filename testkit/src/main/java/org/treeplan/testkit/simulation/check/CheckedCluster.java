@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.check;
 
+import java.util.function.IntPredicate;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -37,6 +38,7 @@ public final class CheckedCluster {
   private final LedgerChecker ledger;
   private final QueryChecker queries;
   private final LivenessChecker liveness;
+  private final OffsetChecker offsets;
   private final ContainmentChecker containment;
   private final CRC32C messageChecksum = new CRC32C();
   private Optional<GridDefinition> grid = Optional.empty();
@@ -54,8 +56,9 @@ public final class CheckedCluster {
     ledger = new LedgerChecker(simulation, rounds);
     queries = new QueryChecker(simulation, rounds);
     liveness = new LivenessChecker(simulation, rounds);
+    offsets = new OffsetChecker(simulation, rounds);
     containment = new ContainmentChecker(simulation);
-    List.of(rounds, ledger, queries, liveness, containment).forEach(simulation::addObserver);
+    List.of(rounds, ledger, queries, liveness, offsets, containment).forEach(simulation::addObserver);
     simulation.addObserver(
         new Observer() {
           @Override
@@ -186,11 +189,10 @@ public final class CheckedCluster {
           !run.getRequest().finalizeWhenConverged()
               || (!hasInjectedFaults
                   && simulation.getHosts().stream().allMatch(Machine::isRunning));
-      LimitChecker.checkFinal(
-          run, getStopReason(run), agent -> awaitsAgents && liveness.isAvailable(run, agent));
-      if (awaitsAgents) {
-        liveness.checkParticipation(run, getStopReason(run));
-      }
+      IntPredicate isAvailable = agent -> awaitsAgents && liveness.isAvailable(run, agent);
+      LimitChecker.checkFinal(run, getStopReason(run), isAvailable);
+      offsets.checkFinal(run, isAvailable);
+      liveness.checkParticipation(run, getStopReason(run), isAvailable);
     }
   }
 

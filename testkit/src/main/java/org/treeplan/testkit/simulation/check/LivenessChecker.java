@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation.check;
 
+import org.treeplan.protocol.run.RunSpec;
+import java.util.function.IntPredicate;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.Arrays;
@@ -31,6 +33,8 @@ import org.treeplan.testkit.simulation.Violation.Invariant;
  * to move.
  */
 public final class LivenessChecker implements Observer {
+  private static final long MIN_LEAD_MILLIS = 20_000;
+
   private final Simulation simulation;
   private final RoundChecker rounds;
 
@@ -38,7 +42,7 @@ public final class LivenessChecker implements Observer {
   private final Map<String, BitSet> listedAgents = new HashMap<>();
 
   private final Map<Long, Poll> pollsByRun = new HashMap<>();
-  private final OpenedJoins openedJoins = new OpenedJoins();
+  
 
   public LivenessChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -69,7 +73,7 @@ public final class LivenessChecker implements Observer {
             .forEach(offset -> listed.set(topology.getMember(list.scope().cohort(), offset)));
       }
     }
-    openedJoins.observeMessage(message);
+    
   }
 
   public void checkFinal(RunTruth run) {
@@ -81,24 +85,8 @@ public final class LivenessChecker implements Observer {
         () -> "run " + run.getId() + " is not final at its cutoff");
   }
 
-  /**
-   * Checks the agents that are online and have their plans. Fewer than {@code min_movers} of them
-   * cannot join on their own.
-   */
-  public void checkParticipation(RunTruth run, StopReason reason) {
-    BitSet available =
-        IntStream.range(0, simulation.getShape().agentCount())
-            .filter(agent -> isAvailable(run, agent))
-            .collect(BitSet::new, BitSet::set, BitSet::or);
-    BitSet unjoined = (BitSet) available.clone();
-    available.stream()
-        .filter(agent -> run.getLatestSelection(agent).planIndex() >= 0)
-        .forEach(unjoined::clear);
-    run.findSpec().ifPresent(spec -> unjoined.andNot(openedJoins.getJoiners(spec.key())));
-    require(
-        unjoined.cardinality() < run.getRequest().tree().minMovers(),
-        Invariant.LIVE,
-        () -> describeAgents(unjoined) + " never joined run " + run.getId());
+  /** Requires a turn for each agent that {@code isAvailable}, whether it has an offset or not. */
+  public void checkParticipation(RunTruth run, StopReason reason, IntPredicate isAvailable) {
     if (run.findBase().isPresent()
         && (reason == StopReason.OPTIMAL || reason == StopReason.STALLED)) {
       // An amendment that meets its limits moves no more agents than it needs.
@@ -106,16 +94,17 @@ public final class LivenessChecker implements Observer {
     }
     BitSet listed = getListedAgents(run);
     BitSet excluded =
-        available.stream()
-            .filter(agent -> !listed.get(agent) && run.getLatestSelection(agent).planIndex() >= 0)
-            .collect(BitSet::new, BitSet::set, BitSet::or);
+        IntStream.range(0, simulation.getShape().agentCount()).filter(agent -> isAvailable.test(agent) && !listed.get(agent)).collect(BitSet::new, BitSet::set, BitSet::or);
     require(
         excluded.isEmpty(),
         Invariant.LIVE,
         () -> describeAgents(excluded) + " never got to move in run " + run.getId());
   }
 
-  /** Returns whether {@code agent} is online, healthy and has the plans that it is counted at. */
+  /**
+   * Returns whether {@code agent} is online and healthy, has the plans that it is counted at, and
+   * submitted its latest ones before the final {@code run} opened or 20 s before its end.
+   */
   boolean isAvailable(RunTruth run, int agent) {
     ClusterShape shape = simulation.getShape();
     if (agent >= shape.getStandInCount()
@@ -130,7 +119,12 @@ public final class LivenessChecker implements Observer {
             .getVersions(agent, run.getRequest().date());
     return !simulation.getDeviceFaults().isFaulty(agent)
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
-        && run.getLatestSelection(agent).plans().map(stored::contains).orElse(!stored.isEmpty());
+        && !stored.isEmpty()
+        && run.listCountedPlans(agent).stream().allMatch(stored::contains)
+        && simulation.getSubmittedAtMillis(agent)
+            <= Math.max(
+                run.findSpec().map(RunSpec::openedAtMillis).orElse(0L),
+                simulation.getLog().getCommittedState().getRun(run.getId()).finalizedAtMillis() - MIN_LEAD_MILLIS);
   }
 
   private BitSet getListedAgents(RunTruth run) {

@@ -171,11 +171,8 @@ public final class RoundChecker implements Observer {
               : selection.watts();
       planIndexes[agent] = (short) selection.planIndex();
       long[] recorded = computeRecordedPlan(run, agent);
-      int frozenCount =
-          run.getRequest().getAncestors().isEmpty()
-              ? run.getRequest().getFrozenSlotCount()
-              : run.getRequest().getDaySlotCount();
-      for (int slot = 0; slot < selection.countedWatts().length; slot++) {
+      int frozenCount = run.getRequest().getFrozenSlotCount();
+for (int slot = 0; slot < selection.countedWatts().length; slot++) {
         require(
             slot < frozenCount || recorded[slot] == selection.countedWatts()[slot],
             Invariant.EXACT,

@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation.check;
 
+import org.treeplan.core.plan.PlanSet;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +111,16 @@ public final class RunTruth {
             tokens.get(agent), getDailyWattHours(agent), new int[0], earlierTokens, agent);
   }
 
+  /** Returns the plan sets from which the agent's counted load follows. */
+  List<PlanSet> listCountedPlans(int agent) {
+    return Stream.concat(Stream.of(tokens), earlierTokens.stream().map(EarlierTokens::tokens))
+        .map(table -> table.get(agent))
+        .filter(Token::isJoined)
+        .flatMap(token -> Stream.of(token.withoutShift(), new Token(token.iteration(), token.ciphertext(), token.digest(), 0)))
+        .flatMap(token -> resolveToken(agent, token).plans().stream())
+        .toList();
+  }
+
   public Token getToken(int agent) {
     return tokens.get(agent);
   }
@@ -159,7 +171,7 @@ public final class RunTruth {
 
   /** The horizon and the shape of the standard profiles change until round 0. */
   void setRequest(RunRequest current) {
-    if (current.getSlotCount() != request.getSlotCount()) {
+    if (!Arrays.equals(current.profileShape(), request.profileShape())) {
       Arrays.fill(readers, null);
     }
     request = current;

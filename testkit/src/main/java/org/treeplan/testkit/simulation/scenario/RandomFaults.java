@@ -15,6 +15,9 @@ import org.treeplan.testkit.simulation.Simulation;
 final class RandomFaults {
   private static final List<Fault> FAULTS = List.of(Fault.values());
 
+  private static final List<Fault> BATCH_FAULTS =
+      List.of(Fault.HOST_CRASH, Fault.HOST_PAUSE, Fault.REPLICA_CRASH, Fault.REPLICA_ISOLATION, Fault.HOST_OLD_DISK, Fault.HOST_EMPTY_DISK);
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final String date;
@@ -79,17 +82,32 @@ final class RandomFaults {
     }
   }
 
+  /**
+   * Loses the root, the leader or the disk of a host that is polled at one step of a batch of
+   * offsets.
+   */
+  void addBatchFault() {
+    Fault fault = BATCH_FAULTS.get(random.nextInt(BATCH_FAULTS.size()));
+    Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
+    long durationNanos = drawLogUniform(random, 10 * MILLISECOND, 4 * SECOND);
+    boolean damagesDisk = fault == Fault.HOST_OLD_DISK || fault == Fault.HOST_EMPTY_DISK;
+    steps.addTrigger(
+        random.nextInt(1, 4),
+        step -> step.type() == type && step.poll().kind() == IterationKind.JOIN && step.poll().hasRounds(),
+        step -> injectFault(fault, damagesDisk ? step.agent() : step.getRoot(), durationNanos));
+  }
+
+  private void injectFault(Fault fault, int agent, long maxDurationNanos) {
+    long durationNanos = Math.min(maxDurationNanos, healNanos - simulation.getEvents().getNanos());
+    if (durationNanos > MILLISECOND) {
+      fault.inject(simulation, date, agent, durationNanos);
+    }
+  }
+
   /** Adds a fault at a random time, or at the sender or receiver of a random protocol step. */
   void addFault(long maxDurationNanos) {
     Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
-    IntConsumer injector =
-        agent -> {
-          long durationNanos =
-              Math.min(maxDurationNanos, healNanos - simulation.getEvents().getNanos());
-          if (durationNanos > MILLISECOND) {
-            fault.inject(simulation, date, agent, durationNanos);
-          }
-        };
+    IntConsumer injector = agent -> injectFault(fault, agent, maxDurationNanos);
     if (random.nextInt(3) == 0) {
       simulation
           .getEvents()

@@ -37,7 +37,7 @@ final class RandomScenario {
   /** Separate, so that device faults change no other draw of a seed. */
   private final RandomGenerator deviceRandom;
 
-  /** The same for limits and amendments. */
+  /** The same for limits, revisions and amendments. */
   private final RandomGenerator limitRandom;
 
   private final CheckedCluster cluster;
@@ -107,6 +107,9 @@ final class RandomScenario {
     if (deviceRandom.nextInt(3) == 0) {
       addDeviceFaults();
     }
+    if (limitRandom.nextInt(3) == 0) {
+      addRevisions(request, healNanos);
+    }
     int amendmentCount = limitRandom.nextInt(3) > 0 ? 0 : limitRandom.nextInt(1, 3);
     return new Scenario(
         cluster, healNanos, Collections.nCopies(amendmentCount, this::openAmendment));
@@ -127,6 +130,8 @@ final class RandomScenario {
             Objective.of(random.nextInt(4) == 0 ? "variance" : "peak"),
             random.nextInt(4, 20),
             random.nextBoolean());
+    // With enrolled homes, a date has one open run at a time.
+    boolean awaitsFirstRun = delayNanos > 0 && simulation.getShape().enrolledCount() > 0;
     TreeSettings tree = drawTree();
     Limits limits = limitRandom.nextInt(4) > 0 ? Limits.NONE : drawCap(createInitialSpace(), 0);
     RunRequest request =
@@ -134,8 +139,7 @@ final class RandomScenario {
             tree,
             search.withObjective(search.objective().withLimits(limits)),
             delayNanos + START_NANOS,
-            healNanos + recoveryNanos,
-            random.nextInt(4) == 0);
+            healNanos + (awaitsFirstRun ? 2 : 1) * recoveryNanos, random.nextInt(4) == 0);
     cluster.openRun(request, delayNanos);
     return request;
   }
@@ -163,23 +167,29 @@ final class RandomScenario {
                 limitRandom.nextBoolean())
             .withAmendment(Amendment.REQUESTED)
             .withFrozenSlotCount(frozenSlotCount);
-    int revisionCount = limitRandom.nextBoolean() ? 0 : limitRandom.nextInt(agentCount / 2);
-    for (int agent : limitRandom.ints(revisionCount, 0, agentCount).toArray()) {
-      int revision = limitRandom.nextInt(1, 4);
-      simulation
-          .getEvents()
-          .schedule(
-              limitRandom.nextBoolean() ? 0 : limitRandom.nextLong(FAULT_NANOS),
-              () -> cluster.submitPlans(request, IntStream.of(agent), revision));
+    long endNanos = simulation.getEvents().getNanos() + FAULT_NANOS;
+    if (limitRandom.nextBoolean()) {
+      addRevisions(request, endNanos);
     }
     cluster.openRun(request, 0);
-    long endNanos = simulation.getEvents().getNanos() + FAULT_NANOS;
     if (limitRandom.nextInt(4) > 0) {
       RandomFaults faults = new RandomFaults(simulation, limitRandom, request.date(), endNanos);
       faults.addNoise();
       faults.addTemporaryFaults();
     }
     return endNanos;
+  }
+
+  /** Up to half of the homes revise by {@code endNanos}, with up to 3 faults in their batches. */
+  private void addRevisions(RunRequest request, long endNanos) {
+    for (int agent : limitRandom.ints(limitRandom.nextInt(agentCount / 2), 0, agentCount).toArray()) {
+      int revision = limitRandom.nextInt(1, 4);
+      simulation.getEvents().schedule(
+              limitRandom.nextBoolean() ? 0 : limitRandom.nextLong(FAULT_NANOS),
+              () -> cluster.submitPlans(request, IntStream.of(agent), revision));
+    }
+    RandomFaults faults = new RandomFaults(simulation, limitRandom, request.date(), endNanos);
+    IntStream.range(0, limitRandom.nextInt(4)).forEach(index -> faults.addBatchFault());
   }
 
   private SelectionSpace createInitialSpace() {

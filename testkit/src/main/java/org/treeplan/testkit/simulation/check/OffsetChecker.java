@@ -1,0 +1,143 @@
+package org.treeplan.testkit.simulation.check;
+
+import static org.treeplan.testkit.simulation.Violation.require;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation.Invariant;
+
+/** Checks that a final run has left no batch of offsets out, and reports the homes that wait. */
+final class OffsetChecker implements Observer {
+  private final Simulation simulation;
+  private final RoundChecker rounds;
+
+  private record Release(RunTruth run, long timeMillis, int[] agents) {}
+
+  private final List<Release> releases = new ArrayList<>();
+
+  OffsetChecker(Simulation simulation, RoundChecker rounds) {
+    this.simulation = simulation;
+    this.rounds = rounds;
+  }
+
+  @Override
+  public void onCommit(Command command, Reply reply, byte[] entry) {
+    if (command instanceof Command.ReleaseBatches release && !(reply instanceof Reply.Refused)) {
+      releases.add(new Release(rounds.getRun(release.run()), simulation.getWallClockMillis(),
+          release.batches().stream().flatMapToInt(batch -> Arrays.stream(batch.agents())).toArray()));
+    }
+  }
+
+  /** Checks the agents that {@code isAvailable} selects. Each of them has plans. */
+  void checkFinal(RunTruth run, IntPredicate isAvailable) {
+    if (run.findSpec().isEmpty()) {
+      return;
+    }
+    int[] agents = IntStream.range(0, run.getLatestRound().agentCount()).filter(isAvailable).toArray();
+    RunAttendance attendance = simulation.getLog().getCommittedState().getAttendance(run.getId());
+    Arrays.stream(agents).forEach(agent -> checkStatus(run, agent, attendance.getStatus(agent)));
+
+    ClusterShape shape = simulation.getShape();
+    int minMovers = run.getRequest().tree().minMovers();
+    int firstSecretAgent = shape.enrolledCount() >= 2 * minMovers ? shape.getStandInCount() : 0;
+    RunGrid grid = run.getSpec().runGrid();
+    BitSet released = new BitSet();
+    releases.stream()
+        .filter(release -> release.run().getRequest().date().equals(run.getRequest().date()))
+        .forEach(release -> Arrays.stream(release.agents()).forEach(released::set));
+    int[] waiting =
+        Arrays.stream(agents).filter(agent -> agent >= firstSecretAgent && Arrays.stream(computeOffset(run, agent)).sum() != 0).toArray();
+    if (minMovers == 1) {
+      // The ledger records no batch that hides nobody.
+      checkRejection(run, waiting);
+      return;
+    }
+    for (int zone = 0; zone < grid.grid().getZoneCount(); zone++) {
+      int checkedZone = zone;
+      long unopenedCount = Arrays.stream(waiting).filter(agent -> grid.getZone(agent) == checkedZone && !released.get(agent)).count();
+      require(
+          unopenedCount < minMovers,
+          Invariant.LIVE,
+          () -> "run %s never opened the offsets of %s agents in zone %s".formatted(run.getId(), unopenedCount, checkedZone));
+    }
+    // A batch that has lost a member may not be opened again.
+    releases.stream()
+        .filter(release -> release.run().equals(run))
+        .reduce((older, newer) -> newer)
+        .filter(last -> Arrays.stream(last.agents()).allMatch(
+            agent -> Arrays.binarySearch(waiting, agent) >= 0 && simulation.getSubmittedAtMillis(agent) < last.timeMillis()))
+        .ifPresent(last -> checkRejection(run, last.agents()));
+  }
+
+  /** A home waits exactly if the committed round does not count one of its latest plans. */
+  private void checkStatus(RunTruth run, int agent, AgentStatus status) {
+    Selection selection = run.getLatestSelection(agent);
+    PlanSet latest = getLatestPlans(run, agent);
+    int[] counted = selection.countedWatts();
+    int firstSlot = run.getRequest().getFrozenSlotCount();
+    int endSlot = run.getRequest().getDaySlotCount();
+    boolean isAtLatestPlan =
+        IntStream.range(0, latest.getPlanCount())
+            .anyMatch(index -> Arrays.equals(latest.getWatts(index), firstSlot, endSlot, counted, firstSlot, endSlot));
+    boolean isSelected = selection.kind() == Selection.Kind.PLAN && selection.plans().orElseThrow().hasSameContent(latest);
+    require(
+        status == AgentStatus.WAITING ? !isSelected : isAtLatestPlan,
+        Invariant.REPORTED,
+        () -> "run %s lists agent %s as %s, but counts it as %s (at one of its latest plans: %s)"
+            .formatted(run.getId(), agent, status, selection.kind(), isAtLatestPlan));
+  }
+
+  /** Released offsets may stay out only if adding them to the final round raises its cost. */
+  private void checkRejection(RunTruth run, int[] agents) {
+    RunGrid grid = run.getSpec().runGrid();
+    Round round = run.getLatestRound();
+    List<long[]> zoneTotals = new ArrayList<>();
+    (grid.grid().isEmpty() ? List.of(round.total()) : round.listZoneTotals()).forEach(total -> zoneTotals.add(total.clone()));
+    
+    for (int agent : agents) {
+      Aggregate.add(zoneTotals.get(grid.getZone(agent)), computeOffset(run, agent));
+      
+    }
+    Objective objective = run.getRequest().search().objective();
+    require(
+         grid.grid().computeCost(objective, Aggregate.sum(zoneTotals), zoneTotals)
+                .compareTo(grid.grid().computeCost(objective, round.total(), round.listZoneTotals())) >= 0,
+        Invariant.LIVE,
+        () -> "run %s leaves out the offsets of %s agents, which lower its cost".formatted(run.getId(), agents.length));
+  }
+
+  /** Returns the latest default plan minus the anchor, in the unfrozen slots of the delivery day. */
+  private long[] computeOffset(RunTruth run, int agent) {
+    int[] anchor = run.resolveToken(agent, run.getToken(agent).withoutShift()).countedWatts();
+    PlanSet latest = getLatestPlans(run, agent);
+    int[] defaultWatts = latest.getWatts(latest.getDefaultIndex());
+    long[] offset = new long[Aggregate.getWidth(anchor.length)];
+    IntStream.range(run.getRequest().getFrozenSlotCount(), run.getRequest().getDaySlotCount())
+        .forEach(slot -> offset[slot] = defaultWatts[slot] - anchor[slot]);
+    return offset;
+  }
+
+  private PlanSet getLatestPlans(RunTruth run, int agent) {
+    return simulation.getHosts().get(simulation.getShape().getHost(agent)).getDisk().getVersions(agent, run.getRequest().date()).get(0);
+  }
+
+  }
