@@ -17,7 +17,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.ZoneCover;
+
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
@@ -54,27 +54,13 @@ class GridRunTest {
   }
 
   @Test
-  void coversLateJoinsOnlyInTheirZone() {
+  void opensOneBatchWithOnlyTheLateAgentsOfAZone() {
     IntPredicate isLate = agent -> agent % ZONE_COUNT == FEEDER_ZONE && agent < 90;
-    List<double[]> coverShares = new ArrayList<>();
-    simulation.addObserver(
-        new Observer() {
-          @Override
-          public void onSend(int from, int to, Message message, byte[] bytes) {
-            if (message instanceof Message.RelayPoll relay
-                && relay.poll().kind() == IterationKind.JOIN
-                && relay.poll().hasRounds()) {
-              coverShares.add(
-                  relay.poll().covers().stream().mapToDouble(ZoneCover::share).toArray());
-            }
-          }
-        });
+    List<int[]> batches = BatchRecorder.attachTo(simulation);
 
     executeWithLateAgents(isLate);
 
-    assertThat(coverShares)
-        .isNotEmpty()
-        .allMatch(shares -> shares[0] == 0 && shares[1] == 0 && shares[FEEDER_ZONE] > 0);
+    assertThat(batches).singleElement().isEqualTo(IntStream.range(0, AGENT_COUNT).filter(isLate).toArray());
   }
 
   @Test

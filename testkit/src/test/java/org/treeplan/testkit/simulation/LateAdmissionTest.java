@@ -1,5 +1,9 @@
 package org.treeplan.testkit.simulation;
 
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.attendance.AgentStatus;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -35,7 +39,7 @@ class LateAdmissionTest {
           false);
 
   @Test
-  void admitsAllLateAgentsWhenASmallRemainderReturnsLast() {
+  void countsASmallRemainderThatReturnsLastByItsShifts() {
     IntStream.range(0, 20)
         .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 45 * SECOND));
     startRun(() -> cluster.submitPlans(request, IntStream.range(0, LATE_COUNT), 0));
@@ -43,38 +47,40 @@ class LateAdmissionTest {
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
 
-    assertThat(getStatus().joinedCount()).isEqualTo(AGENT_COUNT);
+    assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, 20).toArray());
+    assertThat(IntStream.range(0, 20).mapToObj(agent -> cluster.getLatestRun().getLatestSelection(agent).kind()))
+        .contains(Selection.Kind.ESTIMATE)
+        .doesNotContain(Selection.Kind.PLAN);
   }
 
+  /** The offsets are opened, but no round counts them. */
   @Test
-  void reportsAndRetriesABatchThatRaisesTheCost() {
+  void reportsABatchThatRaisesTheCostAsWaiting() {
+    List<int[]> batches = BatchRecorder.attachTo(simulation);
     startRun(this::submitExcessivePlans);
 
-    Set<Long> joinIterations = recordJoinIterations();
-    simulation.getEvents().runFor(65 * SECOND);
-    RunStatus afterRejection = getStatus();
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
 
-    assertThat(afterRejection.health().hasRejectedJoins()).isTrue();
-    assertThat(joinIterations).as("round 0, the rejected join and a retry").hasSizeGreaterThan(2);
+    int[] lateAgents = IntStream.range(0, LATE_COUNT).toArray();
+    assertThat(batches).isNotEmpty().containsOnly(lateAgents);
+    assertThat(listWaitingAgents()).isEqualTo(lateAgents);
+    assertThat(getAttendance().countOffsets(getStatus().runGrid())).containsExactly(LATE_COUNT);
     assertThat(getStatus().waitingCount()).isEqualTo(LATE_COUNT);
   }
 
   @Test
-  void admitsAHomeThatArrivesAfterARejectedBatch() {
-    simulation.getAgentFaults().crashAgent(LATE_COUNT, 45 * SECOND);
-    startRun(this::submitExcessivePlans);
+  void countsABatchThatArrivesAfterOneThatRaisesTheCost() {
+    int endAgent = LATE_COUNT + 40;
+    startRun(agent -> agent < endAgent, this::submitExcessivePlans);
     PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
-    simulation
-        .getEvents()
-        .schedule(
-            40 * SECOND, () -> simulation.submitPlans(LATE_COUNT, request.date(), withoutLoad));
+    simulation.getEvents().schedule(45 * SECOND,
+        () -> IntStream.range(LATE_COUNT, endAgent).forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
 
     cluster.awaitFinalRuns();
 
     cluster.checkFinalState();
-    assertThat(getStatus().joinedCount()).isEqualTo(AGENT_COUNT - LATE_COUNT);
+    assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, LATE_COUNT).toArray());
   }
 
   @Test
@@ -105,36 +111,25 @@ class LateAdmissionTest {
     assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
   }
 
-  /** Each opening exposes the joins once more. */
+  /** Each batch with other members is another equation about their offsets. */
   @Test
-  void lateAnswersDoNotReopenARejectedBatch() {
+  void slowAgentsAreOpenedInOneBatch() {
     IntStream.range(0, LATE_COUNT)
         .forEach(agent -> simulation.getAgentFaults().setPermanentDelay(agent, SECOND / 2));
+    List<int[]> batches = BatchRecorder.attachTo(simulation);
     startRun(this::submitExcessivePlans);
-    Set<Long> joinIterations = recordJoinIterations();
 
-    simulation.getEvents().runFor(20 * SECOND);
-    simulation.getEvents().runUntil(() -> getStatus().health().hasRejectedJoins(), 60 * SECOND);
-    joinIterations.clear();
-    simulation.getEvents().runFor(10 * SECOND);
+    cluster.awaitFinalRuns();
 
-    assertThat(joinIterations).isEmpty();
-    assertThat(getStatus().health().hasRejectedJoins()).isTrue();
+    assertThat(batches).isNotEmpty().containsOnly(IntStream.range(0, LATE_COUNT).toArray());
   }
 
-  private Set<Long> recordJoinIterations() {
-    Set<Long> joinIterations = new HashSet<>();
-    simulation.addObserver(
-        new Observer() {
-          @Override
-          public void onSend(int from, int to, Message message, byte[] bytes) {
-            if (message instanceof Message.RelayPoll relay
-                && relay.poll().kind() == IterationKind.JOIN) {
-              joinIterations.add(relay.poll().iteration());
-            }
-          }
-        });
-    return joinIterations;
+  private int[] listWaitingAgents() {
+    return IntStream.range(0, AGENT_COUNT).filter(agent -> getAttendance().getStatus(agent) == AgentStatus.WAITING).toArray();
+  }
+
+  private RunAttendance getAttendance() {
+    return simulation.getLog().getCommittedState().getAttendance(cluster.getLatestRun().getId());
   }
 
   private void submitExcessivePlans() {

@@ -59,8 +59,7 @@ class MutationTest {
                           decision.deferredBlinding(),
                           decision.action(),
                           decision.order(),
-                          decision.status()),
-                      response.faultyAgents());
+                          decision.status(), decision.addedOffsets(), decision.subtractedBatchCount()), response.faultyAgents());
                 }));
   }
 

@@ -1,5 +1,8 @@
 package org.treeplan.testkit.simulation;
 
+import org.treeplan.protocol.admission.Offer;
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -13,7 +16,9 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 
+/** Most tests revise the plans of {@code min_movers} homes, the smallest batch. */
 class RevisionTest {
+  private static final int GROUP_SIZE = 8;
   private static final int AGENT = 7;
 
   private final TestRun run = TestRun.createForHomes(1).openRun();
@@ -75,6 +80,19 @@ class RevisionTest {
   }
 
   @Test
+  void neverOpensALoneRevisionButInstructsItsHomeFromIt() {
+    run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
+    List<int[]> batches = BatchRecorder.attachTo(run.simulation);
+    run.submitConstantPlan(AGENT, 1);
+
+    run.cluster.awaitFinalRuns();
+
+    assertThat(batches).isEmpty();
+    assertThat(run.getCountedWatts(AGENT)).isEqualTo(run.getTruth().getWatts(0, AGENT));
+    assertThat(run.getHost(AGENT).findInstruction(run.simulation.getPopulation().getIdentity(AGENT), run.request.date()).orElseThrow().plan().watts()).containsOnly(1);
+  }
+
+  @Test
   void promisesNoAdmissionOfACostlyRevisionOrAfterTheFinalRound() {
     run.runForSeconds(50);
     assertThat(revisePlans(90_000)).isEqualTo(Admission.IF_COST_ALLOWS);
@@ -104,7 +122,7 @@ class RevisionTest {
           public void onSend(int from, int to, Message message, byte[] bytes) {
             if (from == AGENT
                 && message instanceof Message.MemberAnswer answer
-                && answer.status() == MemberStatus.JOIN_SENT) {
+                && answer.offer().filter(Offer::isReplied).isPresent()) {
               hasSentRevision.set(true);
             }
           }
@@ -127,6 +145,7 @@ class RevisionTest {
   }
 
   private Admission revisePlans(int watts) {
+    IntStream.range(1, GROUP_SIZE).forEach(offset -> run.submitConstantPlan(AGENT + offset, watts));
     PlanSet plans = run.submitConstantPlan(AGENT, watts);
     var admission = run.getHost(AGENT).getNode().checkAdmission(AGENT, run.request.date(), plans);
     run.waitUntil(admission::isDone);

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation.device;
 
+import org.treeplan.protocol.admission.Offer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,7 +75,7 @@ class DeviceFaultTest {
             0,
             message -> {
               if (!(message instanceof Message.MemberAnswer answer)
-                  || answer.status() != MemberStatus.JOIN_SENT) {
+                  || answer.offer().filter(Offer::isReplied).isEmpty()) {
                 return message;
               }
               long[] words = answer.reply().orElseThrow().words();
