@@ -71,20 +71,24 @@ public final class SelectionReader {
     if (token.isAnchored()) {
       PlanSet plans = findPlans(token.getAnchorDigest()).orElseThrow();
       HorizonPlans horizon = new HorizonPlans(plans, request);
+      // The longest match wins, so the index stays when a later amendment freezes more slots.
       OptionalInt match =
-          IntStream.concat(
-                  IntStream.of(namedIndex, plans.getDefaultIndex()),
-                  IntStream.range(0, plans.getPlanCount()))
-              .filter(index -> index < plans.getPlanCount())
-              .filter(
-                  index ->
-                      Arrays.equals(
-                          horizon.getCountedWatts(index),
-                          frozenCount,
-                          counted.length,
-                          counted,
-                          frozenCount,
-                          counted.length))
+          IntStream.rangeClosed(0, frozenCount)
+              .flatMap(
+                  first ->
+                      IntStream.concat(
+                              IntStream.of(namedIndex, plans.getDefaultIndex()),
+                              IntStream.range(0, plans.getPlanCount()))
+                          .filter(index -> index < plans.getPlanCount())
+                          .filter(
+                              index ->
+                                  Arrays.equals(
+                                      horizon.getCountedWatts(index),
+                                      first,
+                                      counted.length,
+                                      counted,
+                                      first,
+                                      counted.length)))
               .findFirst();
       if (match.isPresent()) {
         int[] watts = plans.getWatts(match.getAsInt()).clone();

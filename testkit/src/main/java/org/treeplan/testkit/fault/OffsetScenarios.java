@@ -25,13 +25,16 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
   /** Too few for a batch. */
   private static final int UNOPENED_COUNT = 20;
 
-  /** Kills {@code target} at random times until a round counts the batch of a tenth of the homes. */
+  /**
+   * Kills {@code target} at random times until a round counts the batch of a tenth of the homes.
+   */
   void killAroundBatch(ProcessScenarios.Target target) throws IOException, InterruptedException {
     List<String> ids = new ArrayList<>(cluster.listAgentIds());
     Collections.shuffle(ids, random);
     startWithLateAgents(ids.subList(0, ids.size() / 10));
     for (int count = 0; count < MAX_KILL_COUNT && run.fetchStatus().offsetCount() > 0; count++) {
-      List<ProcessEntry> targets = List.of(new ProcessScenarios(cluster, run, random).findProcess(target));
+      List<ProcessEntry> targets =
+          List.of(new ProcessScenarios(cluster, run, random).findProcess(target));
       Thread.sleep(random.nextInt(MAX_KILL_DELAY_MILLIS));
       cluster.processes().killProcesses(targets);
       cluster.processes().recoverProcesses(targets);
@@ -46,7 +49,8 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
   void emptyDiskWithOffsets() throws IOException, InterruptedException {
     ProcessEntry host = run.chooseElement(cluster.listProcesses(Role.HOST));
     startWithLateAgents(Objects.requireNonNull(host.agentIds()).subList(0, UNOPENED_COUNT));
-    Polling.waitUntil(host.name() + " has an estimate",
+    Polling.waitUntil(
+        host.name() + " has an estimate",
         () -> fetchSelections(host).findValuesAsText("counted_as").contains("estimate"));
     restartOnEmptyDisk(host);
     run.waitForStatus("has no offline agent", status -> status.tree().offlineCount() == 0);
@@ -55,7 +59,8 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
 
     JsonNode expected = fetchSelections(host);
     restartOnEmptyDisk(host);
-    Polling.waitUntil(host.name() + " restores its selections", () -> fetchSelections(host).equals(expected));
+    Polling.waitUntil(
+        host.name() + " restores its selections", () -> fetchSelections(host).equals(expected));
     cluster.processes().restartProcess(host, host.command());
   }
 
@@ -75,7 +80,10 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
   }
 
   private JsonNode fetchSelections(ProcessEntry host) throws IOException, InterruptedException {
-    return cluster.local().getClient(host).getJson("/v1/runs/" + run.fetchStatus().id() + "/selections");
+    return cluster
+        .local()
+        .getClient(host)
+        .getJson("/v1/runs/" + run.fetchStatus().id() + "/selections");
   }
 
   private void requireFinalOffsetCount(int expectedCount) throws IOException, InterruptedException {
@@ -83,7 +91,8 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
     RunView status = run.fetchStatus();
     if (status.offsetCount() != expectedCount) {
       throw new IllegalStateException(
-          "run %s has offset_count %s, expected %s".formatted(status.id(), status.offsetCount(), expectedCount));
+          "run %s has offset_count %s, expected %s"
+              .formatted(status.id(), status.offsetCount(), expectedCount));
     }
   }
 }

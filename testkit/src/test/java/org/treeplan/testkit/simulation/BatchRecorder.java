@@ -21,7 +21,9 @@ final class BatchRecorder implements Observer {
   public void onCommit(Command command, Reply reply, byte[] entry) {
     hasRounds |= command instanceof Command.CommitJoins || command instanceof Command.CommitRound;
     if (hasRounds && command instanceof Command.ReleaseBatches release) {
-      release.batches().forEach(batch -> batches.add(Arrays.stream(batch.agents()).sorted().toArray()));
+      release
+          .batches()
+          .forEach(batch -> batches.add(Arrays.stream(batch.agents()).sorted().toArray()));
     }
   }
 }

@@ -5,7 +5,6 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.scenario.StressGrid.FEEDER_ZONE;
 import static org.treeplan.testkit.simulation.scenario.StressGrid.ZONE_COUNT;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -15,9 +14,6 @@ import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.Message;
-
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
@@ -60,7 +56,9 @@ class GridRunTest {
 
     executeWithLateAgents(isLate);
 
-    assertThat(batches).singleElement().isEqualTo(IntStream.range(0, AGENT_COUNT).filter(isLate).toArray());
+    assertThat(batches)
+        .singleElement()
+        .isEqualTo(IntStream.range(0, AGENT_COUNT).filter(isLate).toArray());
   }
 
   @Test

@@ -1,23 +1,19 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.protocol.member.Selection;
-import org.treeplan.protocol.attendance.RunAttendance;
-import org.treeplan.protocol.attendance.AgentStatus;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
@@ -48,7 +44,9 @@ class LateAdmissionTest {
     cluster.checkFinalState();
 
     assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, 20).toArray());
-    assertThat(IntStream.range(0, 20).mapToObj(agent -> cluster.getLatestRun().getLatestSelection(agent).kind()))
+    assertThat(
+            IntStream.range(0, 20)
+                .mapToObj(agent -> cluster.getLatestRun().getLatestSelection(agent).kind()))
         .contains(Selection.Kind.ESTIMATE)
         .doesNotContain(Selection.Kind.PLAN);
   }
@@ -74,8 +72,13 @@ class LateAdmissionTest {
     int endAgent = LATE_COUNT + 40;
     startRun(agent -> agent < endAgent, this::submitExcessivePlans);
     PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
-    simulation.getEvents().schedule(45 * SECOND,
-        () -> IntStream.range(LATE_COUNT, endAgent).forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
+    simulation
+        .getEvents()
+        .schedule(
+            45 * SECOND,
+            () ->
+                IntStream.range(LATE_COUNT, endAgent)
+                    .forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
 
     cluster.awaitFinalRuns();
 
@@ -125,7 +128,9 @@ class LateAdmissionTest {
   }
 
   private int[] listWaitingAgents() {
-    return IntStream.range(0, AGENT_COUNT).filter(agent -> getAttendance().getStatus(agent) == AgentStatus.WAITING).toArray();
+    return IntStream.range(0, AGENT_COUNT)
+        .filter(agent -> getAttendance().getStatus(agent) == AgentStatus.WAITING)
+        .toArray();
   }
 
   private RunAttendance getAttendance() {

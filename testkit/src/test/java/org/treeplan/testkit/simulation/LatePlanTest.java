@@ -59,7 +59,8 @@ class LatePlanTest {
     RunTruth run = executeRun(PEAK, 240, false);
     simulation.getEvents().runUntil(() -> false, START_NANOS + 240 * SECOND);
 
-    assertThat(computeInstructedPeakWatts()).isLessThanOrEqualTo(Aggregate.getPeakWatts(run.getLatestRound().total()));
+    assertThat(computeInstructedPeakWatts())
+        .isLessThanOrEqualTo(Aggregate.getPeakWatts(run.getLatestRound().total()));
     assertThat(computeGap()).isLessThan(0.02);
     // The last round precedes the cutoff by 31 s.
     assertThat(IntStream.range(0, 2 * (240 - 55))).allMatch(this::isCountedExactly);
@@ -71,11 +72,17 @@ class LatePlanTest {
     for (int agent = 0; agent < homes.size(); agent++) {
       int[][] watts = new int[agent % 33 == 0 ? 12 : 1][];
       int[] baseWatts = homes.get(agent).getWatts(0);
-      Arrays.setAll(watts, index -> addLoad(baseWatts, (72 + 8 * index) % SLOT_COUNT, watts.length > 1 ? 11_000 : 0));
+      Arrays.setAll(
+          watts,
+          index ->
+              addLoad(baseWatts, (72 + 8 * index) % SLOT_COUNT, watts.length > 1 ? 11_000 : 0));
       homes.set(agent, new PlanSet(watts, new long[watts.length], 0));
     }
     createCluster(homes, 177);
-    simulation.getEvents().schedule(START_NANOS + 15 * SECOND,
+    simulation
+        .getEvents()
+        .schedule(
+            START_NANOS + 15 * SECOND,
             () -> {
               IntStream.range(0, 177).forEach(agent -> revisePlans(agent, 0));
               scheduleRevisions(177, 60, SECOND / 4, 20);
@@ -104,23 +111,34 @@ class LatePlanTest {
   /** Submits the plans of all homes but the first {@code lateCount}. */
   private void createCluster(List<PlanSet> homes, int lateCount) {
     plans.addAll(homes);
-    cluster = new CheckedCluster(1, new ClusterShape(homes.size(), 8, 0, 3, SLOT_COUNT, new LinkModel(SECOND / 10, 100_000_000, 0)));
+    cluster =
+        new CheckedCluster(
+            1,
+            new ClusterShape(
+                homes.size(), 8, 0, 3, SLOT_COUNT, new LinkModel(SECOND / 10, 100_000_000, 0)));
     simulation = cluster.getSimulation();
     date = createRequest(PEAK, 60, true).date();
-    IntStream.range(lateCount, homes.size()).forEach(agent -> simulation.submitPlans(agent, date, homes.get(agent)));
+    IntStream.range(lateCount, homes.size())
+        .forEach(agent -> simulation.submitPlans(agent, date, homes.get(agent)));
     simulation.startMachines();
   }
 
-  private RunTruth executeRun(Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
+  private RunTruth executeRun(
+      Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
     cluster.openRun(createRequest(objective, windowSeconds, finalizeWhenConverged), 0);
     cluster.awaitFinalRuns();
     return cluster.getLatestRun();
   }
 
-  private RunRequest createRequest(Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
+  private RunRequest createRequest(
+      Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
     return cluster
         .createRequest(
-            TreeSettings.create(TreeSettings.DEFAULT_FANOUT, TreeSettings.DEFAULT_COHORT_SIZE, TreeSettings.DEFAULT_MIN_MOVERS, 1),
+            TreeSettings.create(
+                TreeSettings.DEFAULT_FANOUT,
+                TreeSettings.DEFAULT_COHORT_SIZE,
+                TreeSettings.DEFAULT_MIN_MOVERS,
+                1),
             SearchSettings.create(objective),
             START_NANOS,
             START_NANOS + windowSeconds * SECOND,
@@ -130,49 +148,73 @@ class LatePlanTest {
 
   /** Returns a limit of {@code percent} of the highest slot of {@code run} from 19:00 to 21:00. */
   private static Objective createCap(RunTruth run, int percent) {
-    long watts = Arrays.stream(run.getLatestRound().total(), 76, 84).max().orElseThrow() * percent / 100;
-    return PEAK.withLimits(new Limits(new long[0], GroupLimit.createCap(agent -> true, SLOT_COUNT, 76, 84, watts).upperWatts()));
+    long watts =
+        Arrays.stream(run.getLatestRound().total(), 76, 84).max().orElseThrow() * percent / 100;
+    return PEAK.withLimits(
+        new Limits(
+            new long[0],
+            GroupLimit.createCap(agent -> true, SLOT_COUNT, 76, 84, watts).upperWatts()));
   }
 
   private void scheduleRevisions(int firstAgent, int count, long intervalNanos, int addedWatts) {
     IntStream.range(0, count)
-        .forEach(index -> simulation.getEvents().schedule(index * intervalNanos, () -> revisePlans(firstAgent + index, addedWatts)));
+        .forEach(
+            index ->
+                simulation
+                    .getEvents()
+                    .schedule(
+                        index * intervalNanos, () -> revisePlans(firstAgent + index, addedWatts)));
   }
 
   private void revisePlans(int agent, int addedWatts) {
     PlanSet earlier = plans.get(agent);
-    plans.set(agent,
-        WorkloadRun.replaceWatts(earlier, index -> Arrays.stream(earlier.getWatts(index)).map(watts -> watts + addedWatts).toArray(), earlier.getBeta()));
+    plans.set(
+        agent,
+        WorkloadRun.replaceWatts(
+            earlier,
+            index ->
+                Arrays.stream(earlier.getWatts(index)).map(watts -> watts + addedWatts).toArray(),
+            earlier.getBeta()));
     simulation.submitPlans(agent, date, plans.get(agent));
   }
 
   /** Adds {@code watts} for two hours. */
   private static int[] addLoad(int[] baseWatts, int firstSlot, int watts) {
-    return IntStream.range(0, SLOT_COUNT).map(slot -> baseWatts[slot] + (slot >= firstSlot && slot < firstSlot + 8 ? watts : 0)).toArray();
+    return IntStream.range(0, SLOT_COUNT)
+        .map(slot -> baseWatts[slot] + (slot >= firstSlot && slot < firstSlot + 8 ? watts : 0))
+        .toArray();
   }
 
   private boolean isCountedExactly(int agent) {
     RunTruth run = cluster.getLatestRun();
     int[] counted = run.getWatts(run.getLatestRound().number(), agent);
-    return Arrays.stream(Workload.listWatts(plans.get(agent))).anyMatch(watts -> Arrays.equals(watts, counted));
+    return Arrays.stream(Workload.listWatts(plans.get(agent)))
+        .anyMatch(watts -> Arrays.equals(watts, counted));
   }
 
   private double computeGap() {
     double bound = PeakBound.computeBound(plans.stream().map(Workload::listWatts).toList());
-    return (computeInstructedPeakWatts() - bound) / (computePeakWatts(agent -> plans.get(agent).getWatts(0)) - bound);
+    return (computeInstructedPeakWatts() - bound)
+        / (computePeakWatts(agent -> plans.get(agent).getWatts(0)) - bound);
   }
 
   private long computeInstructedPeakWatts() {
     return computePeakWatts(
         agent ->
-            simulation.getHosts().get(simulation.getShape().getHost(agent))
+            simulation
+                .getHosts()
+                .get(simulation.getShape().getHost(agent))
                 .findInstruction(simulation.getPopulation().getIdentity(agent), date)
-                .orElseThrow().plan().watts());
+                .orElseThrow()
+                .plan()
+                .watts());
   }
 
   private long computePeakWatts(IntFunction<int[]> wattsByAgent) {
     long[] total = new long[SLOT_COUNT];
-    IntStream.range(0, plans.size()).mapToObj(wattsByAgent).forEach(watts -> Arrays.setAll(total, slot -> total[slot] + watts[slot]));
+    IntStream.range(0, plans.size())
+        .mapToObj(wattsByAgent)
+        .forEach(watts -> Arrays.setAll(total, slot -> total[slot] + watts[slot]));
     return Arrays.stream(total).max().orElseThrow();
   }
 }

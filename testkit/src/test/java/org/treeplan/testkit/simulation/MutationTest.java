@@ -59,7 +59,10 @@ class MutationTest {
                           decision.deferredBlinding(),
                           decision.action(),
                           decision.order(),
-                          decision.status(), decision.addedOffsets(), decision.subtractedBatchCount()), response.faultyAgents());
+                          decision.status(),
+                          decision.addedOffsets(),
+                          decision.subtractedBatchCount()),
+                      response.faultyAgents());
                 }));
   }
 

@@ -1,19 +1,18 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.protocol.admission.Offer;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.message.IterationKind;
-import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 
 /** Most tests revise the plans of {@code min_movers} homes, the smallest batch. */
@@ -89,7 +88,14 @@ class RevisionTest {
 
     assertThat(batches).isEmpty();
     assertThat(run.getCountedWatts(AGENT)).isEqualTo(run.getTruth().getWatts(0, AGENT));
-    assertThat(run.getHost(AGENT).findInstruction(run.simulation.getPopulation().getIdentity(AGENT), run.request.date()).orElseThrow().plan().watts()).containsOnly(1);
+    assertThat(
+            run.getHost(AGENT)
+                .findInstruction(
+                    run.simulation.getPopulation().getIdentity(AGENT), run.request.date())
+                .orElseThrow()
+                .plan()
+                .watts())
+        .containsOnly(1);
   }
 
   @Test

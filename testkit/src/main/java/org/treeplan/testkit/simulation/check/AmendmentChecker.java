@@ -41,8 +41,14 @@ public final class AmendmentChecker {
     int count = run.getRequest().search().objective().frozenSlotCount();
     Selection selection = run.getLatestSelection(agent);
     int[] expected =
-        run.findBase().map(base -> base.getLatestSelection(agent).countedWatts())
-            .or(() -> run.getRounds().stream().findFirst().filter(first -> run.getRounds().size() > 1).map(first -> first.watts()[agent]))
+        run.findBase()
+            .map(base -> base.getLatestSelection(agent).countedWatts())
+            .or(
+                () ->
+                    run.getRounds().stream()
+                        .findFirst()
+                        .filter(first -> run.getRounds().size() > 1)
+                        .map(first -> first.watts()[agent]))
             .or(() -> selection.plans().map(plans -> plans.getWatts(plans.getDefaultIndex())))
             .orElse(selection.countedWatts());
     Violation.require(

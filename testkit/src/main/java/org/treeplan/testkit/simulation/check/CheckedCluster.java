@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation.check;
 
-import java.util.function.IntPredicate;
 import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -11,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -58,7 +58,8 @@ public final class CheckedCluster {
     liveness = new LivenessChecker(simulation, rounds);
     offsets = new OffsetChecker(simulation, rounds);
     containment = new ContainmentChecker(simulation);
-    List.of(rounds, ledger, queries, liveness, offsets, containment).forEach(simulation::addObserver);
+    List.of(rounds, ledger, queries, liveness, offsets, containment)
+        .forEach(simulation::addObserver);
     simulation.addObserver(
         new Observer() {
           @Override

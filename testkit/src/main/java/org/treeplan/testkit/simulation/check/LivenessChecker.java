@@ -1,7 +1,5 @@
 package org.treeplan.testkit.simulation.check;
 
-import org.treeplan.protocol.run.RunSpec;
-import java.util.function.IntPredicate;
 import static org.treeplan.testkit.simulation.Violation.require;
 
 import java.util.Arrays;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
@@ -20,6 +19,7 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.topology.Topology;
@@ -42,7 +42,6 @@ public final class LivenessChecker implements Observer {
   private final Map<String, BitSet> listedAgents = new HashMap<>();
 
   private final Map<Long, Poll> pollsByRun = new HashMap<>();
-  
 
   public LivenessChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
@@ -73,7 +72,6 @@ public final class LivenessChecker implements Observer {
             .forEach(offset -> listed.set(topology.getMember(list.scope().cohort(), offset)));
       }
     }
-    
   }
 
   public void checkFinal(RunTruth run) {
@@ -94,7 +92,9 @@ public final class LivenessChecker implements Observer {
     }
     BitSet listed = getListedAgents(run);
     BitSet excluded =
-        IntStream.range(0, simulation.getShape().agentCount()).filter(agent -> isAvailable.test(agent) && !listed.get(agent)).collect(BitSet::new, BitSet::set, BitSet::or);
+        IntStream.range(0, simulation.getShape().agentCount())
+            .filter(agent -> isAvailable.test(agent) && !listed.get(agent))
+            .collect(BitSet::new, BitSet::set, BitSet::or);
     require(
         excluded.isEmpty(),
         Invariant.LIVE,
@@ -124,7 +124,8 @@ public final class LivenessChecker implements Observer {
         && simulation.getSubmittedAtMillis(agent)
             <= Math.max(
                 run.findSpec().map(RunSpec::openedAtMillis).orElse(0L),
-                simulation.getLog().getCommittedState().getRun(run.getId()).finalizedAtMillis() - MIN_LEAD_MILLIS);
+                simulation.getLog().getCommittedState().getRun(run.getId()).finalizedAtMillis()
+                    - MIN_LEAD_MILLIS);
   }
 
   private BitSet getListedAgents(RunTruth run) {

@@ -5,9 +5,7 @@ import static org.treeplan.testkit.simulation.Violation.require;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
@@ -42,8 +40,13 @@ final class OffsetChecker implements Observer {
   @Override
   public void onCommit(Command command, Reply reply, byte[] entry) {
     if (command instanceof Command.ReleaseBatches release && !(reply instanceof Reply.Refused)) {
-      releases.add(new Release(rounds.getRun(release.run()), simulation.getWallClockMillis(),
-          release.batches().stream().flatMapToInt(batch -> Arrays.stream(batch.agents())).toArray()));
+      releases.add(
+          new Release(
+              rounds.getRun(release.run()),
+              simulation.getWallClockMillis(),
+              release.batches().stream()
+                  .flatMapToInt(batch -> Arrays.stream(batch.agents()))
+                  .toArray()));
     }
   }
 
@@ -52,7 +55,8 @@ final class OffsetChecker implements Observer {
     if (run.findSpec().isEmpty()) {
       return;
     }
-    int[] agents = IntStream.range(0, run.getLatestRound().agentCount()).filter(isAvailable).toArray();
+    int[] agents =
+        IntStream.range(0, run.getLatestRound().agentCount()).filter(isAvailable).toArray();
     RunAttendance attendance = simulation.getLog().getCommittedState().getAttendance(run.getId());
     Arrays.stream(agents).forEach(agent -> checkStatus(run, agent, attendance.getStatus(agent)));
 
@@ -65,7 +69,12 @@ final class OffsetChecker implements Observer {
         .filter(release -> release.run().getRequest().date().equals(run.getRequest().date()))
         .forEach(release -> Arrays.stream(release.agents()).forEach(released::set));
     int[] waiting =
-        Arrays.stream(agents).filter(agent -> agent >= firstSecretAgent && Arrays.stream(computeOffset(run, agent)).sum() != 0).toArray();
+        Arrays.stream(agents)
+            .filter(
+                agent ->
+                    agent >= firstSecretAgent
+                        && Arrays.stream(computeOffset(run, agent)).sum() != 0)
+            .toArray();
     if (minMovers == 1) {
       // The ledger records no batch that hides nobody.
       checkRejection(run, waiting);
@@ -73,18 +82,28 @@ final class OffsetChecker implements Observer {
     }
     for (int zone = 0; zone < grid.grid().getZoneCount(); zone++) {
       int checkedZone = zone;
-      long unopenedCount = Arrays.stream(waiting).filter(agent -> grid.getZone(agent) == checkedZone && !released.get(agent)).count();
+      long unopenedCount =
+          Arrays.stream(waiting)
+              .filter(agent -> grid.getZone(agent) == checkedZone && !released.get(agent))
+              .count();
       require(
           unopenedCount < minMovers,
           Invariant.LIVE,
-          () -> "run %s never opened the offsets of %s agents in zone %s".formatted(run.getId(), unopenedCount, checkedZone));
+          () ->
+              "run %s never opened the offsets of %s agents in zone %s"
+                  .formatted(run.getId(), unopenedCount, checkedZone));
     }
     // A batch that has lost a member may not be opened again.
     releases.stream()
         .filter(release -> release.run().equals(run))
         .reduce((older, newer) -> newer)
-        .filter(last -> Arrays.stream(last.agents()).allMatch(
-            agent -> Arrays.binarySearch(waiting, agent) >= 0 && simulation.getSubmittedAtMillis(agent) < last.timeMillis()))
+        .filter(
+            last ->
+                Arrays.stream(last.agents())
+                    .allMatch(
+                        agent ->
+                            Arrays.binarySearch(waiting, agent) >= 0
+                                && simulation.getSubmittedAtMillis(agent) < last.timeMillis()))
         .ifPresent(last -> checkRejection(run, last.agents()));
   }
 
@@ -97,13 +116,19 @@ final class OffsetChecker implements Observer {
     int endSlot = run.getRequest().getDaySlotCount();
     boolean isAtLatestPlan =
         IntStream.range(0, latest.getPlanCount())
-            .anyMatch(index -> Arrays.equals(latest.getWatts(index), firstSlot, endSlot, counted, firstSlot, endSlot));
-    boolean isSelected = selection.kind() == Selection.Kind.PLAN && selection.plans().orElseThrow().hasSameContent(latest);
+            .anyMatch(
+                index ->
+                    Arrays.equals(
+                        latest.getWatts(index), firstSlot, endSlot, counted, firstSlot, endSlot));
+    boolean isSelected =
+        selection.kind() == Selection.Kind.PLAN
+            && selection.plans().orElseThrow().hasSameContent(latest);
     require(
         status == AgentStatus.WAITING ? !isSelected : isAtLatestPlan,
         Invariant.REPORTED,
-        () -> "run %s lists agent %s as %s, but counts it as %s (at one of its latest plans: %s)"
-            .formatted(run.getId(), agent, status, selection.kind(), isAtLatestPlan));
+        () ->
+            "run %s lists agent %s as %s, but counts it as %s (at one of its latest plans: %s)"
+                .formatted(run.getId(), agent, status, selection.kind(), isAtLatestPlan));
   }
 
   /** Released offsets may stay out only if adding them to the final round raises its cost. */
@@ -111,21 +136,28 @@ final class OffsetChecker implements Observer {
     RunGrid grid = run.getSpec().runGrid();
     Round round = run.getLatestRound();
     List<long[]> zoneTotals = new ArrayList<>();
-    (grid.grid().isEmpty() ? List.of(round.total()) : round.listZoneTotals()).forEach(total -> zoneTotals.add(total.clone()));
-    
+    (grid.grid().isEmpty() ? List.of(round.total()) : round.listZoneTotals())
+        .forEach(total -> zoneTotals.add(total.clone()));
+
     for (int agent : agents) {
       Aggregate.add(zoneTotals.get(grid.getZone(agent)), computeOffset(run, agent));
-      
     }
     Objective objective = run.getRequest().search().objective();
     require(
-         grid.grid().computeCost(objective, Aggregate.sum(zoneTotals), zoneTotals)
-                .compareTo(grid.grid().computeCost(objective, round.total(), round.listZoneTotals())) >= 0,
+        grid.grid()
+                .computeCost(objective, Aggregate.sum(zoneTotals), zoneTotals)
+                .compareTo(
+                    grid.grid().computeCost(objective, round.total(), round.listZoneTotals()))
+            >= 0,
         Invariant.LIVE,
-        () -> "run %s leaves out the offsets of %s agents, which lower its cost".formatted(run.getId(), agents.length));
+        () ->
+            "run %s leaves out the offsets of %s agents, which lower its cost"
+                .formatted(run.getId(), agents.length));
   }
 
-  /** Returns the latest default plan minus the anchor, in the unfrozen slots of the delivery day. */
+  /**
+   * Returns the latest default plan minus the anchor, in the unfrozen slots of the delivery day.
+   */
   private long[] computeOffset(RunTruth run, int agent) {
     int[] anchor = run.resolveToken(agent, run.getToken(agent).withoutShift()).countedWatts();
     PlanSet latest = getLatestPlans(run, agent);
@@ -137,7 +169,11 @@ final class OffsetChecker implements Observer {
   }
 
   private PlanSet getLatestPlans(RunTruth run, int agent) {
-    return simulation.getHosts().get(simulation.getShape().getHost(agent)).getDisk().getVersions(agent, run.getRequest().date()).get(0);
+    return simulation
+        .getHosts()
+        .get(simulation.getShape().getHost(agent))
+        .getDisk()
+        .getVersions(agent, run.getRequest().date())
+        .get(0);
   }
-
-  }
+}

@@ -159,7 +159,11 @@ public final class QueryChecker implements Observer {
     } else {
       require(
           selection.planIndex() == run.getRounds().get(round).planIndexes()[agent]
-              && Arrays.equals(selection.kind() == Selection.Kind.ESTIMATE ? selection.countedWatts() : selection.watts(), run.getWatts(round, agent)),
+              && Arrays.equals(
+                  selection.kind() == Selection.Kind.ESTIMATE
+                      ? selection.countedWatts()
+                      : selection.watts(),
+                  run.getWatts(round, agent)),
           Invariant.LINEARIZABLE,
           () -> "agent " + agent + " returned a plan that round " + round + " does not count");
     }

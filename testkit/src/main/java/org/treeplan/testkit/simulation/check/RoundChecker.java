@@ -172,7 +172,7 @@ public final class RoundChecker implements Observer {
       planIndexes[agent] = (short) selection.planIndex();
       long[] recorded = computeRecordedPlan(run, agent);
       int frozenCount = run.getRequest().getFrozenSlotCount();
-for (int slot = 0; slot < selection.countedWatts().length; slot++) {
+      for (int slot = 0; slot < selection.countedWatts().length; slot++) {
         require(
             slot < frozenCount || recorded[slot] == selection.countedWatts()[slot],
             Invariant.EXACT,

@@ -1,15 +1,15 @@
 package org.treeplan.testkit.simulation.check;
 
-import org.treeplan.core.plan.PlanSet;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
@@ -116,7 +116,11 @@ public final class RunTruth {
     return Stream.concat(Stream.of(tokens), earlierTokens.stream().map(EarlierTokens::tokens))
         .map(table -> table.get(agent))
         .filter(Token::isJoined)
-        .flatMap(token -> Stream.of(token.withoutShift(), new Token(token.iteration(), token.ciphertext(), token.digest(), 0)))
+        .flatMap(
+            token ->
+                Stream.of(
+                    token.withoutShift(),
+                    new Token(token.iteration(), token.ciphertext(), token.digest(), 0)))
         .flatMap(token -> resolveToken(agent, token).plans().stream())
         .toList();
   }

@@ -16,7 +16,13 @@ final class RandomFaults {
   private static final List<Fault> FAULTS = List.of(Fault.values());
 
   private static final List<Fault> BATCH_FAULTS =
-      List.of(Fault.HOST_CRASH, Fault.HOST_PAUSE, Fault.REPLICA_CRASH, Fault.REPLICA_ISOLATION, Fault.HOST_OLD_DISK, Fault.HOST_EMPTY_DISK);
+      List.of(
+          Fault.HOST_CRASH,
+          Fault.HOST_PAUSE,
+          Fault.REPLICA_CRASH,
+          Fault.REPLICA_ISOLATION,
+          Fault.HOST_OLD_DISK,
+          Fault.HOST_EMPTY_DISK);
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -93,7 +99,10 @@ final class RandomFaults {
     boolean damagesDisk = fault == Fault.HOST_OLD_DISK || fault == Fault.HOST_EMPTY_DISK;
     steps.addTrigger(
         random.nextInt(1, 4),
-        step -> step.type() == type && step.poll().kind() == IterationKind.JOIN && step.poll().hasRounds(),
+        step ->
+            step.type() == type
+                && step.poll().kind() == IterationKind.JOIN
+                && step.poll().hasRounds(),
         step -> injectFault(fault, damagesDisk ? step.agent() : step.getRoot(), durationNanos));
   }
 

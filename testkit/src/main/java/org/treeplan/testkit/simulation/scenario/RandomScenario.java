@@ -139,7 +139,8 @@ final class RandomScenario {
             tree,
             search.withObjective(search.objective().withLimits(limits)),
             delayNanos + START_NANOS,
-            healNanos + (awaitsFirstRun ? 2 : 1) * recoveryNanos, random.nextInt(4) == 0);
+            healNanos + (awaitsFirstRun ? 2 : 1) * recoveryNanos,
+            random.nextInt(4) == 0);
     cluster.openRun(request, delayNanos);
     return request;
   }
@@ -182,9 +183,12 @@ final class RandomScenario {
 
   /** Up to half of the homes revise by {@code endNanos}, with up to 3 faults in their batches. */
   private void addRevisions(RunRequest request, long endNanos) {
-    for (int agent : limitRandom.ints(limitRandom.nextInt(agentCount / 2), 0, agentCount).toArray()) {
+    for (int agent :
+        limitRandom.ints(limitRandom.nextInt(agentCount / 2), 0, agentCount).toArray()) {
       int revision = limitRandom.nextInt(1, 4);
-      simulation.getEvents().schedule(
+      simulation
+          .getEvents()
+          .schedule(
               limitRandom.nextBoolean() ? 0 : limitRandom.nextLong(FAULT_NANOS),
               () -> cluster.submitPlans(request, IntStream.of(agent), revision));
     }

@@ -1,6 +1,5 @@
 package org.treeplan.testkit.simulation.device;
 
-import org.treeplan.protocol.admission.Offer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.authority.DropReason;
-import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.token.LinearChecksum;
