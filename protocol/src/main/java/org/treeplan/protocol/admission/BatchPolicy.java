@@ -32,6 +32,7 @@ public final class BatchPolicy {
   private Census census = Census.EMPTY;
   private int openedCount;
   private int failedCount;
+  private boolean hasSubtracted;
 
   public BatchPolicy(RunSpec spec) {
     long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
@@ -65,6 +66,11 @@ public final class BatchPolicy {
     }
   }
 
+  /** A batch that did not fit is opened again only at a fixed time, when more offsets may wait. */
+  public void recordSubtraction() {
+    hasSubtracted = true;
+  }
+
   /** Returns whether the next iteration should open a batch. */
   public boolean isDue() {
     return isRequired() && nowMillis <= retryMillis;
@@ -95,8 +101,10 @@ public final class BatchPolicy {
         Arrays.stream(scheduledMillis)
             .anyMatch(millis -> nowMillis <= millis && millis < lastBatchMillis);
     boolean isUnscheduled =
-        openedCount < MAX_UNSCHEDULED_COUNT
+        !hasSubtracted
+            && openedCount < MAX_UNSCHEDULED_COUNT
             && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
-    return census.batchSize() > 0 && (isScheduled || isUnscheduled || census.hasExposedBatch());
+    return census.batchSize() > 0
+        && (isScheduled || isUnscheduled || (census.hasExposedBatch() && !hasSubtracted));
   }
 }

@@ -17,7 +17,7 @@ import org.treeplan.protocol.token.TokenTable;
  * whole approved pools.
  */
 final class WorkingTokens {
-  /** The tokens and, per zone, the offsets that have been added since {@link #WorkingTokens}. */
+  /** The tokens and, per zone, the offsets that have been added since the loaded round. */
   record Snapshot(TokenTable tokens, List<long[]> offsetTotals) {}
 
   private record AddedOffset(int agent, long previousAnchor, long checksumChange) {}

@@ -14,13 +14,17 @@ import org.treeplan.protocol.topology.RosterIndex;
  *
  * @param totals for every zone, the sum of all anchors, standard profiles included; empty if it is
  *     unknown, as in a run of ledger format 4
- * @param firstTokens those of round 0, if that has opened frozen slots
+ * @param firstTokens in a run with frozen slots and no ancestor, those that determine these slots
  */
 record Anchors(ReleasedOffers released, ZoneTotals totals, Optional<TokenTable> firstTokens) {
   static final Anchors NONE = new Anchors(ReleasedOffers.NONE, ZoneTotals.NONE, Optional.empty());
 
   boolean hasTotals() {
     return totals.words().length > 0;
+  }
+
+  Anchors withFirstTokens(TokenTable tokens) {
+    return new Anchors(released, totals, firstTokens.or(() -> Optional.of(tokens.withoutTags())));
   }
 
   Anchors addBatches(List<OfferTable> batches) {

@@ -275,11 +275,7 @@ final class RunRecord {
     history.joinBatches().clear();
     List<long[]> totals = combineTotals(joins.listZoneTotals(), sumUnjoinedProfiles(next), 1);
     anchors =
-        new Anchors(
-                anchors.released(),
-                ZoneTotals.of(totals),
-                Optional.of(next.withoutTags())
-                    .filter(unused -> spec.request().getFrozenSlotCount() > 0))
+        new Anchors(anchors.released(), ZoneTotals.of(totals), Optional.empty())
             .addRound(ZoneTotals.NONE, createRosterIndex(), tokens, next);
     appendRound(
         new RunHistory.Entry(
@@ -333,6 +329,9 @@ final class RunRecord {
       startWithoutRoot(nowMillis);
     }
     limitWatts = nextLimitWatts;
+    if (spec.request().getFrozenSlotCount() > 0 && inheritance.isEmpty()) {
+      anchors = anchors.withFirstTokens(tokens);
+    }
     anchors = anchors.addRound(content.addedOffsets(), createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
     Round round =

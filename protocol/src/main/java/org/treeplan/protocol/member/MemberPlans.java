@@ -160,7 +160,10 @@ final class MemberPlans {
     if (set != null) {
       PlanSet stored = set.source().getStored();
       int followedIndex =
-          set.source().toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), stored));
+          request.amendment().isEmpty()
+              ? stored.getDefaultIndex()
+              : set.source()
+                  .toEligibleIndex(baseResult.findFollowedIndex(context.getIndex(), stored));
       candidates =
           new Candidates(
               context.isResting() ? Burden.createRestingPlans(set.plans()) : set.plans(),

@@ -117,6 +117,9 @@ public final class Root {
     int subtractedBatchCount = 0;
     if (hasRounds) {
       subtractedBatchCount = search.subtractUnfitBatches();
+      if (subtractedBatchCount > 0) {
+        batches.recordSubtraction();
+      }
       next = selectSearchState(task);
 
     } else {
