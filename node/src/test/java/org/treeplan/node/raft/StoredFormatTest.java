@@ -121,7 +121,7 @@ class StoredFormatTest {
     for (LedgerState state : List.of(loaded, replayed)) {
       var output = new ByteArrayOutputStream();
       state.captureSnapshot().writeTo(output);
-      assertThat(output.toByteArray()).startsWith(4);
+      assertThat(output.toByteArray()).startsWith(5);
       assertThat(SnapshotBlocks.parseBlocks(output.toByteArray()))
           .isEqualTo(SnapshotBlocks.parseBlocks(snapshot));
       assertThat(state.listRuns())

@@ -77,7 +77,7 @@ final class MemberPlans {
       return MemberStatus.UNRESOLVED;
     }
     Shift nearest = findNearestShift();
-    return nearest == shift || nearest.computeDistance(shift) == 0
+    return nearest.equals(shift) || nearest.computeDistance(shift) == 0
         ? MemberStatus.ACTIVE
         : MemberStatus.REVISED;
   }
