@@ -1,5 +1,7 @@
 package org.treeplan.testkit.privacy;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.privacy.AuditedCluster.MIN_MOVERS;
 import static org.treeplan.testkit.privacy.AuditedCluster.SLOT_COUNT;
@@ -200,5 +202,10 @@ class SmallSumTest {
                 .decodeDifferences()
                 .getMinAddendCount())
         .isGreaterThanOrEqualTo(MIN_MOVERS);
+    List<Map<Integer, Long>> terms =
+        sums.stream()
+            .map(sum -> sum.movers().stream().collect(Collectors.toMap(ReplyTruth::agent, ReplyTruth::computeDeltaChecksum)))
+            .toList();
+    assertThat(SumCombinations.findIsolatedHomes(terms, MIN_MOVERS, agent -> true)).isEmpty();
   }
 }
