@@ -1,7 +1,5 @@
 package org.treeplan.testkit.privacy;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.privacy.AuditedCluster.MIN_MOVERS;
 import static org.treeplan.testkit.privacy.AuditedCluster.SLOT_COUNT;
@@ -13,8 +11,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -204,7 +204,11 @@ class SmallSumTest {
         .isGreaterThanOrEqualTo(MIN_MOVERS);
     List<Map<Integer, Long>> terms =
         sums.stream()
-            .map(sum -> sum.movers().stream().collect(Collectors.toMap(ReplyTruth::agent, ReplyTruth::computeDeltaChecksum)))
+            .map(
+                sum ->
+                    sum.movers().stream()
+                        .collect(
+                            Collectors.toMap(ReplyTruth::agent, ReplyTruth::computeDeltaChecksum)))
             .toList();
     assertThat(SumCombinations.findIsolatedHomes(terms, MIN_MOVERS, agent -> true)).isEmpty();
   }
