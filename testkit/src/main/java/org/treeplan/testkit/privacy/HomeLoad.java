@@ -37,9 +37,9 @@ record HomeLoad(int[] counted, int[] anchor, boolean isProfile) {
     return anchor == other.anchor && (ignoresShifts || counted == other.counted);
   }
 
-  boolean isProtected() {
-    return Arrays.stream(anchor).asDoubleStream().map(watts -> watts * watts).sum()
-        <= MAX_PROTECTED_RMS_WATTS * MAX_PROTECTED_RMS_WATTS * anchor.length;
+  static boolean isProtected(int[] load) {
+    return Arrays.stream(load).asDoubleStream().map(watts -> watts * watts).sum()
+        <= MAX_PROTECTED_RMS_WATTS * MAX_PROTECTED_RMS_WATTS * load.length;
   }
 
   /** Returns this load less {@code other} in the slots that both have. Profiles are public. */

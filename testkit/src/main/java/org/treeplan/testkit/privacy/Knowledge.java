@@ -77,17 +77,20 @@ final class Knowledge {
     requireHiddenFromOperator(party, summed, "masks");
     long memberCount = summed.stream().filter(this::isSecret).count();
     requireInvariant(
-        memberCount == 0 || memberCount >= minMovers,
+        memberCount == 0 || memberCount >= minMovers || isExposedBatch(summed),
         () ->
             "%s can open the statistics of %d members"
                 .formatted(Parties.describeParty(party), memberCount));
   }
 
-  /** The joins of round 0 are exempt: a retry sums them again. */
+  /** Offsets are exempt: a relay keeps them until their batch. */
   void checkPunctualReplies(List<ReplyTruth> summed, Predicate<ReplyTruth> isPunctual) {
     long punctualCount = summed.stream().filter(this::isSecret).filter(isPunctual).count();
     requireInvariant(
-        minMovers == 1 || punctualCount >= minMovers || summed.stream().noneMatch(this::isSecret),
+        minMovers == 1
+            || summed.stream().allMatch(ReplyTruth::isJoin)
+            || punctualCount >= minMovers
+            || summed.stream().noneMatch(this::isSecret),
         () -> "late replies are opened with " + punctualCount + " punctual ones");
   }
 
@@ -105,12 +108,12 @@ final class Knowledge {
           for (int[] sum : OpenableSums.computeBasis(readings)) {
             List<ReplyTruth> movers = listMovers(Arrays.stream(sum).mapToObj(replies::get));
             requireInvariant(
-                movers.size() >= minMovers,
+                movers.size() >= minMovers || isExposedBatch(movers),
                 () -> subject + "a sum of " + movers.size() + " movers");
             long lookaheadCount =
                 movers.stream().filter(reply -> reply.isLookaheadMover(run.getRequest())).count();
             requireInvariant(
-                lookaheadCount == 0 || lookaheadCount >= minMovers,
+                lookaheadCount == 0 || lookaheadCount >= minMovers || isExposedBatch(movers),
                 () -> subject + "the lookahead of " + lookaheadCount + " movers");
             requireInvariant(
                 Arrays.stream(sum).noneMatch(covered::get), () -> subject + "overlapping sums");
@@ -129,6 +132,17 @@ final class Knowledge {
         condition, Violation.Invariant.PRIVATE, () -> "run " + run.getId() + ": " + message.get());
   }
 
+  /** Returns whether {@code summed} has only offsets of sites that a sum cannot hide. */
+  private static boolean isExposedBatch(List<ReplyTruth> summed) {
+    return !summed.isEmpty()
+        && summed.stream()
+            .allMatch(
+                reply ->
+                    reply.isJoin()
+                        && !(HomeLoad.isProtected(reply.chosenWatts())
+                            && HomeLoad.isProtected(reply.previousWatts())));
+  }
+
   private void addDeltas(int party, List<ReplyTruth> summed) {
     addReading(party, summed.stream().mapToInt(reply -> Terms.getDeltaTerm(reply.index())));
   }
@@ -144,7 +158,8 @@ final class Knowledge {
     ReplyTruth reply = replies.get(Terms.getReplyIndex(term));
     return Terms.isDelta(term)
         ? !isSecret(reply)
-        : reply.team().parties()[Terms.getSide(term)] == party;
+        : term != Terms.getPadTerm(reply.index())
+            && reply.team().parties()[Terms.getSide(term)] == party;
   }
 
   private boolean isSecret(ReplyTruth reply) {

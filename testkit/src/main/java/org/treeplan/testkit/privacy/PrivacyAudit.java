@@ -68,20 +68,13 @@ public final class PrivacyAudit implements Observer {
         transcriptsByRun.values().stream()
             .flatMap(transcript -> transcript.verifyOpenableSums().stream())
             .toList();
-    List<ObserverAudit.Leak> leaks =
-        observer.findLeaks().stream().filter(PrivacyAudit::isLoadOfOneRun).toList();
+    List<ObserverAudit.Leak> leaks = observer.findLeaks();
     Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
     return sums;
   }
 
   ObserverAudit getObserver() {
     return observer;
-  }
-
-  /** Other leaks are known limits, which {@link RunExposure} counts. */
-  private static boolean isLoadOfOneRun(ObserverAudit.Leak leak) {
-    TotalPair pair = leak.isolation().pair();
-    return !leak.isolation().ignoresShifts() && pair.earlier().run().equals(pair.later().run());
   }
 
   private void recordKey(int from, Message message) {

@@ -1,11 +1,12 @@
 package org.treeplan.testkit.privacy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.CohortSum;
@@ -20,7 +21,7 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Decrypts and keeps every reply of one run, since a late reply is opened in a later iteration. */
 final class ReplyLog {
-  private record Polled(IterationKind kind, Token token, ReplyTruth.Team team) {}
+  private record Polled(Poll poll, Token token, ReplyTruth.Team team) {}
 
   private final RunTruth run;
   private final Parties parties;
@@ -61,7 +62,7 @@ final class ReplyLog {
                   .toArray());
       for (int row = 0; row < cohort.agents().length; row++) {
         getEntries(pollsByIteration, poll.iteration())
-            .put(cohort.agents()[row], new Polled(poll.kind(), cohort.tokens().get(row), team));
+            .put(cohort.agents()[row], new Polled(poll, cohort.tokens().get(row), team));
       }
     }
   }
@@ -71,23 +72,30 @@ final class ReplyLog {
     MaskedReply reply = answer.reply().orElseThrow();
     Polled polled =
         Objects.requireNonNull(getEntries(pollsByIteration, answer.iteration()).get(agent));
-    boolean isDryRun = polled.kind() == IterationKind.DRY_RUN;
-    Optional<Selection> previous = findSelection(agent, polled.token());
-    Optional<Selection> chosen = isDryRun ? previous : findSelection(agent, reply.token());
+    boolean isOffset = answer.offer().filter(Offer::isReplied).isPresent();
+    boolean isDryRun = !isOffset && polled.poll().kind() == IterationKind.DRY_RUN;
+    ReplyTruth.Kind kind = isOffset ? classifyOffset(polled.token()) : ReplyTruth.Kind.MOVE;
+    Selection previous =
+        run.resolveToken(agent, isOffset ? polled.token().withoutShift() : polled.token());
+    Selection chosen = isDryRun ? previous : run.resolveToken(agent, reply.token());
+    int firstSlot = polled.poll().hasRounds() ? run.getRequest().getFrozenSlotCount() : 0;
     ReplyTruth truth =
         new ReplyTruth(
             replies.size(),
             agent,
-            isDryRun ? ReplyTruth.Kind.MOVE : classifyReply(polled.token(), reply.token()),
+            kind,
             polled.team(),
-            getWatts(previous),
-            getWatts(chosen),
-            chosen
-                .filter(plan -> plan.watts().length > run.getRequest().getDaySlotCount())
-                .isPresent(),
+            kind == ReplyTruth.Kind.JOIN
+                ? new int[run.getRequest().getSlotCount()]
+                : getWatts(previous, firstSlot),
+            getWatts(chosen, firstSlot),
+            chosen.plans().isPresent()
+                && chosen.watts().length > run.getRequest().getDaySlotCount(),
             ReplyTruth.computeChecksum(reply.words(), run.getRequest().getSlotCount()));
     ciphertexts.checkReply(isDryRun, polled.token(), answer, truth);
-    chosen.ifPresent(selection -> ciphertexts.checkBlinding(selection, reply.token(), truth));
+    if (chosen.plans().isPresent()) {
+      ciphertexts.checkBlinding(chosen, reply.token(), truth);
+    }
     replies.add(truth);
     repliesByTag.put(reply.token().tag(), truth);
     getEntries(repliesByNonce, answer.iteration()).putIfAbsent(agent, truth);
@@ -109,23 +117,18 @@ final class ReplyLog {
     ciphertexts.checkBackup(backup);
   }
 
-  private static ReplyTruth.Kind classifyReply(Token polled, Token token) {
-    if (!polled.isJoined()) {
-      return ReplyTruth.Kind.JOIN;
+  private static ReplyTruth.Kind classifyOffset(Token polled) {
+    return polled.isAnchored() ? ReplyTruth.Kind.REVISION : ReplyTruth.Kind.JOIN;
+  }
+
+  /** Returns the counted load, with zeros before {@code firstSlot}. */
+  private static int[] getWatts(Selection selection, int firstSlot) {
+    if (firstSlot == 0) {
+      return selection.countedWatts();
     }
-    return token.digest() == polled.digest() ? ReplyTruth.Kind.MOVE : ReplyTruth.Kind.REVISION;
-  }
-
-  private Optional<Selection> findSelection(int agent, Token token) {
-    return Optional.of(token)
-        .filter(Token::isJoined)
-        .map(joined -> run.resolveToken(agent, joined));
-  }
-
-  private int[] getWatts(Optional<Selection> selection) {
-    return selection
-        .map(Selection::countedWatts)
-        .orElseGet(() -> new int[run.getRequest().getSlotCount()]);
+    int[] watts = selection.countedWatts().clone();
+    Arrays.fill(watts, 0, firstSlot, 0);
+    return watts;
   }
 
   private static <T> Map<Integer, T> getEntries(

@@ -54,6 +54,7 @@ final class RunTranscript {
   private final Map<RequestId, RoleTask> unansweredTasks = new HashMap<>();
   private final Map<HolderId, RoleTask.CheckList> checkedLists = new HashMap<>();
   private final Map<HolderId, MaskSum> maskSums = new HashMap<>();
+  private final Map<HolderId, MaskSum> pads = new HashMap<>();
   private final Map<PoolId, List<ReplyTruth>> openedPools = new HashMap<>();
   private final Set<RequestId> answeredRequests = new HashSet<>();
   private final BitSet releasedMasks = new BitSet();
@@ -116,13 +117,15 @@ final class RunTranscript {
     if (task instanceof RoleTask.CheckList list) {
       checkedLists.put(getHolderId(list.scope(), sender), list);
     } else if (task instanceof RoleTask.ReleaseMasks release) {
-      recordMasks(sender, release, ((RoleResult.SealedOutput) result).ciphertext());
+      recordMasks(sender, release, (RoleResult.SealedOutput) result);
     } else {
       findSums(task).ifPresent(sums -> recordApproval(sums, result));
     }
   }
 
-  private void recordMasks(Party holder, RoleTask.ReleaseMasks task, byte[] ciphertext) {
+  private void recordMasks(
+      Party holder, RoleTask.ReleaseMasks task, RoleResult.SealedOutput output) {
+    byte[] ciphertext = output.ciphertext();
     HolderId id = getHolderId(task.scope(), holder);
     SealedContent content = SimulatedCryptography.decodeContent(ciphertext);
     long[] words =
@@ -146,6 +149,9 @@ final class RunTranscript {
       releasedMasks.set(term);
       terms.add(term);
     }
+    if (output.padCiphertext().length > 0) {
+      terms.add(recordPad(id, batch, output.padCiphertext()));
+    }
     for (Sealed sealed : task.parts()) {
       MaskSum part = getMaskSum(id.iteration(), sealed);
       summed.addAll(part.replies());
@@ -161,16 +167,34 @@ final class RunTranscript {
       }
     }
     knowledge.requireInvariant(
-        masks.checksum() != 0 || task.release() == RoleTask.Release.STATISTICS,
+        masks.checksum() != 0
+            || task.release() == RoleTask.Release.STATISTICS
+            || output.lookaheadMoverCount() > 0,
         () -> "holder " + holder.agent() + " has zero masks");
     if (masks.checksum() != 0) {
       knowledge.addMasks(recipient, summed, masks.terms());
     }
   }
 
+  /** Returns the term of a pad that a holder has split off its forwarded masks. */
+  private int recordPad(HolderId id, List<ReplyTruth> batch, byte[] ciphertext) {
+    var content = (SealedContent.ReleasedMasks) SimulatedCryptography.decodeContent(ciphertext);
+    int[] terms = {Terms.getPadTerm(batch.get(0).index())};
+    pads.put(id, new MaskSum(List.of(), terms, computeChecksum(content.masks().words())));
+    knowledge.addMasks(getRecipient(ciphertext), batch, terms);
+    return terms[0];
+  }
+
   private void recordPool(int party, long iteration, RoleTask.MaskedPool pool) {
-    List<MaskSum> sides = pool.masks().stream().map(side -> getMaskSum(iteration, side)).toList();
-    List<ReplyTruth> summed = sides.get(0).replies();
+    List<MaskSum> sides =
+        pool.masks().stream()
+            .map(
+                side ->
+                    pads.getOrDefault(
+                        new HolderId(iteration, side.cohort(), side.sender()),
+                        getMaskSum(iteration, side)))
+            .toList();
+    List<ReplyTruth> summed = sides.get(sides.size() - 1).replies();
     long checksum = computeChecksum(pool.words());
     if (checksum != 0) {
       requireSum(
@@ -240,7 +264,11 @@ final class RunTranscript {
     return summed.stream()
         .filter(reply -> reply.kind() == ReplyTruth.Kind.JOIN)
         .map(reply -> run.resolveToken(reply.agent(), Token.STANDARD_PROFILE).watts())
-        .mapToLong(watts -> computeChecksum(Arrays.stream(watts).asLongStream().toArray()))
+        .map(watts -> Arrays.stream(watts).asLongStream().toArray())
+        .mapToLong(
+            watts ->
+                Quantity.LOAD.computeChecksum(
+                    watts, run.getRequest().getFrozenSlotCount(), run.getRequest()))
         .sum();
   }
 

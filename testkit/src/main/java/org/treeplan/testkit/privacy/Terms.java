@@ -13,6 +13,11 @@ final class Terms {
     return replyIndex * MAX_SIDE_COUNT + Objects.checkIndex(side, MAX_SIDE_COUNT);
   }
 
+  /** Returns the pad that hides a forwarded list, which is named by its first reply. */
+  static int getPadTerm(int replyIndex) {
+    return getMaskTerm(replyIndex, MAX_SIDE_COUNT - 1);
+  }
+
   static int getDeltaTerm(int replyIndex) {
     return FIRST_DELTA_TERM + replyIndex;
   }

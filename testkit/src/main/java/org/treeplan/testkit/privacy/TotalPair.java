@@ -70,6 +70,7 @@ record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
   }
 
   private boolean isProtected(int agent) {
-    return earlier.loads()[agent].isProtected() && later.loads()[agent].isProtected();
+    return HomeLoad.isProtected(earlier.loads()[agent].anchor())
+        && HomeLoad.isProtected(later.loads()[agent].anchor());
   }
 }

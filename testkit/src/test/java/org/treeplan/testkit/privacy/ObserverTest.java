@@ -15,6 +15,7 @@ import org.treeplan.protocol.message.Message;
 import org.treeplan.testkit.field.SimulatedField;
 import org.treeplan.testkit.privacy.AuditedCluster.RosterKind;
 import org.treeplan.testkit.simulation.Mutation;
+import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** One home changes alone. No difference of two totals may show that change. */
 class ObserverTest {
@@ -49,6 +50,30 @@ class ObserverTest {
     audited.executeRuns();
 
     assertThat(audited.cluster.getLatestRun().getRounds()).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "price, LATE_PLANS, false",
+    "price, REVISION, true",
+    "peak, LATE_PLANS, false",
+    "peak, REVISION, false",
+    "peak, LATE_PLANS, true",
+    "variance, OPT_OUT, false",
+    "variance, REVISION, true"
+  })
+  void changeBetweenRunsIsNotIsolated(String cost, Change change, boolean amends) {
+    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, AGENT_COUNT, cost);
+    audited.submitPlansExcept(change == Change.LATE_PLANS ? 1 : 0);
+    audited.executeRuns();
+    submitChange(audited, change);
+
+    for (int count = 0; count < 2; count++) {
+      audited.openRun(amends);
+      audited.executeRuns();
+    }
+
+    assertThat(audited.cluster.getRounds().getRuns()).hasSize(3).allMatch(RunTruth::isFinal);
   }
 
   @Test

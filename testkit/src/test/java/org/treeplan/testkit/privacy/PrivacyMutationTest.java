@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Call;
@@ -50,7 +51,8 @@ class PrivacyMutationTest {
                     reply.basis(),
                     reply.words(),
                     firstTokens.computeIfAbsent(answer.member().agent(), unused -> reply.token()),
-                    reply.maskResiduals())));
+                    reply.maskResiduals(),
+                    reply.lookaheadCounts())));
   }
 
   @Test
@@ -64,12 +66,13 @@ class PrivacyMutationTest {
                     reply.basis(),
                     firstWords.computeIfAbsent(answer.member().agent(), unused -> reply.words()),
                     reply.token(),
-                    reply.maskResiduals())));
+                    reply.maskResiduals(),
+                    reply.lookaheadCounts())));
   }
 
   @Test
   void detectsUnmaskedMoverFlag() {
-    assertDetected("is not uniform", rewriteWords((answer, words) -> words[words.length - 1] = 0));
+    assertDetected("is not uniform", rewriteWords((answer, words) -> words[words.length - 2] = 0));
   }
 
   @Test
@@ -78,7 +81,7 @@ class PrivacyMutationTest {
         "blinding value",
         rewriteReplies(
             (answer, reply) -> {
-              if (answer.status() != MemberStatus.JOIN_SENT) {
+              if (answer.offer().filter(Offer::isReplied).isEmpty()) {
                 return reply;
               }
               Selection selection =
@@ -92,7 +95,8 @@ class PrivacyMutationTest {
                   reply
                       .token()
                       .withBlindedChecksum(CiphertextChecker.computePlanChecksum(selection)),
-                  reply.maskResiduals());
+                  reply.maskResiduals(),
+                  reply.lookaheadCounts());
             }));
   }
 
@@ -145,10 +149,12 @@ class PrivacyMutationTest {
                     task.release(),
                     task.maskedCount(),
                     task.countMasks(),
-                    task.participantCount(),
+                    task.maskedLookaheadCount(),
                     task.parts(),
                     task.recipientCohort(),
-                    substituteKey(task.recipient()))));
+                    substituteKey(task.recipient()),
+                    task.collectorCohort(),
+                    task.collector())));
   }
 
   @Test
@@ -198,7 +204,9 @@ class PrivacyMutationTest {
   private static UnaryOperator<Message> addMoverFlags(IntPredicate isAffected) {
     return rewriteWords(
         (answer, words) -> {
-          if (answer.status() == MemberStatus.ACTIVE && isAffected.test(answer.member().agent())) {
+          if (answer.status() == MemberStatus.ACTIVE
+              && answer.offer().isEmpty()
+              && isAffected.test(answer.member().agent())) {
             long[] extraMover = new long[words.length];
             ReplyLayout.complete(extraMover, 0, new long[0], true, false);
             Aggregate.add(words, extraMover);
@@ -247,7 +255,8 @@ class PrivacyMutationTest {
                 answer.member(),
                 answer.status(),
                 answer.reply().map(reply -> rewrite.apply(answer, reply)),
-                answer.hasLongPlans())
+                answer.hasLongPlans(),
+                answer.offer())
             : message;
   }
 
