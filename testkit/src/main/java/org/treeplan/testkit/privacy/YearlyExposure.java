@@ -57,11 +57,10 @@ final class YearlyExposure {
           IntStream.range(1, rounds.size())
               .mapToObj(
                   number ->
-                      subtractRounds(
-                          rounds.get(number - 1), rounds.get(number), latecomers, varies))
+                      findBatch(rounds.get(number - 1), rounds.get(number), latecomers, varies))
               .filter(sum -> sum.members().length > 0)
               .toList();
-      figures.put("rounds_with_latecomers", sums.size());
+      figures.put("batches", sums.size());
       if (!sums.isEmpty()) {
         figures.put(
             (varies ? "varying" : "constant") + "_latecomer_r_squared",
@@ -72,29 +71,28 @@ final class YearlyExposure {
   }
 
   /**
-   * Returns the {@code latecomers} that {@code after} counts first. The other homes' changes are
-   * noise. A latecomer that {@code varies} differs from day to day as much as homes differ.
+   * Returns the batch of {@code latecomers} that {@code after} adds. The operator gets its exact
+   * sum. A latecomer that {@code varies} differs from day to day as much as homes differ.
    */
-  private DailySum subtractRounds(
+  private DailySum findBatch(
       RunTruth.CommittedRound before,
       RunTruth.CommittedRound after,
       int[] latecomers,
       boolean varies) {
     IntPredicate isAdded =
-        agent -> before.planIndexes()[agent] < 0 && after.planIndexes()[agent] >= 0;
-    List<long[]> changes =
-        IntStream.range(0, plans.size())
-            .filter(isAdded.negate())
-            .filter(agent -> !Arrays.equals(before.watts()[agent], after.watts()[agent]))
-            .mapToObj(
-                agent -> ReplyTruth.subtractWatts(after.watts()[agent], before.watts()[agent]))
-            .toList();
+        agent -> !isCountedExactly(before, agent) && isCountedExactly(after, agent);
     return new DailySum(
         IntStream.range(0, latecomers.length)
             .filter(rank -> isAdded.test(latecomers[rank]))
             .toArray(),
-        List.of(
-            changes, varies ? listProfiles(Arrays.stream(latecomers).filter(isAdded)) : List.of()));
+        varies ? List.of(listProfiles(Arrays.stream(latecomers).filter(isAdded))) : List.of());
+  }
+
+  private boolean isCountedExactly(RunTruth.CommittedRound round, int agent) {
+    int index = round.planIndexes()[agent];
+    return index >= 0
+        && index < plans.get(agent).getPlanCount()
+        && Arrays.equals(round.watts()[agent], plans.get(agent).getWatts(index));
   }
 
   /** Returns what is not public: each default plan less the home's standard profile. */
