@@ -43,7 +43,7 @@ final class CiphertextChecker {
   private final Map<Integer, ByteBuffer> backupsByAgent = new HashMap<>();
   private final Map<Sample, BitCounts> bitCounts = new HashMap<>();
   private final Set<Integer> replyLengths = new HashSet<>();
-  private final Set<Integer> backupLengths = new HashSet<>();
+  private final Map<Selection.Kind, Integer> backupLengths = new HashMap<>();
 
   void checkReply(boolean isDryRun, Token polled, Message.MemberAnswer answer, ReplyTruth truth) {
     int agent = truth.agent();
@@ -101,10 +101,10 @@ final class CiphertextChecker {
   }
 
   /** A backup has a constant nonce, so its key must encrypt only one plaintext. */
-  void checkBackup(Command.Backup backup) {
-    backupLengths.add(backup.ciphertext().length);
+  void checkBackup(Command.Backup backup, Selection.Kind kind) {
+    // The operator knows which homes are counted by an estimate, whose backups are longer.
     require(
-        backupLengths.size() == 1,
+        isOnlyValue(backupLengths, kind, backup.ciphertext().length),
         PRIVATE,
         () -> "the backup of agent " + backup.agent() + " differs from others in its length");
     require(

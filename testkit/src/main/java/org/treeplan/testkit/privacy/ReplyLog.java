@@ -114,7 +114,7 @@ final class ReplyLog {
   }
 
   void recordBackup(Command.Backup backup) {
-    ciphertexts.checkBackup(backup);
+    ciphertexts.checkBackup(backup, run.getLatestSelection(backup.agent()).kind());
   }
 
   private static ReplyTruth.Kind classifyOffset(Token polled) {

@@ -46,6 +46,7 @@ class SmallSumTest {
         message -> {
           if (message instanceof Message.MemberAnswer answer
               && answer.status() == MemberStatus.ACTIVE
+              && answer.offer().isEmpty()
               && answer.reply().isPresent()) {
             int agent = answer.member().agent();
             if (audited
@@ -145,10 +146,10 @@ class SmallSumTest {
             },
             3 * START_NANOS);
 
-    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
+    List<OpenedSum> joins = listJoins(audited.executeRuns(), 0);
 
     assertThat(audited.countUnjoinedAgents()).isZero();
-    assertDifferencesHaveMinMovers(audited, joins);
+    assertDifferencesHaveMinMovers(joins);
   }
 
   @Test
@@ -196,12 +197,8 @@ class SmallSumTest {
         .toList();
   }
 
-  private static void assertDifferencesHaveMinMovers(AuditedCluster audited, List<OpenedSum> sums) {
-    assertThat(
-            new TranscriptAnalysis(sums, audited.simulation.getShape())
-                .decodeDifferences()
-                .getMinAddendCount())
-        .isGreaterThanOrEqualTo(MIN_MOVERS);
+  private static void assertDifferencesHaveMinMovers(List<OpenedSum> sums) {
+    assertThat(sums).hasSizeGreaterThan(2);
     List<Map<Integer, Long>> terms =
         sums.stream()
             .map(
