@@ -15,6 +15,9 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
 
 class FieldTest {
+  /** Gives 600 homes the share of unopened offsets that the default leaves 3,000. */
+  private static final int MIN_MOVERS = 6;
+
   private static final int[] EARLY = {1000, 0};
   private static final int[] LATE = {0, 1000};
   private static final PlanSet HOME = new PlanSet(new int[][] {EARLY, LATE}, new long[2], 0);
@@ -23,10 +26,10 @@ class FieldTest {
   void joinsSlowAndLateHomesAndNamesFaultyDevices() {
     List<PlanSet> plans =
         IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
-    Map<String, Number> figures = new SimulatedField(3, plans).execute();
+    Map<String, Number> figures = new SimulatedField(3, plans, TreeSettings.create(12, 128, MIN_MOVERS, 3)).execute();
     assertThat(figures.get("slow").intValue()).isGreaterThan(100);
     assertThat(figures.get("not_counted_exactly").intValue())
-        .isLessThan(TreeSettings.DEFAULT_MIN_MOVERS);
+        .isLessThan(3 * MIN_MOVERS);
     assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(2);

@@ -30,6 +30,7 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 /** The cluster's checkers verify every total, every frozen slot and the size of each difference. */
 class AmendmentTest {
   private static final int AGENT_COUNT = 1200;
+  private static final int MIN_MOVERS = 32;
   private static final int SLOT_COUNT = 48;
   private static final int FROZEN_SLOT_COUNT = 4;
   private static final Objective PEAK = Objective.of("peak");
@@ -90,10 +91,10 @@ class AmendmentTest {
 
   @Test
   void includesAgentsWhoseLoadRaisesTheCost() {
-    RunTruth first = executeFirstRun(AGENT_COUNT - 3);
+    RunTruth first = executeFirstRun(AGENT_COUNT - MIN_MOVERS);
     int[] watts = new int[SLOT_COUNT];
-    Arrays.fill(watts, 50_000);
-    for (int agent = AGENT_COUNT - 3; agent < AGENT_COUNT; agent++) {
+    Arrays.fill(watts, 5_000);
+    for (int agent = AGENT_COUNT - MIN_MOVERS; agent < AGENT_COUNT; agent++) {
       simulation.submitPlans(
           agent, first.getRequest().date(), new PlanSet(new int[][] {watts}, new long[1], 0));
     }
@@ -111,26 +112,24 @@ class AmendmentTest {
   @Test
   void countsARevisionExactlyExceptInTheFrozenSlots() {
     RunTruth first = executeFirstRun(AGENT_COUNT);
-    int[][] revised = new int[2][];
-    for (int agent = 0; agent < 2; agent++) {
-      revised[agent] = first.getWatts(first.getLatestRound().number(), agent).clone();
-      revised[agent][FROZEN_SLOT_COUNT - agent] += 100;
-      simulation.submitPlans(
-          agent,
-          first.getRequest().date(),
-          new PlanSet(new int[][] {revised[agent]}, new long[1], 0));
+    int[][] expected = new int[2 * MIN_MOVERS][];
+    for (int agent = 0; agent < expected.length; agent++) {
+      int[] revised = first.getWatts(first.getLatestRound().number(), agent).clone();
+      revised[FROZEN_SLOT_COUNT] += 100;
+      expected[agent] = revised.clone();
+      revised[FROZEN_SLOT_COUNT - 1] += 100;
+      simulation.submitPlans(agent, first.getRequest().date(), new PlanSet(new int[][] {revised}, new long[1], 0));
     }
 
     RunTruth second = executeRun(createAmendment(PEAK));
 
-    assertThat(second.getWatts(second.getLatestRound().number(), 0)).isEqualTo(revised[0]);
-    assertThat(AmendmentChecker.streamChangedAgents(second)).doesNotContain(1);
+    assertThat(Arrays.copyOf(second.getRounds().get(second.getLatestRound().number()).watts(), expected.length)).isDeepEqualTo(expected);
   }
 
   @Test
   void joinsAndRevisionsChangeNoFrozenSlotOfTheTotalOrOfAnInstruction() {
     PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
-    RunTruth first = executeFirstRun(AGENT_COUNT - 10);
+    RunTruth first = executeFirstRun(AGENT_COUNT - 20);
     int[][] watts = new int[3][SLOT_COUNT];
     for (int index = 0; index < watts.length; index++) {
       Arrays.fill(watts[index], 123);
@@ -138,7 +137,7 @@ class AmendmentTest {
     Arrays.fill(watts[0], 32, 48, 4000);
     watts[1][2] = 4000;
     Arrays.fill(watts[2], 36, 48, 4000);
-    int[] agents = IntStream.range(AGENT_COUNT - 20, AGENT_COUNT).toArray();
+    int[] agents = IntStream.range(AGENT_COUNT - 40, AGENT_COUNT).toArray();
     for (int agent : agents) {
       simulation.submitPlans(agent, first.getRequest().date(), new PlanSet(watts, new long[3], 0));
     }
@@ -245,7 +244,7 @@ class AmendmentTest {
         .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 150 * SECOND));
     RunRequest amendment =
         cluster.createRequest(
-            TreeSettings.create(4, 256, 32, 1),
+            TreeSettings.create(4, 256, MIN_MOVERS, 1),
             createNightAmendment().search(),
             10 * SECOND,
             300 * SECOND,
@@ -356,7 +355,7 @@ class AmendmentTest {
 
   private RunRequest createRequest(Objective objective) {
     return cluster.createRequest(
-        TreeSettings.create(4, 256, 32, 1),
+        TreeSettings.create(4, 256, MIN_MOVERS, 1),
         new SearchSettings(objective, 60, true),
         10 * SECOND,
         120 * SECOND,

@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation;
 
+import org.treeplan.protocol.member.Selection;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
@@ -51,7 +53,7 @@ class JoinFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"25, 1", "400, 0.9"})
+  @CsvSource({"32, 1", "400, 0.9"})
   void admitsHomesThatSubmitAfterTheStart(int lateCount, double declarationFactor) {
     RunTruth truth =
         new WorkloadRun(homes, 4, agent -> agent < lateCount ? declarationFactor : 1)
@@ -59,6 +61,15 @@ class JoinFaultTest {
 
     assertThat(truth.getRounds().get(0).round().standardProfileCount()).isEqualTo(lateCount);
     assertThat(truth.getLatestRound().standardProfileCount()).isZero();
+  }
+
+  @Test
+  void shiftsHomesFromTheirProfilesIfTheyAreTooFewForABatch() {
+    RunTruth truth = new WorkloadRun(homes, 4, agent -> 1).executeRun(25);
+
+    assertThat(IntStream.range(0, 25).mapToObj(agent -> truth.getLatestSelection(agent).kind()))
+        .contains(Selection.Kind.ESTIMATE)
+        .doesNotContain(Selection.Kind.PLAN);
   }
 
   @ParameterizedTest

@@ -68,7 +68,8 @@ class LateAdmissionTest {
   }
 
   @Test
-  void countsABatchThatArrivesAfterOneThatRaisesTheCost() {
+  void opensOffsetsThatArriveAfterABatchThatRaisesTheCost() {
+    List<int[]> batches = BatchRecorder.attachTo(simulation);
     int endAgent = LATE_COUNT + 40;
     startRun(agent -> agent < endAgent, this::submitExcessivePlans);
     PlanSet withoutLoad = new PlanSet(new int[1][request.getSlotCount()], new long[1], 0);
@@ -83,6 +84,7 @@ class LateAdmissionTest {
     cluster.awaitFinalRuns();
 
     cluster.checkFinalState();
+    assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct()).hasSize(endAgent);
     assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, LATE_COUNT).toArray());
   }
 

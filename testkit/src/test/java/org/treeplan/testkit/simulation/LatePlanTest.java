@@ -43,7 +43,9 @@ class LatePlanTest {
     createCluster(WorkloadRun.generateHomes(1000), 0);
     Objective capped = createCap(executeRun(PEAK, 120, true), 98);
     IntStream.range(0, 10).forEach(agent -> revisePlans(agent, 5000));
-    scheduleRevisions(10, 650, SECOND / 5, 1);
+    scheduleRevisions(10, 700, SECOND / 5, 1);
+    // Ten offsets are too few for a batch, so the stream precedes the amendment.
+    simulation.getEvents().runFor(5 * SECOND);
 
     RunTruth amendment = executeRun(capped, 120, true);
 

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -34,7 +35,7 @@ class RevisionTest {
 
   @Test
   void admitsARevisionThatArrivesWhileTheJoinIsInFlight() {
-    AtomicBoolean hasSentJoin = new AtomicBoolean();
+    BitSet joinedAgents = new BitSet();
     run.simulation.addObserver(
         new Observer() {
           private long joinIteration;
@@ -44,12 +45,13 @@ class RevisionTest {
             if (message instanceof Message.HostPoll poll
                 && poll.poll().kind() == IterationKind.JOIN) {
               joinIteration = poll.poll().iteration();
-            } else if (from == AGENT && message instanceof Message.MemberAnswer answer) {
-              hasSentJoin.set(answer.iteration() == joinIteration);
+            } else if (from >= 0 && message instanceof Message.MemberAnswer answer) { if (answer.iteration() == joinIteration) {
+ joinedAgents.set(from);
+ }
             }
           }
         });
-    run.waitUntil(hasSentJoin::get);
+    run.waitUntil(() -> joinedAgents.nextClearBit(AGENT) >= AGENT + GROUP_SIZE);
 
     assertThat(revisePlans(1)).isEqualTo(Admission.IF_COST_ALLOWS);
     run.waitUntil(run.getTruth()::isFinal);

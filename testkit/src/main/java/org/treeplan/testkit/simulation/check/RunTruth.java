@@ -185,8 +185,9 @@ public final class RunTruth {
     finalized = true;
   }
 
+  /** A run that no host has loaded has only tokens of its ancestors, so its own key is unused. */
   private SelectionReader createReader(int agent) {
     return new SelectionReader(
-        population.getIdentity(agent), population.getSubmittedPlans(), getSpec().key(), request);
+        population.getIdentity(agent), population.getSubmittedPlans(), findSpec().map(RunSpec::key).orElse(0L), request);
   }
 }
