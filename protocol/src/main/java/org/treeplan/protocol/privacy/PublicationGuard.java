@@ -35,13 +35,14 @@ public record PublicationGuard(List<Zone> zones) {
     private boolean canPublish(int minDistance) {
       return unpublishedCount == 0
           || IntStream.range(unpublishedCount == 1 ? 1 : 0, published.length / working.length)
-              .allMatch(age -> computeMinDistance(age) >= minDistance);
+              .allMatch(age -> isolatesNobody(age, minDistance));
     }
 
-    private int computeMinDistance(int age) {
+    /** Equal shifts, as after all homes have withdrawn theirs, differ in no home. */
+    private boolean isolatesNobody(int age, int minDistance) {
       long[] difference = new long[working.length];
       Arrays.setAll(difference, index -> working[index] - published[age * working.length + index]);
-      return SelectionSketch.computeMinDistance(difference);
+      return Arrays.stream(difference).allMatch(word -> word == 0) || SelectionSketch.computeMinDistance(difference) >= minDistance;
     }
 
     private Zone addIteration(List<long[]> changes) {
