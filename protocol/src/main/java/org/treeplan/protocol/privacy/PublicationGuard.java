@@ -42,7 +42,8 @@ public record PublicationGuard(List<Zone> zones) {
     private boolean isolatesNobody(int age, int minDistance) {
       long[] difference = new long[working.length];
       Arrays.setAll(difference, index -> working[index] - published[age * working.length + index]);
-      return Arrays.stream(difference).allMatch(word -> word == 0) || SelectionSketch.computeMinDistance(difference) >= minDistance;
+      return Arrays.stream(difference).allMatch(word -> word == 0)
+          || SelectionSketch.computeMinDistance(difference) >= minDistance;
     }
 
     private Zone addIteration(List<long[]> changes) {

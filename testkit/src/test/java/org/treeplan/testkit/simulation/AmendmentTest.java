@@ -118,12 +118,16 @@ class AmendmentTest {
       revised[FROZEN_SLOT_COUNT] += 100;
       expected[agent] = revised.clone();
       revised[FROZEN_SLOT_COUNT - 1] += 100;
-      simulation.submitPlans(agent, first.getRequest().date(), new PlanSet(new int[][] {revised}, new long[1], 0));
+      simulation.submitPlans(
+          agent, first.getRequest().date(), new PlanSet(new int[][] {revised}, new long[1], 0));
     }
 
     RunTruth second = executeRun(createAmendment(PEAK));
 
-    assertThat(Arrays.copyOf(second.getRounds().get(second.getLatestRound().number()).watts(), expected.length)).isDeepEqualTo(expected);
+    assertThat(
+            Arrays.copyOf(
+                second.getRounds().get(second.getLatestRound().number()).watts(), expected.length))
+        .isDeepEqualTo(expected);
   }
 
   @Test

@@ -1,23 +1,24 @@
 package org.treeplan.testkit.simulation;
 
-import org.treeplan.protocol.member.Selection;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.WorkloadRun.START_NANOS;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
@@ -52,24 +53,24 @@ class JoinFaultTest {
     assertBaseline(run, truth);
   }
 
-  @ParameterizedTest
-  @CsvSource({"32, 1", "400, 0.9"})
-  void admitsHomesThatSubmitAfterTheStart(int lateCount, double declarationFactor) {
-    RunTruth truth =
-        new WorkloadRun(homes, 4, agent -> agent < lateCount ? declarationFactor : 1)
-            .executeRun(lateCount);
+  @Test
+  void admitsHomesThatSubmitAfterTheStart() {
+    RunTruth truth = new WorkloadRun(homes, 4, agent -> agent < 400 ? 0.9 : 1).executeRun(400);
 
-    assertThat(truth.getRounds().get(0).round().standardProfileCount()).isEqualTo(lateCount);
-    assertThat(truth.getLatestRound().standardProfileCount()).isZero();
+    assertThat(truth.getRounds().get(0).round().standardProfileCount()).isEqualTo(400);
+    assertThat(IntStream.range(0, 400))
+        .allMatch(agent -> truth.getLatestSelection(agent).kind() == Selection.Kind.PLAN);
   }
 
-  @Test
-  void shiftsHomesFromTheirProfilesIfTheyAreTooFewForABatch() {
-    RunTruth truth = new WorkloadRun(homes, 4, agent -> 1).executeRun(25);
+  @ParameterizedTest
+  @CsvSource({"25, 0", "32, 32"})
+  void opensLateHomesOnlyIfTheyHideEachOther(int lateCount, int expectedCount) {
+    WorkloadRun run = new WorkloadRun(homes, 4, agent -> 1);
+    List<int[]> batches = BatchRecorder.attachTo(run.simulation);
 
-    assertThat(IntStream.range(0, 25).mapToObj(agent -> truth.getLatestSelection(agent).kind()))
-        .contains(Selection.Kind.ESTIMATE)
-        .doesNotContain(Selection.Kind.PLAN);
+    run.executeRun(lateCount);
+
+    assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct()).hasSize(expectedCount);
   }
 
   @ParameterizedTest

@@ -1,17 +1,16 @@
 package org.treeplan.testkit.simulation;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
@@ -45,9 +44,10 @@ class RevisionTest {
             if (message instanceof Message.HostPoll poll
                 && poll.poll().kind() == IterationKind.JOIN) {
               joinIteration = poll.poll().iteration();
-            } else if (from >= 0 && message instanceof Message.MemberAnswer answer) { if (answer.iteration() == joinIteration) {
- joinedAgents.set(from);
- }
+            } else if (from >= 0 && message instanceof Message.MemberAnswer answer) {
+              if (answer.iteration() == joinIteration) {
+                joinedAgents.set(from);
+              }
             }
           }
         });
@@ -117,34 +117,21 @@ class RevisionTest {
   void doesNotConfirmPlansThatAnUncommittedRevisionReplaces(boolean restartsHost) {
     revisePlans(1);
     run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
-    // While plans keep arriving, the reserve defers the round that admits a revision.
+    List<int[]> batches = BatchRecorder.attachTo(run.simulation);
+    // While plans keep arriving, the reserve defers the round that counts a revision.
     for (int agent = 100; agent < 130; agent++) {
-      run.submitConstantPlan(agent, 1_000);
+      run.submitConstantPlan(agent, 1);
       run.runForSeconds(1);
     }
-    run.submitConstantPlan(130, 1_000);
-    AtomicBoolean hasSentRevision = new AtomicBoolean();
-    run.simulation.addObserver(
-        new Observer() {
-          @Override
-          public void onSend(int from, int to, Message message, byte[] bytes) {
-            if (from == AGENT
-                && message instanceof Message.MemberAnswer answer
-                && answer.offer().filter(Offer::isReplied).isPresent()) {
-              hasSentRevision.set(true);
-            }
-          }
-        });
+    batches.clear();
     revisePlans(2);
-    run.waitUntil(hasSentRevision::get);
-    run.runForSeconds(1);
     if (restartsHost) {
       run.getHost(AGENT).crashFor(SECOND / 2);
-      run.runForSeconds(1);
     }
+    run.waitUntil(() -> batches.stream().anyMatch(batch -> Arrays.binarySearch(batch, AGENT) >= 0));
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
 
     Admission admission = revisePlans(1);
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(1);
     run.getHost(AGENT).crashFor(120 * SECOND);
     run.waitUntil(run.getTruth()::isFinal);
 

@@ -20,6 +20,7 @@ import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.SimulatedHost;
 import org.treeplan.testkit.simulation.Simulation;
 import org.treeplan.testkit.simulation.Violation.Invariant;
 
@@ -107,7 +108,7 @@ final class OffsetChecker implements Observer {
         .ifPresent(last -> checkRejection(run, last.agents()));
   }
 
-  /** A home waits exactly if the committed round does not count one of its latest plans. */
+  /** A home waits exactly if the committed round does not count the plan that it follows. */
   private void checkStatus(RunTruth run, int agent, AgentStatus status) {
     Selection selection = run.getLatestSelection(agent);
     PlanSet latest = getLatestPlans(run, agent);
@@ -122,7 +123,12 @@ final class OffsetChecker implements Observer {
                         latest.getWatts(index), firstSlot, endSlot, counted, firstSlot, endSlot));
     boolean isSelected =
         selection.kind() == Selection.Kind.PLAN
-            && selection.plans().orElseThrow().hasSameContent(latest);
+            && selection.plans().orElseThrow().hasSameContent(latest)
+            && getHost(agent)
+                .findInstruction(
+                    simulation.getPopulation().getIdentity(agent), run.getRequest().date())
+                .filter(instruction -> instruction.plan().planIndex() == selection.planIndex())
+                .isPresent();
     require(
         status == AgentStatus.WAITING ? !isSelected : isAtLatestPlan,
         Invariant.REPORTED,
@@ -169,11 +175,10 @@ final class OffsetChecker implements Observer {
   }
 
   private PlanSet getLatestPlans(RunTruth run, int agent) {
-    return simulation
-        .getHosts()
-        .get(simulation.getShape().getHost(agent))
-        .getDisk()
-        .getVersions(agent, run.getRequest().date())
-        .get(0);
+    return getHost(agent).getDisk().getVersions(agent, run.getRequest().date()).get(0);
+  }
+
+  private SimulatedHost getHost(int agent) {
+    return simulation.getHosts().get(simulation.getShape().getHost(agent));
   }
 }

@@ -188,6 +188,9 @@ public final class RunTruth {
   /** A run that no host has loaded has only tokens of its ancestors, so its own key is unused. */
   private SelectionReader createReader(int agent) {
     return new SelectionReader(
-        population.getIdentity(agent), population.getSubmittedPlans(), findSpec().map(RunSpec::key).orElse(0L), request);
+        population.getIdentity(agent),
+        population.getSubmittedPlans(),
+        findSpec().map(RunSpec::key).orElse(0L),
+        request);
   }
 }
