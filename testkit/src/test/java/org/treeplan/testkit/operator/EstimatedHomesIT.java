@@ -2,8 +2,11 @@ package org.treeplan.testkit.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +15,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ClusterManifest;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.fault.Polling;
 
-/** One home revises its plans after the search, so the total keeps an estimate of its load. */
+/** Homes revise their plans after the search, so the total keeps an estimate of their load. */
 @Timeout(600)
 class EstimatedHomesIT {
   private static final String DATE = OperatorCluster.DATE;
+  private static final String RUN_PATH = "/v1/runs/" + DATE + "-1";
   private static final String ESTIMATES = ", with 1 home estimated";
 
   @TempDir Path directory;
@@ -33,6 +39,72 @@ class EstimatedHomesIT {
     verifyQualification("", "homes", " W)");
   }
 
+  @Test
+  void countsTheHomesThatAnswerWithAnEstimateUntilABatchOpens() throws Exception {
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      var cluster = new OperatorCluster(directory, 400, 1, cleanup);
+      cluster.readOutput("run --start-at PT5S --cutoff PT50M --date " + DATE);
+      waitForEstimates(cluster, List.of());
+      List<String> agentIds =
+          cluster.manifest.listProcesses(ClusterManifest.Role.HOST).get(0).agentIds();
+      List<String> firstIds = agentIds.subList(0, TreeSettings.DEFAULT_MIN_MOVERS - 1);
+
+      for (String agentId : firstIds) {
+        submitFlatPlan(cluster, agentId, 1);
+      }
+      waitForEstimates(cluster, firstIds);
+
+      submitFlatPlan(cluster, agentIds.get(firstIds.size()), 1);
+      waitForEstimates(cluster, List.of());
+    }
+  }
+
+  /** Waits for a round that sums all homes' answers, of which {@code expectedIds} are estimates. */
+  private static void waitForEstimates(OperatorCluster cluster, List<String> expectedIds)
+      throws InterruptedException {
+    Polling.waitUntil(
+        "the homes and offset_count agree on the estimates " + expectedIds,
+        () -> {
+          JsonNode round = cluster.ledger.getJson(RUN_PATH + "/rounds/latest");
+          long[] remainders =
+              round.get("total_watts").valueStream().mapToLong(JsonNode::asLong).toArray();
+          List<String> estimatedIds = new ArrayList<>();
+          for (var host : cluster.manifest.listProcesses(ClusterManifest.Role.HOST)) {
+            for (String agentId : host.agentIds()) {
+              JsonNode answer =
+                  cluster.getJson(host, "/v1/agents/" + agentId + "/selection/" + DATE);
+              if (!answer.get("round").equals(round.get("round"))) {
+                return false;
+              }
+              if (answer.get("counted_as").asText().equals("estimate")) {
+                estimatedIds.add(agentId);
+              }
+              Arrays.setAll(
+                  remainders, slot -> remainders[slot] - answer.get("values").get(slot).asLong());
+            }
+          }
+          assertThat(remainders).containsOnly(0);
+          return estimatedIds.equals(expectedIds)
+              && cluster.ledger.getJson(RUN_PATH).get("offset_count").asInt() == expectedIds.size();
+        });
+  }
+
+  private static void submitFlatPlan(OperatorCluster cluster, String agentId, int watts)
+      throws Exception {
+    Map<String, Object> plan =
+        Map.of(
+            "unit",
+            "W",
+            "start",
+            DATE + "T00:00+01:00",
+            "duration",
+            "PT24H",
+            "values",
+            Collections.nCopies(24, watts));
+    cluster.firstHost.sendRequest(
+        "PUT", "/v1/agents/" + agentId + "/plans/" + DATE, Map.of("plans", List.of(plan)));
+  }
+
   /**
    * {@code tileText} and {@code statusText} are the figures that {@link #ESTIMATES} must follow.
    */
@@ -47,21 +119,7 @@ class EstimatedHomesIT {
       browser.signIn(cluster.manifest.operatorToken());
       browser.assertText("#tree", "converged");
 
-      cluster.firstHost.sendRequest(
-          "PUT",
-          "/v1/agents/0/plans/" + DATE,
-          Map.of(
-              "plans",
-              List.of(
-                  Map.of(
-                      "unit",
-                      "W",
-                      "start",
-                      DATE + "T00:00+01:00",
-                      "duration",
-                      "PT24H",
-                      "values",
-                      Collections.nCopies(24, 20_000)))));
+      submitFlatPlan(cluster, "0", 20_000);
 
       browser.assertText("#tiles", tileText + ESTIMATES);
       browser.assertText("#run-warnings", "1 home waiting");
