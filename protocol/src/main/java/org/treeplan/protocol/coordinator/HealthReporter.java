@@ -49,6 +49,7 @@ final class HealthReporter {
         iterationNanos / 1000,
         status.iterationCount(),
         status.isIdle(),
-        run.attendance.streamFaulty().map(run::getAgentNumber).toArray());
+        run.attendance.streamFaulty().map(run::getAgentNumber).toArray(),
+        true);
   }
 }

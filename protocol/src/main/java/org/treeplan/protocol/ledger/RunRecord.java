@@ -442,7 +442,8 @@ final class RunRecord {
                 () ->
                     Math.min(tokens.getSize(), tokens.countJoined() + health.maskedJoinerCount()));
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
-    int waitingCount = latest.isEmpty() ? 0 : Math.min(agentCount, health.maskedJoinerCount());
+    int maxWaitingCount = health.countsOffsets() ? agentCount : agentCount - joinedCount;
+    int waitingCount = latest.isEmpty() ? 0 : Math.min(maxWaitingCount, health.maskedJoinerCount());
     return new RunStatus(
         spec.number(),
         spec.id(),

@@ -10,6 +10,8 @@ package org.treeplan.protocol.run;
  * @param maskedJoinerCount present members with an offset
  * @param latencyMicros the duration of the latest iteration
  * @param faultyAgents the devices that are excluded
+ * @param countsOffsets false in a report of ledger format 4, where only members that have not
+ *     joined count as waiting
  */
 public record TreeHealth(
     int rootAgent,
@@ -21,7 +23,8 @@ public record TreeHealth(
     long latencyMicros,
     int iterationCount,
     boolean converged,
-    int[] faultyAgents) {
+    int[] faultyAgents,
+    boolean countsOffsets) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0]);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false);
 }

@@ -44,7 +44,8 @@ class EstimatedHomesIT {
     try (ExitCleanup cleanup = new ExitCleanup()) {
       var cluster = new OperatorCluster(directory, 400, 1, cleanup);
       cluster.readOutput("run --start-at PT5S --cutoff PT50M --date " + DATE);
-      waitForEstimates(cluster, List.of());
+      Polling.waitUntil(
+          "round 0 is committed", () -> cluster.ledger.getJson(RUN_PATH).hasNonNull("latest_round"));
       List<String> agentIds =
           cluster.manifest.listProcesses(ClusterManifest.Role.HOST).get(0).agentIds();
       List<String> firstIds = agentIds.subList(0, TreeSettings.DEFAULT_MIN_MOVERS - 1);
