@@ -40,7 +40,9 @@ class RollingUpgradeIT {
   private ApiClient ledger;
   private RunClient runs;
   private String runId;
-  private int baseWatts = 10_000;
+
+  /** Above 25 kW in every stage, so that each revision is opened without awaiting a batch. */
+  private int baseWatts = 40_000;
 
   @BeforeEach
   void startDeployment() throws Exception {
@@ -65,8 +67,8 @@ class RollingUpgradeIT {
     for (String home : HOMES) {
       deployment.joinHome(
           home,
-          deployment.runAsOperator("enroll invite " + home + " --daily-kwh 120"),
-          " --min-movers 2");
+          deployment.runAsOperator("enroll invite " + home + " --daily-kwh 840"),
+          " --min-movers 2 --accept-exposure");
       deployment.startProcess("host", home);
     }
   }
