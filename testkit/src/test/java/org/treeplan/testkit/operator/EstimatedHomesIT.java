@@ -45,7 +45,8 @@ class EstimatedHomesIT {
       var cluster = new OperatorCluster(directory, 400, 1, cleanup);
       cluster.readOutput("run --start-at PT5S --cutoff PT50M --date " + DATE);
       Polling.waitUntil(
-          "round 0 is committed", () -> cluster.ledger.getJson(RUN_PATH).hasNonNull("latest_round"));
+          "round 0 is committed",
+          () -> cluster.ledger.getJson(RUN_PATH).hasNonNull("latest_round"));
       List<String> agentIds =
           cluster.manifest.listProcesses(ClusterManifest.Role.HOST).get(0).agentIds();
       List<String> firstIds = agentIds.subList(0, TreeSettings.DEFAULT_MIN_MOVERS - 1);
@@ -77,7 +78,9 @@ class EstimatedHomesIT {
               if (!answer.get("round").equals(round.get("round"))) {
                 return false;
               }
-              if (answer.get("counted_as").asText().equals("estimate")) {
+              // Until its revised shift is committed, a home is counted at an earlier plan.
+              if (answer.get("counted_as").asText().equals("estimate")
+                  || answer.get("has_newer_plans").asBoolean()) {
                 estimatedIds.add(agentId);
               }
               Arrays.setAll(
