@@ -123,12 +123,10 @@ final class OffsetChecker implements Observer {
                         latest.getWatts(index), firstSlot, endSlot, counted, firstSlot, endSlot));
     boolean isSelected =
         selection.kind() == Selection.Kind.PLAN
-            && selection.plans().orElseThrow().hasSameContent(latest)
-            && getHost(agent)
-                .findInstruction(
-                    simulation.getPopulation().getIdentity(agent), run.getRequest().date())
-                .filter(instruction -> instruction.plan().planIndex() == selection.planIndex())
-                .isPresent();
+            && run.getToken(agent).digest() == run.getToken(agent).getAnchorDigest()
+        && selection.plans().orElseThrow().hasSameContent(latest)
+        && getHost(agent).findInstruction(simulation.getPopulation().getIdentity(agent), run.getRequest().date())
+            .filter(instruction -> instruction.plan().planIndex() == selection.planIndex()).isPresent();
     require(
         status == AgentStatus.WAITING ? !isSelected : isAtLatestPlan,
         Invariant.REPORTED,
