@@ -99,6 +99,11 @@ public final class Population {
     privateSites.add(agent);
   }
 
+  /** Returns whether {@code agent} may refuse a run with {@code minMovers}, or withhold plans. */
+  public boolean mayRefuse(int agent, int minMovers) {
+    return minMoversFloors.getOrDefault(agent, 1) > minMovers || privateSites.contains(agent);
+  }
+
   public AgentTable.Row getEnrollment(int agent) {
     return enrollments.get(agent);
   }

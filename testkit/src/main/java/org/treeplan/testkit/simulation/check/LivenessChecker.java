@@ -119,6 +119,7 @@ public final class LivenessChecker implements Observer {
             .getVersions(agent, run.getRequest().date());
     return !simulation.getDeviceFaults().isFaulty(agent)
         && simulation.getAgentFaults().getDelayNanos(agent) != AgentFaults.OFFLINE
+        && !simulation.getPopulation().mayRefuse(agent, run.getRequest().tree().minMovers())
         && !stored.isEmpty()
         && run.listCountedPlans(agent).stream().allMatch(stored::contains)
         && simulation.getSubmittedAtMillis(agent)

@@ -124,9 +124,12 @@ final class OffsetChecker implements Observer {
     boolean isSelected =
         selection.kind() == Selection.Kind.PLAN
             && run.getToken(agent).digest() == run.getToken(agent).getAnchorDigest()
-        && selection.plans().orElseThrow().hasSameContent(latest)
-        && getHost(agent).findInstruction(simulation.getPopulation().getIdentity(agent), run.getRequest().date())
-            .filter(instruction -> instruction.plan().planIndex() == selection.planIndex()).isPresent();
+            && selection.plans().orElseThrow().hasSameContent(latest)
+            && getHost(agent)
+                .findInstruction(
+                    simulation.getPopulation().getIdentity(agent), run.getRequest().date())
+                .filter(instruction -> instruction.plan().planIndex() == selection.planIndex())
+                .isPresent();
     require(
         status == AgentStatus.WAITING ? !isSelected : isAtLatestPlan,
         Invariant.REPORTED,
