@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
@@ -21,12 +20,6 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private boolean damaged;
-
-  private final @Nullable PlanDisk mirror;
-
-  PlanDisk(@Nullable PlanDisk mirror) {
-    this.mirror = mirror;
-  }
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {

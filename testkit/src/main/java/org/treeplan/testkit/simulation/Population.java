@@ -33,7 +33,7 @@ public final class Population {
   private final List<IntFunction<AgentIdentity>> identityFactories = new ArrayList<>();
   private final Map<Integer, Integer> minMoversFloors = new HashMap<>();
   private final List<AgentTable.Row> enrollments = new ArrayList<>();
-  private final PlanDisk submittedPlans = new PlanDisk(null);
+  private final PlanDisk submittedPlans = new PlanDisk();
   private final Registry.Snapshot registry;
 
   Population(

@@ -14,7 +14,7 @@ import org.treeplan.protocol.message.Message;
 
 /** A machine that runs the real {@link HostNode}. */
 public final class SimulatedHost extends Machine {
-  private final PlanDisk disk = new PlanDisk(simulation.getPopulation().getSubmittedPlans());
+  private final PlanDisk disk = new PlanDisk();
   private @Nullable HostNode node;
 
   SimulatedHost(Simulation simulation, int host) {
