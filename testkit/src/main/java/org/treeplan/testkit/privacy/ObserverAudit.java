@@ -53,6 +53,7 @@ final class ObserverAudit implements Observer {
   private final RoundChecker rounds;
   private final Parties parties;
   private final int agentCount;
+  private final boolean hasEnrolledHomes;
   private final BitSet vectorLengths = new BitSet();
   private final Map<RunTruth, TotalLog> logsByRun = new LinkedHashMap<>();
   private final Map<DoubleBuffer, Source> sourcesByVector = new LinkedHashMap<>();
@@ -61,6 +62,7 @@ final class ObserverAudit implements Observer {
     this.parties = parties;
     rounds = cluster.getRounds();
     agentCount = cluster.getSimulation().getShape().agentCount();
+    hasEnrolledHomes = cluster.getSimulation().getShape().enrolledCount() > 0;
   }
 
   @Override
@@ -105,7 +107,7 @@ final class ObserverAudit implements Observer {
     for (int index = 1; index < sightings.size(); index++) {
       Sighting later = sightings.get(index);
       for (Sighting earlier : sightings.subList(0, index)) {
-        if (getDate(earlier).equals(getDate(later))) {
+        if (getScope(earlier.total().run()).equals(getScope(later.total().run()))) {
           Viewer viewer =
               Collections.max(List.of(earlier.source().viewer(), later.source().viewer()));
           String sources = earlier.source().field() + " and " + later.source().field();
@@ -182,7 +184,12 @@ final class ObserverAudit implements Observer {
     return right.viewer().compareTo(left.viewer()) < 0 ? right : left;
   }
 
-  private static String getDate(Sighting sighting) {
-    return sighting.total().run().getRequest().date();
+  /**
+   * Totals are paired within a scope. Without enrolled homes, a fresh run opens all plans again.
+   */
+  private String getScope(RunTruth run) {
+    return hasEnrolledHomes
+        ? run.getRequest().date()
+        : run.findBase().map(this::getScope).orElse(run.getId());
   }
 }
