@@ -2,9 +2,11 @@ package org.treeplan.protocol.admission;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -59,19 +61,24 @@ public record ReleasedOffers(List<OfferTable> groups) {
     Map<Key, Integer> ungroupedRows = new LinkedHashMap<>();
     offers.streamRows().forEach(row -> ungroupedRows.put(new Key(offers, row), row));
     List<Split> splits = new ArrayList<>();
+    Set<Integer> releasedAgents = new HashSet<>();
     for (OfferTable group : groups) {
       OfferTable.Builder inside = new OfferTable.Builder();
       OfferTable.Builder outside = new OfferTable.Builder();
       for (int row = 0; row < group.getSize(); row++) {
+        releasedAgents.add(group.agents()[row]);
         (ungroupedRows.remove(new Key(group, row)) == null ? outside : inside).addRow(group, row);
       }
       splits.add(new Split(inside.build(), outside.build(), true));
     }
-    splits.add(
-        new Split(
-            offers.selectRows(ungroupedRows.values().stream().mapToInt(Integer::intValue)),
-            OfferTable.EMPTY,
-            false));
+    // A released offset that has been revised may have the same energy, which then cancels.
+    OfferTable.Builder ungrouped = new OfferTable.Builder();
+    ungroupedRows.forEach(
+        (key, row) -> {
+          int cancelledTraits = releasedAgents.contains(key.agent()) ? Offer.CHANGES_ENERGY : 0;
+          ungrouped.add(key.agent(), key.id(), (byte) (offers.traits()[row] & ~cancelledTraits));
+        });
+    splits.add(new Split(ungrouped.build(), OfferTable.EMPTY, false));
     return splits;
   }
 }

@@ -55,7 +55,10 @@ final class BatchGate {
     return batches.isEmpty() && !lackedAgents.isEmpty() ? selectBatches(agent -> true) : batches;
   }
 
-  /** Returns who is polled for the next batch. Round 0 also polls those who have made no offer. */
+  /**
+   * Returns who is polled for the next batch. Round 0 also polls those who have made no offer,
+   * unless it is repeated: a few new members would void it.
+   */
   IntPredicate planBatch(boolean hasRounds) {
     BitSet planned = new BitSet();
     selectBatches()
@@ -65,7 +68,8 @@ final class BatchGate {
                     .map(run.rosterPolicy.roster()::findIndex)
                     .forEach(planned::set));
     plannedAgents = planned;
-    return agent -> planned.get(agent) || (!hasRounds && !run.offsets.isAvailable(agent));
+    boolean isFirst = !hasRounds && createRule().released().groups().isEmpty();
+    return agent -> planned.get(agent) || (isFirst && !run.offsets.isAvailable(agent));
   }
 
   /** Returns whether round 0 should be attempted again instead of opening {@code checked}. */

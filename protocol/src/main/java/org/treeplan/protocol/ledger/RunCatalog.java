@@ -396,7 +396,7 @@ final class RunCatalog {
     }
   }
 
-  private static void requireAmendable(RunRecord base, RunRequest request) {
+  private void requireAmendable(RunRecord base, RunRequest request) {
     RunSpec spec = base.getSpec();
     if (base.getTokens().getSize() == 0
         || spec.request().getSlotCount() != request.getSlotCount()) {
@@ -411,7 +411,7 @@ final class RunCatalog {
                           + spec.request().getSlotCount()
                           + " slots including its lookahead_hours, not "
                           + request.getSlotCount(),
-                  request.amendment().isPresent() ? "; set fresh to replace its result" : ""));
+                  opensPlansOnce(request) ? "" : "; set fresh to replace its result"));
     }
   }
 

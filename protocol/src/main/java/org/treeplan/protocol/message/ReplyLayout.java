@@ -45,10 +45,16 @@ public final class ReplyLayout {
   public static void addToSketch(long[] words, long loadHash, int sign) {
     int blindingIndex = getStatisticsStart(words) - 1;
     int position = SelectionSketch.getPosition(loadHash);
-    int index = blindingIndex - SelectionSketch.WIDTH + position / Long.SIZE;
-    long term = (long) sign << (position % Long.SIZE);
+    addSketchTerm(
+        words,
+        blindingIndex - SelectionSketch.WIDTH + position / Long.SIZE,
+        (long) sign << (position % Long.SIZE));
+    addSketchTerm(words, blindingIndex - 1, sign * loadHash);
+  }
+
+  private static void addSketchTerm(long[] words, int index, long term) {
     words[index] += term;
-    words[blindingIndex] -= LinearChecksum.getCoefficient(index) * term;
+    words[getStatisticsStart(words) - 1] -= LinearChecksum.getCoefficient(index) * term;
   }
 
   /** Sets every word that follows the sketch. */

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.privacy;
 
+import java.util.Arrays;
+
 /**
  * A linear sketch of all homes' selections, which proves that two totals differ in many homes.
  *
@@ -8,7 +10,8 @@ package org.treeplan.protocol.privacy;
  * representation of a number has fewer of those than its non-adjacent form.
  */
 public final class SelectionSketch {
-  public static final int WIDTH = 8;
+  /** The last word is the sum of the whole hashes, which tells whether any home differs. */
+  public static final int WIDTH = 9;
 
   /** The largest useful bound: that of unrelated sketches is about 85. */
   public static final int MAX_DISTANCE = 64;
@@ -17,13 +20,13 @@ public final class SelectionSketch {
 
   /** Returns the bit position of a load with the keyed hash {@code loadHash}. */
   public static int getPosition(long loadHash) {
-    return Math.floorMod(loadHash, WIDTH * Long.SIZE);
+    return Math.floorMod(loadHash, (WIDTH - 1) * Long.SIZE);
   }
 
   /** Returns a lower bound on the number of homes whose loads differ between two sketches. */
   public static int computeMinDistance(long[] difference) {
     int termCount = 0;
-    for (long word : difference) {
+    for (long word : Arrays.copyOf(difference, WIDTH - 1)) {
       termCount += Long.bitCount(word ^ (3 * word));
     }
     return (termCount + 1) / 2;

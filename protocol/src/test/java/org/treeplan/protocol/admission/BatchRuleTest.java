@@ -57,6 +57,13 @@ class BatchRuleTest {
     assertThat(createRule(createOffers(0, 12, ENERGY)).permitsBatch(revised)).isFalse();
   }
 
+  @Test
+  void revisionsOfReleasedOffsetsHideNoOtherHome() {
+    OfferTable revised = createOffers(0, 13, ENERGY);
+    Arrays.fill(revised.ids(), 2);
+    assertThat(createRule(createOffers(0, 12, ENERGY)).permitsBatch(revised)).isFalse();
+  }
+
   /** A linear combination of batches is constant on the agents that were in the same batches. */
   @Test
   void agentsThatShareAllBatchesAreNeverFewerThanMinMovers() {

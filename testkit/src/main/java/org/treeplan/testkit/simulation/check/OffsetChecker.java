@@ -171,7 +171,7 @@ final class OffsetChecker implements Observer {
     int[] defaultWatts = latest.getWatts(latest.getDefaultIndex());
     long[] offset = new long[Aggregate.getWidth(anchor.length)];
     IntStream.range(run.getRequest().getFrozenSlotCount(), run.getRequest().getDaySlotCount())
-        .forEach(slot -> offset[slot] = defaultWatts[slot] - anchor[slot]);
+        .forEach(slot -> offset[slot] = (long) defaultWatts[slot] - anchor[slot]);
     return offset;
   }
 
