@@ -95,11 +95,19 @@ final class Committer {
   }
 
   void closeRun() {
+    // The attendance follows the local state, which has the last round only after a read.
     whenIdle(
-        () -> {
-          recorder.createCommand().ifPresent(this::execute);
-          whenIdle(() -> execute(new Command.CloseRun(run.spec.key(), epoch)));
-        });
+        () ->
+            run.callLedger(
+                scheduler,
+                ledger -> ledger.read(state -> state.getRunId(run.spec.key())),
+                unused -> recordAndClose(),
+                onRefused));
+  }
+
+  private void recordAndClose() {
+    recorder.createCommand().ifPresent(this::execute);
+    whenIdle(() -> execute(new Command.CloseRun(run.spec.key(), epoch)));
   }
 
   void whenIdle(Runnable action) {
