@@ -35,7 +35,7 @@ geometric mean. It is also why the working peak jumps by 20% of the saving when 
 | With an alpha, the cost is approved exactly; weighted cost of 360 identical homes (2.28 without weights) | 2.30; the working total collapsed to one plan, at 70.9 | 2.26 |
 | A limit's price rises across its margin, up to 1,000 mean prices, instead of saturating at 200 | 130 of 132 limits met | 202 of 205 |
 | After a missed limit, strict refinements alternate with ordinary ones; smaller steps for small rosters | 202 of 205 | 314 of 314 on new seeds |
-| A regret jump needs 5% more replies, a reload keeps the loop, and a gap must grow by 30%; polls of a field run of 600 homes | 687 | 541 |
+| A regret jump needs 5% more replies, a gap must grow by 30%, and a reload keeps the loop (dropped with the rollbacks); polls of a field run of 600 homes | 687 | 541 |
 
 ## Failures and wrong guesses
 
@@ -52,3 +52,7 @@ geometric mean. It is also why the working peak jumps by 20% of the saving when 
 - No round is committed for the first 10-25 iterations of a refinement. On `flexible` and `duplicates` the gap is then above 0.5%.
 - Rosters of 1,000-5,000 homes rarely prove a gap of 0.15%, so they take two or three refinements: 116-178 polls.
 - Pools have `min_movers` until the proven gap is 1%. Step matching on `mixed` at 2,000 homes rose from 0-0.1% to 0.9% of the homes.
+- Later sweeps on new seeds met 443 of 444 feasible limits, and with offsets and batches 366 of 369. One miss (seed 356) ends 26-800 W above its cap with
+  the price at its maximum; the rule that no home returns to its inherited plan is the suspect. The others are feeder limits over a lookahead, and were not traced.
+- Field runs of 3,000 homes take 165-507 iterations. In a traced run of 600 homes, each return of 0.5% of the roster made the running search forget
+  its earlier cycles, so it did not stall. Not tried: pausing after the descent while a reserve is held.
