@@ -20,3 +20,11 @@ Round 0 is a batch too, so this replaces the cover of a repeated round 0.
 
 **After a restore** the ledger may have lost the record of a release. The first run then records its first batch with one unknown offer per zone, and does not release
 it. That offer never returns, so the batch that is opened leaves out `min_movers` enrolled homes per zone.
+
+## Faults of the first version
+
+- A revised offset counted as new. If an uncommitted batch's homes all revised at the same energy, the next batch gave the energy of one added home.
+  Such an offer no longer counts toward `min_movers`.
+- Round 0 polled every home that had made no offer yet. While plans kept arriving, each repetition had 1-31 new members and was refused: round 0 came
+  after 39 s instead of 8 s in one simulated run of 5,000 homes. A repetition now polls only its planned members. The run was not repeated.
+- Two equal sketches were taken as equal shifts, but a lone home's two positions coincide once in 512 times. The sketch now has a word of whole hashes.

@@ -2,10 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.PlanChooser;
-import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
 import org.treeplan.protocol.authority.DropReason;
@@ -23,31 +20,24 @@ import org.treeplan.protocol.token.Token;
  * that comes with the poll.
  */
 public final class Member {
-  /** The anchor and the latest plans, for which {@code offer} has been derived. */
-  private record KnownOffer(
-      long anchorDigest, LoadedPlans latest, boolean hasRounds, Optional<Offer> offer) {}
 
   private static final long[] NO_STATISTICS = {};
 
   private final AgentContext context;
-  private final AgentIdentity identity;
   private final SelectionKey key;
   private final MemberPlans plans;
   private final ReplyMasker masker;
+  private final MemberOffset offset;
   private final Message.Announcement announcement;
   private long lastIteration;
-  private @Nullable KnownOffer knownOffer;
-
-  /** The basis of the current offer's last reply, which the relay keeps; 0 before the first. */
-  private long sentOffsetBasis;
 
   public Member(
       AgentContext context, AgentIdentity identity, PlanSource source, BaseResult baseResult) {
     this.context = context;
-    this.identity = identity;
     key = new SelectionKey(identity, context.getSpec().key(), context.getRequest().getAncestors());
     plans = new MemberPlans(context, identity, source, baseResult, key);
     masker = new ReplyMasker(context);
+    offset = new MemberOffset(context, identity, key, plans, masker);
     announcement =
         new Message.Announcement(
             context.getIndex(),
@@ -93,14 +83,13 @@ public final class Member {
     if (canReply && namesLatest && status.canMove() && !plans.pinLatest(token)) {
       status = plans.loadPlans(poll.request(), token);
     }
-    Optional<Offer> offer = status.canMove() ? findOffer(poll, token) : Optional.empty();
+    Optional<Offer> offer = status.canMove() ? offset.findOffer(poll, token) : Optional.empty();
     Optional<MaskedReply> reply = Optional.empty();
     if (canReply && kind == IterationKind.DRY_RUN) {
       reply = Optional.of(createDryRun(poll, token, status));
     } else if (canReply && namesLatest && status.canMove()) {
-      if (offer.isPresent()
-          && (kind == IterationKind.JOIN || sentOffsetBasis != computeOffsetBasis(poll, token))) {
-        reply = Optional.of(createOffset(poll, token, offer.get()));
+      if (offer.isPresent() && (kind == IterationKind.JOIN || !offset.isSent(poll, token))) {
+        reply = Optional.of(offset.createReply(poll, token, offer.get()));
         offer = offer.map(Offer::toReplied);
       } else if (kind != IterationKind.JOIN && poll.signal().isPresent()) {
         reply = Optional.of(createMove(poll, token, status));
@@ -140,105 +129,6 @@ public final class Member {
     return poll.poll().hasRounds()
         ? request.includesLookahead() && (isLong || status == MemberStatus.REVISED)
         : isLong;
-  }
-
-  private Optional<Offer> findOffer(MemberPoll poll, Token token) {
-    LoadedPlans latest = plans.getLatest();
-    boolean hasRounds = poll.poll().hasRounds();
-    if (knownOffer == null
-        || knownOffer.anchorDigest() != token.getAnchorDigest()
-        || !knownOffer.latest().equals(latest)
-        || knownOffer.hasRounds() != hasRounds) {
-      knownOffer =
-          new KnownOffer(token.getAnchorDigest(), latest, hasRounds, createOffer(poll, token));
-      sentOffsetBasis = 0;
-    }
-    return knownOffer.offer();
-  }
-
-  private Optional<Offer> createOffer(MemberPoll poll, Token token) {
-    if (token.getAnchorDigest() == plans.getLatest().digest()) {
-      return Optional.empty();
-    }
-    HorizonPlans latest = plans.getLatest().source();
-    long[] words = computeOffset(poll, plans.getLatest().getDefaultIndex());
-    if (token.isAnchored() && !hasWatts(poll, words)) {
-      return Optional.empty();
-    }
-    // A standard profile has 5% more energy than the home declares.
-    boolean changesEnergy =
-        !token.isAnchored()
-            || poll.request().tree().minMovers() == 1
-            || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
-    int traits =
-        (changesEnergy ? Offer.CHANGES_ENERGY : 0)
-            | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
-            | (identity.isExposed(latest.getStored(), context.getRosterPolicy().roster())
-                ? Offer.IS_EXPOSED
-                : 0);
-    return Optional.of(
-        new Offer(
-            key.hashLoad(latest.hashDefaultPlan(), 1),
-            token.getAnchorDigest(),
-            (byte) (countsTowardMinMovers() ? traits : 0),
-            false));
-  }
-
-  /** The coordinator subtracts the standard profile, whose shape a member does not know. */
-  private long[] computeOffset(MemberPoll poll, int index) {
-    long[] words = createWords(poll);
-    plans.getLatest().plans().addTo(words, index, 1);
-    plans
-        .findAnchor()
-        .ifPresent(anchor -> anchor.plans().addTo(words, anchor.getDefaultIndex(), -1));
-    Arrays.fill(words, 0, getFirstOffsetSlot(poll), 0);
-    return words;
-  }
-
-  /** Round 0 is the only sum that has the frozen slots. */
-  private static int getFirstOffsetSlot(MemberPoll poll) {
-    return poll.poll().hasRounds() ? poll.request().getFrozenSlotCount() : 0;
-  }
-
-  private long computeOffsetBasis(MemberPoll poll, Token token) {
-    return MaskedReply.computeOffsetBasis(poll.teamId(), context.getIndex(), token, poll.poll());
-  }
-
-  private MaskedReply createOffset(MemberPoll poll, Token base, Offer offer) {
-    LoadedPlans latest = plans.getLatest();
-    SearchSettings search = poll.request().search();
-    // Round 0 of plain I-EPOS is its first iteration.
-    int index =
-        search.isClassic() && !poll.poll().hasRounds()
-            ? latest
-                .source()
-                .toEligibleIndex(
-                    ClassicChooser.choosePlan(
-                        search.objective(), latest.plans(), poll.signal().orElseThrow().total()))
-            : latest.getDefaultIndex();
-    int firstSlot = getFirstOffsetSlot(poll);
-    long checksumChange =
-        latest.computeChecksum(index, firstSlot)
-            - plans
-                .findAnchor()
-                .map(anchor -> anchor.computeChecksum(anchor.getDefaultIndex(), firstSlot))
-                .orElse(0L);
-    long[] words = computeOffset(poll, index);
-    long blindingChange = context.getRandom().nextLong();
-    ReplyLayout.complete(
-        words,
-        blindingChange,
-        NO_STATISTICS,
-        offer.hasTrait(Offer.CHANGES_ENERGY),
-        offer.hasTrait(Offer.IS_EXPOSED));
-    sentOffsetBasis = computeOffsetBasis(poll, base);
-    byte ciphertext = (byte) (index ^ key.deriveRandomness(lastIteration).pad());
-    return masker.maskReply(
-        sentOffsetBasis,
-        words,
-        new Token(lastIteration, ciphertext, latest.digest(), 0)
-            .withBlindedChecksum(checksumChange + blindingChange),
-        offer.hasTrait(Offer.CHANGES_LOOKAHEAD));
   }
 
   private MaskedReply createMove(MemberPoll poll, Token base, MemberStatus status) {
@@ -327,7 +217,7 @@ public final class Member {
     return context.getRosterPolicy().hidesOthers(context.getIndex());
   }
 
-  private static boolean hasWatts(MemberPoll poll, long[] words) {
+  static boolean hasWatts(MemberPoll poll, long[] words) {
     for (int slot = 0; slot < poll.request().getSlotCount(); slot++) {
       if (words[slot] != 0) {
         return true;
@@ -336,7 +226,7 @@ public final class Member {
     return false;
   }
 
-  private static long[] createWords(MemberPoll poll) {
+  static long[] createWords(MemberPoll poll) {
     return new long[ReplyLayout.getWidth(poll.request().getSlotCount())];
   }
 }

@@ -1,0 +1,147 @@
+package org.treeplan.protocol.member;
+
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.treeplan.core.optimize.ClassicChooser;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.admission.Offer;
+import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.message.MaskedReply;
+import org.treeplan.protocol.message.ReplyLayout;
+import org.treeplan.protocol.token.Token;
+
+/**
+ * States and masks a member's offset: its latest default plan minus its anchor. Not thread-safe.
+ */
+final class MemberOffset {
+  /** The anchor and the latest plans, for which {@code offer} has been derived. */
+  private record KnownOffer(
+      long anchorDigest, LoadedPlans latest, boolean hasRounds, Optional<Offer> offer) {}
+
+  private final AgentContext context;
+  private final AgentIdentity identity;
+  private final SelectionKey key;
+  private final MemberPlans plans;
+  private final ReplyMasker masker;
+  private @Nullable KnownOffer knownOffer;
+
+  /** The basis of the current offer's last reply, which the relay keeps; 0 before the first. */
+  private long sentBasis;
+
+  MemberOffset(
+      AgentContext context,
+      AgentIdentity identity,
+      SelectionKey key,
+      MemberPlans plans,
+      ReplyMasker masker) {
+    this.context = context;
+    this.identity = identity;
+    this.key = key;
+    this.plans = plans;
+    this.masker = masker;
+  }
+
+  Optional<Offer> findOffer(MemberPoll poll, Token token) {
+    LoadedPlans latest = plans.getLatest();
+    boolean hasRounds = poll.poll().hasRounds();
+    if (knownOffer == null
+        || knownOffer.anchorDigest() != token.getAnchorDigest()
+        || !knownOffer.latest().equals(latest)
+        || knownOffer.hasRounds() != hasRounds) {
+      knownOffer =
+          new KnownOffer(token.getAnchorDigest(), latest, hasRounds, createOffer(poll, token));
+      sentBasis = 0;
+    }
+    return knownOffer.offer();
+  }
+
+  private Optional<Offer> createOffer(MemberPoll poll, Token token) {
+    if (token.getAnchorDigest() == plans.getLatest().digest()) {
+      return Optional.empty();
+    }
+    HorizonPlans latest = plans.getLatest().source();
+    long[] words = computeOffset(poll, plans.getLatest().getDefaultIndex());
+    if (token.isAnchored() && !Member.hasWatts(poll, words)) {
+      return Optional.empty();
+    }
+    // A standard profile has 5% more energy than the home declares.
+    boolean changesEnergy =
+        !token.isAnchored()
+            || poll.request().tree().minMovers() == 1
+            || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
+    int traits =
+        (changesEnergy ? Offer.CHANGES_ENERGY : 0)
+            | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
+            | (identity.isExposed(latest.getStored(), context.getRosterPolicy().roster())
+                ? Offer.IS_EXPOSED
+                : 0);
+    return Optional.of(
+        new Offer(
+            key.hashLoad(latest.hashDefaultPlan(), 1),
+            token.getAnchorDigest(),
+            (byte) (context.getRosterPolicy().hidesOthers(context.getIndex()) ? traits : 0),
+            false));
+  }
+
+  /** The coordinator subtracts the standard profile, whose shape a member does not know. */
+  private long[] computeOffset(MemberPoll poll, int index) {
+    long[] words = Member.createWords(poll);
+    plans.getLatest().plans().addTo(words, index, 1);
+    plans
+        .findAnchor()
+        .ifPresent(anchor -> anchor.plans().addTo(words, anchor.getDefaultIndex(), -1));
+    Arrays.fill(words, 0, getFirstOffsetSlot(poll), 0);
+    return words;
+  }
+
+  /** Round 0 is the only sum that has the frozen slots. */
+  private static int getFirstOffsetSlot(MemberPoll poll) {
+    return poll.poll().hasRounds() ? poll.request().getFrozenSlotCount() : 0;
+  }
+
+  private long computeOffsetBasis(MemberPoll poll, Token token) {
+    return MaskedReply.computeOffsetBasis(poll.teamId(), context.getIndex(), token, poll.poll());
+  }
+
+  boolean isSent(MemberPoll poll, Token token) {
+    return sentBasis == computeOffsetBasis(poll, token);
+  }
+
+  MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {
+    LoadedPlans latest = plans.getLatest();
+    SearchSettings search = poll.request().search();
+    // Round 0 of plain I-EPOS is its first iteration.
+    int index =
+        search.isClassic() && !poll.poll().hasRounds()
+            ? latest
+                .source()
+                .toEligibleIndex(
+                    ClassicChooser.choosePlan(
+                        search.objective(), latest.plans(), poll.signal().orElseThrow().total()))
+            : latest.getDefaultIndex();
+    int firstSlot = getFirstOffsetSlot(poll);
+    long checksumChange =
+        latest.computeChecksum(index, firstSlot)
+            - plans
+                .findAnchor()
+                .map(anchor -> anchor.computeChecksum(anchor.getDefaultIndex(), firstSlot))
+                .orElse(0L);
+    long[] words = computeOffset(poll, index);
+    long blindingChange = context.getRandom().nextLong();
+    ReplyLayout.complete(
+        words,
+        blindingChange,
+        new long[0],
+        offer.hasTrait(Offer.CHANGES_ENERGY),
+        offer.hasTrait(Offer.IS_EXPOSED));
+    sentBasis = computeOffsetBasis(poll, base);
+    byte ciphertext = (byte) (index ^ key.deriveRandomness(poll.poll().iteration()).pad());
+    return masker.maskReply(
+        sentBasis,
+        words,
+        new Token(poll.poll().iteration(), ciphertext, latest.digest(), 0)
+            .withBlindedChecksum(checksumChange + blindingChange),
+        offer.hasTrait(Offer.CHANGES_LOOKAHEAD));
+  }
+}
