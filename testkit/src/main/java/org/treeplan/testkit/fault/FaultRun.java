@@ -175,9 +175,13 @@ final class FaultRun {
             () -> {
               JsonNode selection = client.getJson(path + "/selection/" + date);
               JsonNode instruction = client.getJson(path + "/instruction/" + date);
+              // A home that is not counted at one of its latest plans still follows one.
               return selection.hasNonNull("plan_index")
+                      && !selection.path("has_newer_plans").asBoolean()
                   ? matchesSelection(instruction, selection, firstSlot)
-                  : instruction.hasNonNull("plan_index");
+                  : instruction.hasNonNull("plan_index")
+                      && !instruction.path("has_newer_plans").asBoolean()
+                      && instruction.path("round").equals(selection.path("round"));
             });
       }
     }

@@ -59,12 +59,22 @@ record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
         IntStream.range(0, later.loads().length)
             .filter(agent -> !later.loads()[agent].isEqualTo(earlier.loads()[agent], ignoresShifts))
             .filter(isMember)
+            // Shifts are counted over whole plans, as within one run.
             .filter(
                 agent ->
-                    quantity.computeChecksum(computeChange.apply(agent), frozenCount, request) != 0)
+                    quantity.computeChecksum(
+                            computeChange.apply(agent), ignoresShifts ? frozenCount : 0, request)
+                        != 0)
             .limit(minMovers)
             .toArray();
-    return agents.length < minMovers && IntStream.of(agents).anyMatch(this::isProtected)
+    // A difference in the frozen slots is one between two rounds of the base.
+    return agents.length < minMovers
+            && IntStream.of(agents)
+                .filter(
+                    agent ->
+                        quantity.computeChecksum(computeChange.apply(agent), frozenCount, request)
+                            != 0)
+                .anyMatch(this::isProtected)
         ? Optional.of(new Isolation(this, quantity, ignoresShifts, agents))
         : Optional.empty();
   }
