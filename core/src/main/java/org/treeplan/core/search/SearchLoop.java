@@ -89,6 +89,14 @@ public final class SearchLoop {
     return phase == Schedule.Phase.PROOF || phase == Schedule.Phase.BOUND;
   }
 
+  /**
+   * Returns whether every move must await every connected home. Plain I-EPOS does so by definition.
+   * Under a separable cost each home moves once, so a few slow ones would never fill a pool.
+   */
+  public boolean isSynchronous() {
+    return problem.settings().isClassic() || problem.isSeparable();
+  }
+
   /** Returns whether the next iteration should run on a newly drawn tree. */
   public boolean needsReshuffle() {
     return policy.needsReshuffle() && !isStopped();

@@ -236,8 +236,7 @@ public final class Root {
         Math.min(
             Timeouts.MAX_LATENCY_NANOS,
             TimeUnit.MILLISECONDS.toNanos(Math.max(1, task.millisUntilFinal())) / 4);
-    // Plain I-EPOS waits for every agent in every iteration.
-    long waitNanos = spec.request().search().isClassic() ? fullWaitNanos : 0;
+    long waitNanos = search.getLoop().isSynchronous() ? fullWaitNanos : 0;
     if (state == State.WAITING && untilStartNanos > 0) {
       pauseNanos = Math.min(pauseNanos, untilStartNanos);
     }
