@@ -73,7 +73,8 @@ final class HouseholdCluster {
   }
 
   /**
-   * Submits one plan per id. They charge a car from 18:00, which is the default, 02:00 and 19:00.
+   * Submits one plan per id. They charge a car from 18:00, which is the default, 02:00, 19:00 and
+   * 21:00.
    */
   void submitPlans(LocalDate date, int baseWatts, String... ids) throws Exception {
     sendRequest("PUT", "plans/" + date, createSubmission(date, baseWatts, ids));
@@ -92,7 +93,7 @@ final class HouseholdCluster {
   }
 
   private Map<String, Object> createSubmission(LocalDate date, int baseWatts, String... ids) {
-    int[] startHours = {18, 2, 19};
+    int[] startHours = {18, 2, 19, 21};
     var plans = new ArrayList<Map<String, Object>>();
     for (int index = 0; index < ids.length; index++) {
       int[] watts = new int[24];

@@ -94,7 +94,7 @@ class HouseholdPageIT {
     assertChartShowsSelection(browser, cluster, cluster.tomorrow);
     browser.saveScreenshot("household-amended");
 
-    cluster.submitPlansForHost(cluster.today, 400, "evening", "night", "late");
+    cluster.submitPlansForHost(cluster.today, 400, "evening", "night", "late", "last");
     cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(18)));
     cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(19)));
     browser.assertText("#today-notice", "Today's plan changed");
@@ -124,7 +124,8 @@ class HouseholdPageIT {
     assertThat(browser.page.isVisible("#amendment")).isFalse();
     browser.saveScreenshot("household-opt-out-late");
 
-    cluster.runUntilFinal(cluster.today);
+    // An opt-out is a move, so it is counted only together with the moves of other homes.
+    cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(21)));
     browser.assertText("#opt-out-note", "Your opt-out is counted");
   }
 
