@@ -5,6 +5,7 @@ import static org.treeplan.testkit.role.CohortFixture.SCOPE;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.message.MaskedReply;
@@ -24,8 +25,15 @@ class MemberTest {
             cohort.checkList(0, 0).stream()
                 .mapToLong(result -> ((RoleResult.ListChecked) result).residuals()[0])
                 .toArray());
+    long[] counts = reply.lookaheadCounts();
+    long countResidual =
+        IntStream.range(0, counts.length)
+            .mapToLong(side -> ReplyLayout.computeCountResidual(counts[side], side, counts.length))
+            .sum();
     assertThat(
-            ReplyLayout.computeResidual(reply.words()) - Arrays.stream(reply.maskResiduals()).sum())
+            ReplyLayout.computeResidual(reply.words())
+                + countResidual
+                - Arrays.stream(reply.maskResiduals()).sum())
         .isEqualTo(reply.token().getBlindedChecksum());
   }
 
