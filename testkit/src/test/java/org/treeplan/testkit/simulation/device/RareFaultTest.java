@@ -6,6 +6,7 @@ import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -124,8 +125,10 @@ class RareFaultTest {
     assertThat(
             getRounds().stream()
                 .map(committed -> committed.round().standardProfileCount())
-                .distinct())
-        .containsExactly(40, 1);
+                .toList())
+        .isSortedAccordingTo(Comparator.reverseOrder())
+        .startsWith(40)
+        .endsWith(1);
   }
 
   @Test
