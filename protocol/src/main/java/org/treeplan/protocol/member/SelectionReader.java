@@ -63,38 +63,22 @@ public final class SelectionReader {
         : createSelection(token, counted.orElseThrow());
   }
 
-  /** A shift from earlier plans can still give one of the anchor's plans. */
+  /** The counted watts can be a plan of the named set or of the anchor's; the newer set wins. */
   private Selection createSelection(Token token, int[] counted) {
     PlanSet named = findPlans(token.digest()).orElseThrow();
     int namedIndex = key.decryptPlanIndex(token, named);
-    int frozenCount = request.getFrozenSlotCount();
     if (token.isAnchored()) {
-      PlanSet plans = findPlans(token.getAnchorDigest()).orElseThrow();
-      HorizonPlans horizon = new HorizonPlans(plans, request);
-      // The longest match wins, so the index stays when a later amendment freezes more slots.
-      OptionalInt match =
-          IntStream.rangeClosed(0, frozenCount)
-              .flatMap(
-                  first ->
-                      IntStream.concat(
-                              IntStream.of(namedIndex, plans.getDefaultIndex()),
-                              IntStream.range(0, plans.getPlanCount()))
-                          .filter(index -> index < plans.getPlanCount())
-                          .filter(
-                              index ->
-                                  Arrays.equals(
-                                      horizon.getCountedWatts(index),
-                                      first,
-                                      counted.length,
-                                      counted,
-                                      first,
-                                      counted.length)))
-              .findFirst();
-      if (match.isPresent()) {
-        int[] watts = plans.getWatts(match.getAsInt()).clone();
-        System.arraycopy(counted, 0, watts, 0, frozenCount);
-        return new Selection(
-            agent, Selection.Kind.PLAN, match.getAsInt(), watts, Optional.of(plans), counted);
+      PlanSet anchor = findPlans(token.getAnchorDigest()).orElseThrow();
+      List<PlanSet> versions = source.getVersions(agent, request.date());
+      boolean isNamedNewer = versions.indexOf(named) < versions.indexOf(anchor);
+      for (PlanSet plans : isNamedNewer ? List.of(named, anchor) : List.of(anchor)) {
+        OptionalInt match = findMatch(plans, namedIndex, counted);
+        if (match.isPresent()) {
+          int[] watts = plans.getWatts(match.getAsInt()).clone();
+          System.arraycopy(counted, 0, watts, 0, request.getFrozenSlotCount());
+          return new Selection(
+              agent, Selection.Kind.PLAN, match.getAsInt(), watts, Optional.of(plans), counted);
+        }
       }
     }
     return new Selection(
@@ -104,6 +88,28 @@ public final class SelectionReader {
         named.getWatts(namedIndex),
         Optional.of(named),
         counted);
+  }
+
+  /** The longest match wins, so the index stays when a later amendment freezes more slots. */
+  private OptionalInt findMatch(PlanSet plans, int namedIndex, int[] counted) {
+    HorizonPlans horizon = new HorizonPlans(plans, request);
+    return IntStream.rangeClosed(0, request.getFrozenSlotCount())
+        .flatMap(
+            first ->
+                IntStream.concat(
+                        IntStream.of(namedIndex, plans.getDefaultIndex()),
+                        IntStream.range(0, plans.getPlanCount()))
+                    .filter(index -> index < plans.getPlanCount())
+                    .filter(
+                        index ->
+                            Arrays.equals(
+                                horizon.getCountedWatts(index),
+                                first,
+                                counted.length,
+                                counted,
+                                first,
+                                counted.length)))
+        .findFirst();
   }
 
   /** Returns the anchor plus the shift of {@code token}, unless one of their plan sets is lost. */
