@@ -176,12 +176,13 @@ final class FaultRun {
               JsonNode selection = client.getJson(path + "/selection/" + date);
               JsonNode instruction = client.getJson(path + "/instruction/" + date);
               // A home that is not counted at one of its latest plans still follows one.
-              return selection.hasNonNull("plan_index")
-                      && !selection.path("has_newer_plans").asBoolean()
-                  ? matchesSelection(instruction, selection, firstSlot)
-                  : instruction.hasNonNull("plan_index")
-                      && !instruction.path("has_newer_plans").asBoolean()
-                      && instruction.path("round").equals(selection.path("round"));
+              if (selection.hasNonNull("plan_index")
+                  && !selection.path("has_newer_plans").asBoolean()) {
+                return matchesSelection(instruction, selection, firstSlot);
+              }
+              return instruction.hasNonNull("plan_index")
+                  && !instruction.path("has_newer_plans").asBoolean()
+                  && instruction.path("round").equals(selection.path("round"));
             });
       }
     }
