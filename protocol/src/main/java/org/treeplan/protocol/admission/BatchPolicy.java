@@ -32,7 +32,8 @@ public final class BatchPolicy {
   private Census census = Census.EMPTY;
   private int openedCount;
   private int failedCount;
-  private boolean hasSubtracted;
+  private int subtractionCount;
+  private long exposedRetryMillis = Long.MAX_VALUE;
 
   public BatchPolicy(RunSpec spec) {
     long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
@@ -66,9 +67,13 @@ public final class BatchPolicy {
     }
   }
 
-  /** A batch that did not fit is opened again only at a fixed time, when more offsets may wait. */
+  /**
+   * A batch that did not fit is opened again only at a fixed time, when more offsets may wait.
+   * Exposed sites need no privacy, so they are retried after an exponential backoff.
+   */
   public void recordSubtraction() {
-    hasSubtracted = true;
+    exposedRetryMillis =
+        nowMillis - (FIRST_BACKOFF_MILLIS << Math.min(2 * ++subtractionCount, Integer.SIZE));
   }
 
   /** Returns whether the next iteration should open a batch. */
@@ -101,10 +106,12 @@ public final class BatchPolicy {
         Arrays.stream(scheduledMillis)
             .anyMatch(millis -> nowMillis <= millis && millis < lastBatchMillis);
     boolean isUnscheduled =
-        !hasSubtracted
+        subtractionCount == 0
             && openedCount < MAX_UNSCHEDULED_COUNT
             && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
     return census.batchSize() > 0
-        && (isScheduled || isUnscheduled || (census.hasExposedBatch() && !hasSubtracted));
+        && (isScheduled
+            || isUnscheduled
+            || (census.hasExposedBatch() && nowMillis <= exposedRetryMillis));
   }
 }

@@ -19,7 +19,12 @@ final class ReplyValidity {
   /** Returns the rules of the next iteration. */
   Message.RelayRules createRules(RunRequest request, Poll poll, long waitNanos) {
     // An iteration that awaits everyone does so to get all regrets at the same prices.
-    boolean needsFreshReplies = waitNanos > 0 && poll.kind() == IterationKind.MOVE;
+    // A home that has left an idle run would never learn that its kept move was approved.
+    boolean followsIdle = previous != null && previous.kind() == IterationKind.ROLL_CALL;
+    boolean needsFreshReplies =
+        poll.kind() == IterationKind.MOVE
+            ? waitNanos > 0 || followsIdle
+            : poll.kind() == IterationKind.JOIN && followsIdle;
     if (previous == null || isAfterOtherCoordinator(previous, poll)) {
       releasedJoinIteration = poll.iteration() - 1;
     }

@@ -93,7 +93,8 @@ class InstructionTest {
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
 
     assertThat(IntStream.range(0, 3).mapToObj(agent -> getInstruction(agent).source()))
-        .containsExactly(Source.RECOMMENDATION, Source.NEAREST, Source.NEAREST);
+        .containsExactly(Source.RECOMMENDATION, Source.SELECTION, Source.NEAREST);
+    assertThat(getInstruction(1).countedAs()).isEqualTo(Selection.Kind.ESTIMATE);
     assertThat(getInstruction(0).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
     assertThat(getInstruction(1).plan().watts()[0]).isIn(89_000, 90_000);
   }
