@@ -33,3 +33,13 @@ A second sum of the default plans would isolate a home that is in only one of th
 
 The cost is that the root reports each batch's exact sum to the operator. A result of ledger format 4 has no such sums, and a zone's sum
 cannot be split, so `--fresh` is refused for such a result and after the zones have changed.
+
+## Measured afterwards
+
+Two field runs of 40,000 homes on 13 machines ended at gaps of 0.00% and 0.06%, and 22 of 23 simulated ones within 1%. No part's own gain was measured.
+
+- A subtracted batch was first reopened at once, up to three times. Making it wait for a fixed time also keeps later offsets out, and blocked exposed
+  sites for over a minute; those now retry after a backoff. Seed 9113 on `measured` ends at 4.0%; that its last batch did not fit is a guess.
+- A relay kept the move of an idle roll call, which was approved after the home had lost power. Moves are now void after a roll call.
+- Giving the operator each batch's exact sum, for `--fresh`, costs more than journal 0301 suggested: R² is 0.29 for varying latecomers at 5,000 homes, against a target of 0.05.
+- `moved_count` and the local costs follow the tokens, so they can differ by a few homes from the selections of homes that revised during the day.
