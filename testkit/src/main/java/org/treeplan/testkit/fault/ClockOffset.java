@@ -5,18 +5,25 @@ import java.util.List;
 
 /** Runs commands under libfaketime, which offsets only their wall clock. */
 public final class ClockOffset {
+  /**
+   * The loader expands $LIB. The {@code faketime} wrapper would fail whenever a killed process has
+   * left a semaphore under the same process id.
+   */
+  private static final String PRELOAD = "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1";
+
   private ClockOffset() {}
 
   public static List<String> createCommandPrefix(long offsetSeconds) throws IOException {
+    String year =
+        SystemCommand.runCommand("env", PRELOAD, "FAKETIME=2000-06-01 00:00:00", "date", "+%Y");
+    if (!year.equals("2000")) {
+      throw new IOException(PRELOAD + " has no effect; install the package faketime");
+    }
     return List.of(
         "env",
-        "LD_PRELOAD=" + findFaketimeLibrary(),
+        PRELOAD,
         "FAKETIME=%+d".formatted(offsetSeconds),
         "FAKETIME_DONT_FAKE_MONOTONIC=1",
         "FAKETIME_FORCE_MONOTONIC_FIX=0");
-  }
-
-  private static String findFaketimeLibrary() throws IOException {
-    return SystemCommand.runCommand("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD");
   }
 }
