@@ -76,7 +76,7 @@ public final class LocalClusterOptions {
     int hosts = Objects.requireNonNullElse(hostCount, computeDefaultHostCount(agentCount));
     Topology.computeCohortCount(agentCount, tree);
     Arguments.requireRange("--hosts", hosts, MIN_HOST_COUNT, Math.min(agentCount, MAX_HOST_COUNT));
-    // The team of a host's only agent needs MIN_HOST_COUNT other hosts.
+    // The holder set of a host's only agent needs MIN_HOST_COUNT other hosts.
     if (hosts == MIN_HOST_COUNT && agentCount < 2 * hosts) {
       hosts++;
       Arguments.requireAtLeast("agent count", agentCount, hosts);

@@ -23,22 +23,22 @@ final class ArrivalMonitor {
 
   private long nowMillis;
 
-  /** Spreads {@code count} arrivals evenly over the time since the last census. */
-  void recordArrivals(int count, long censusMillis) {
-    // The first census of a root follows none, and can even precede the start.
+  /** Spreads {@code count} arrivals evenly over the time since the last member counts. */
+  void recordArrivals(int count, long countedMillis) {
+    // The first member counts of a root follow none, and can even precede the start.
     long intervalMillis =
         Math.max(
             0,
             Math.min(
-                censusMillis - nowMillis,
+                countedMillis - nowMillis,
                 TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS)));
     int newCount = Math.min(MAX_SAMPLES_PER_CENSUS, count);
     for (int rank = newCount - 1; rank >= 0; rank--) {
-      arrivalMillis.add(censusMillis - intervalMillis * rank / newCount);
+      arrivalMillis.add(countedMillis - intervalMillis * rank / newCount);
     }
     arrivalMillis.subList(0, Math.max(0, arrivalMillis.size() - SAMPLE_COUNT)).clear();
 
-    nowMillis = censusMillis;
+    nowMillis = countedMillis;
   }
 
   boolean expectsArrivals() {

@@ -1,7 +1,7 @@
 package org.treeplan.protocol.admission;
 
 import java.util.Arrays;
-import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
@@ -29,7 +29,7 @@ public final class BatchPolicy {
   private long nowMillis;
   private long lastBatchMillis;
   private long retryMillis = Long.MAX_VALUE;
-  private Census census = Census.EMPTY;
+  private MemberCounts memberCounts = MemberCounts.EMPTY;
   private int openedCount;
   private int failedCount;
   private int subtractionCount;
@@ -47,8 +47,9 @@ public final class BatchPolicy {
     nowMillis = windowMillis;
   }
 
-  public void recordCensus(Census latest, long millisSinceStart, long millisUntilClose) {
-    census = latest;
+  public void recordMemberCounts(
+      MemberCounts latest, long millisSinceStart, long millisUntilClose) {
+    memberCounts = latest;
     nowMillis = millisUntilClose;
     arrivals.recordArrivals(latest.arrivalCount(), millisSinceStart);
   }
@@ -59,8 +60,8 @@ public final class BatchPolicy {
       openedCount++;
       failedCount = 0;
       lastBatchMillis = nowMillis;
-      // The census of this iteration still has the offsets that it has opened.
-      census = Census.EMPTY;
+      // The member counts of this iteration still have the offsets that it has opened.
+      memberCounts = MemberCounts.EMPTY;
     } else {
       retryMillis =
           nowMillis - (FIRST_BACKOFF_MILLIS << Math.min(failedCount++, MAX_AWAITED_ATTEMPTS));
@@ -109,9 +110,9 @@ public final class BatchPolicy {
         subtractionCount == 0
             && openedCount < MAX_UNSCHEDULED_COUNT
             && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
-    return census.batchSize() > 0
+    return memberCounts.batchSize() > 0
         && (isScheduled
             || isUnscheduled
-            || (census.hasExposedBatch() && nowMillis <= exposedRetryMillis));
+            || (memberCounts.hasExposedBatch() && nowMillis <= exposedRetryMillis));
   }
 }

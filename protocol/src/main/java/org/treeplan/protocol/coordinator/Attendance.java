@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.admission.OfferTable;
-import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Party;
@@ -194,7 +194,7 @@ final class Attendance {
   }
 
   /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
-  Census takeCensus(
+  MemberCounts countMembers(
       IterationKind kind, TokenTable tokens, int lateReplyCount, List<OfferTable> batches) {
     long nowNanos = run.scheduler.getNanoTime();
     int presentCount = 0;
@@ -223,7 +223,7 @@ final class Attendance {
       }
     }
     int arrivalCount = run.offsets.takeArrivalCount();
-    return new Census(
+    return new MemberCounts(
         presentCount,
         joinedCount,
         activeCount,

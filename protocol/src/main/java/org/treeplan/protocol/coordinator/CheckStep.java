@@ -32,7 +32,7 @@ final class CheckStep {
   static void start(
       IterationContext context, List<PollStep.Result> cohorts, Consumer<List<Batch>> onFinished) {
     CheckStep step = new CheckStep(context);
-    context.callTeams(
+    context.callHolderSets(
         CoordinatedRun.Step.CHECK,
         cohorts.stream().filter(cohort -> !cohort.holders().isEmpty()).toList(),
         step::assignList,
@@ -93,7 +93,10 @@ final class CheckStep {
     }
     long[] countMasks = checks.stream().mapToLong(RoleResult.ListChecked::countMask).toArray();
     int hidingCount =
-        (int) Arrays.stream(sum.agents()).filter(context.run().rosterPolicy::hidesOthers).count();
+        (int)
+            Arrays.stream(sum.agents())
+                .filter(context.run().rosterPolicy::countsTowardMinMovers)
+                .count();
     ReplyLayout.openMoverCounts(ReplyLayout.getCountWord(sum.words()), countMasks, memberCount)
         .ifPresentOrElse(
             movers ->
@@ -166,7 +169,7 @@ final class CheckStep {
     return (int)
         IntStream.range(0, sum.agents().length)
             .filter(row -> sum.tokens().iterations()[row] < context.poll().iteration())
-            .filter(row -> context.run().rosterPolicy.hidesOthers(sum.agents()[row]))
+            .filter(row -> context.run().rosterPolicy.countsTowardMinMovers(sum.agents()[row]))
             .count();
   }
 

@@ -52,7 +52,8 @@ final class DecisionChecker {
           case ROLL_CALL -> true;
           case DRY_RUN -> !hasRounds;
           case JOIN ->
-              hasRounds || spec.canStart(task.millisUntilStart(), task.census().waitingCount());
+              hasRounds
+                  || spec.canStart(task.millisUntilStart(), task.memberCounts().waitingCount());
           case MOVE -> hasRounds;
         };
     RunRequest request = spec.request();

@@ -15,8 +15,8 @@ import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Call;
-import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.Party;
@@ -84,7 +84,7 @@ final class Epoch {
     run.attendance.unsettleAll();
     askRoot(
         Optional.of(head.baseline()),
-        run.attendance.takeCensus(IterationKind.ROLL_CALL, getTokens(), 0, List.of()),
+        run.attendance.countMembers(IterationKind.ROLL_CALL, getTokens(), 0, List.of()),
         Optional.empty());
   }
 
@@ -117,12 +117,14 @@ final class Epoch {
   }
 
   private void askRoot(
-      Optional<RoleTask.Baseline> baseline, Census census, Optional<RoleTask.Collect> sums) {
+      Optional<RoleTask.Baseline> baseline,
+      MemberCounts memberCounts,
+      Optional<RoleTask.Collect> sums) {
     long nowMillis = run.environment.wallClockMillis().getAsLong();
     RoleTask.Decide task =
         new RoleTask.Decide(
             baseline,
-            census,
+            memberCounts,
             sums,
             run.spec.getStartAtMillis() - nowMillis,
             run.getMillisUntilClose());
@@ -167,7 +169,7 @@ final class Epoch {
     IntStream.range(0, decision.subtractedBatchCount())
         .forEach(unused -> tokens.subtractLastBatch());
     committer.deferRound(decision.deferredBlinding(), tokens);
-    health.recordDecision(task.census(), decision.status());
+    health.recordDecision(task.memberCounts(), decision.status());
     switch (decision.action()) {
       case ITERATE -> {
         Order order = decision.order().orElseThrow();
@@ -299,8 +301,8 @@ final class Epoch {
     if (finished.hasOpenedDelta()) {
       layout.recordOpening();
     }
-    Census census =
-        run.attendance.takeCensus(
+    MemberCounts memberCounts =
+        run.attendance.countMembers(
             finished.getKind(),
             getTokens(),
             finished.getLateReplyCount(),
@@ -316,8 +318,8 @@ final class Epoch {
         (int) lastId,
         durationNanos / 1000,
         finished.countReleasedCohorts(),
-        census);
-    askRoot(Optional.empty(), census, finished.findRootTask());
+        memberCounts);
+    askRoot(Optional.empty(), memberCounts, finished.findRootTask());
   }
 
   private void handleRefusal(RefusedException refusal) {

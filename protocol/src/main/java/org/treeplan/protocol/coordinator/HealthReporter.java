@@ -1,8 +1,8 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.Optional;
-import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.topology.CohortTree;
@@ -20,10 +20,10 @@ final class HealthReporter {
     this.run = run;
   }
 
-  void recordDecision(Census census, RoleResult.SearchStatus rootStatus) {
+  void recordDecision(MemberCounts memberCounts, RoleResult.SearchStatus rootStatus) {
     status = rootStatus;
-    activeCount = census.activeCount();
-    waitingCount = census.waitingCount();
+    activeCount = memberCounts.activeCount();
+    waitingCount = memberCounts.waitingCount();
   }
 
   void recordIteration(Iteration iteration, long durationNanos) {

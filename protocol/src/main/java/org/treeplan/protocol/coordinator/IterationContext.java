@@ -82,10 +82,10 @@ record IterationContext(
   }
 
   /**
-   * Gives each holder of each item's team a task, and passes an item to {@code onAnswered} only if
-   * all its holders have answered.
+   * Gives each holder of each item's holder set a task, and passes an item to {@code onAnswered}
+   * only if all its holders have answered.
    */
-  <I, T extends RoleResult> void callTeams(
+  <I, T extends RoleResult> void callHolderSets(
       CoordinatedRun.Step step,
       List<I> items,
       BiFunction<I, Integer, RoleCalls.Assignment> assignSide,

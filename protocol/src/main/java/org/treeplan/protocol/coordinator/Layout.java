@@ -129,10 +129,11 @@ final class Layout {
   }
 
   /**
-   * Replaces a cohort's failed holders one by one. Returns its team, or none if that is incomplete.
+   * Replaces a cohort's failed holders one by one. Returns its holder set, or none if that is
+   * incomplete.
    */
   List<Party> prepareHolders(int cohort, boolean needsThem) {
-    List<Party> team = new ArrayList<>();
+    List<Party> holderSet = new ArrayList<>();
     for (Seat seat : seats.get(cohort)) {
       if (seat.agent == VACANT || seat.isDisputed || needsReplacement(cohort, seat.agent)) {
         fillSeat(cohort, seat);
@@ -155,10 +156,10 @@ final class Layout {
             .recordMiss(seat.agent, run.scheduler.getNanoTime());
       }
       if (keyId != 0) {
-        team.add(run.attendance.getParty(seat.agent));
+        holderSet.add(run.attendance.getParty(seat.agent));
       }
     }
-    return team.size() == seats.get(cohort).size() ? team : List.of();
+    return holderSet.size() == seats.get(cohort).size() ? holderSet : List.of();
   }
 
   /** Returns the best candidate as of the latest poll. A collector is chosen anew each time. */
@@ -182,7 +183,7 @@ final class Layout {
 
   private boolean needsReplacement(int cohort, int holder) {
     return run.attendance.isBarredFromRoles(holder)
-        || run.hasVerdict(holder, FailureDetector::isGone)
+        || run.hasVerdict(holder, FailureDetector::isUnresponsive)
         || (run.hasVerdict(holder, FailureDetector::hasFailed)
             && (!run.attendance.isPrompt(holder)
                 || replacementCounts[cohort] < MAX_OPTIONAL_REPLACEMENTS));

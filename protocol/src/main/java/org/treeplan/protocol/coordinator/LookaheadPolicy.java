@@ -41,14 +41,14 @@ final class LookaheadPolicy {
   }
 
   boolean hasLongPlans(int agent) {
-    return longPlanAgents.get(agent) && rosterPolicy.hidesOthers(agent);
+    return longPlanAgents.get(agent) && rosterPolicy.countsTowardMinMovers(agent);
   }
 
   /** Returns one count per zone. */
   int[] countLongPlans() {
     int[] counts = new int[zones.getZoneCount()];
     longPlanAgents.stream()
-        .filter(rosterPolicy::hidesOthers)
+        .filter(rosterPolicy::countsTowardMinMovers)
         .forEach(agent -> counts[zones.getZone(agent)]++);
     return counts;
   }

@@ -54,7 +54,7 @@ final class ReleaseStep {
       partsByPool.put(pool.getNumber(), new ArrayList<>());
       planned.batches().stream().skip(1).forEach(batch -> followers.add(new Follower(pool, batch)));
     }
-    context.callTeams(
+    context.callHolderSets(
         CoordinatedRun.Step.RELEASE,
         followers,
         this::assignForwarding,
@@ -65,7 +65,7 @@ final class ReleaseStep {
 
   void releaseMasks(List<Pool> pools, Consumer<List<Pool>> onFinished) {
     List<Pool> released = new ArrayList<>();
-    context.callTeams(
+    context.callHolderSets(
         CoordinatedRun.Step.RELEASE,
         pools.stream()
             .filter(

@@ -229,7 +229,8 @@ final class RoleCalls {
     }
 
     /**
-     * A missing answer voids those of its team. An agent that was already silent is no new loss.
+     * A missing answer voids those of its holder set. An agent that was already silent is no new
+     * loss.
      */
     private boolean isInGracePeriod() {
       long missingCount = missingByIndex.keySet().stream().filter(responsiveIndexes::get).count();

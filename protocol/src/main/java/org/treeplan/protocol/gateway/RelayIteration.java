@@ -158,7 +158,7 @@ final class RelayIteration {
   private void addRows(Message.RelayPoll request, CohortPoll cohort) {
     SumBuilder sum = new SumBuilder(cohort, rules.slotCount());
     sums.add(sum);
-    long teamId = cohort.computeTeamId(poll.layout());
+    long holderSetId = cohort.computeHolderSetId(poll.layout());
     for (int index = 0; index < cohort.agents().length; index++) {
       MemberState member = relay.getMember(request.hosts()[rows.size()], cohort.agents()[index]);
       Token token = cohort.tokens().get(index);
@@ -169,8 +169,8 @@ final class RelayIteration {
               sum,
               index,
               token,
-              MaskedReply.computeBasis(teamId, agent, token),
-              MaskedReply.computeOffsetBasis(teamId, agent, token, poll),
+              MaskedReply.computeBasis(holderSetId, agent, token),
+              MaskedReply.computeOffsetBasis(holderSetId, agent, token, poll),
               request.keyIds()[rows.size()]);
       rows.add(member.row);
     }

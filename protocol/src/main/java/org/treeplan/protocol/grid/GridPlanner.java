@@ -109,7 +109,8 @@ public final class GridPlanner {
   }
 
   private NodeSelector selectNodes(List<Grid.Node> tree, int[] leaves, IntPredicate isCandidate) {
-    var selection = new NodeSelector(tree, leaves, policy::hidesOthers, isCandidate, minHomeCount);
+    var selection =
+        new NodeSelector(tree, leaves, policy::countsTowardMinMovers, isCandidate, minHomeCount);
     if (enforcesPublishedNodes) {
       selection.enforcePublishedNodes(isCandidate);
     }

@@ -55,13 +55,13 @@ final class NodeSelector {
    * Selects among {@code nodes}.
    *
    * @param agentNodes the node of each roster index, or {@link Grid#NO_NODE}
-   * @param hidesOthers whether a roster index counts toward the size of a group
+   * @param countsTowardMinMovers whether a roster index counts toward the size of a group
    * @param isCandidate whether a node index may be enforced
    */
   NodeSelector(
       List<Grid.Node> nodes,
       int[] agentNodes,
-      IntPredicate hidesOthers,
+      IntPredicate countsTowardMinMovers,
       IntPredicate isCandidate,
       int minHomeCount) {
     this.nodes = nodes;
@@ -72,7 +72,7 @@ final class NodeSelector {
       subtree.hasZone = true;
       subtree.directAgentCount++;
       subtree.agentCount++;
-      subtree.homeCount += hidesOthers.test(agent) ? 1 : 0;
+      subtree.homeCount += countsTowardMinMovers.test(agent) ? 1 : 0;
       subtree.zoneHomeCount = subtree.homeCount;
     }
     for (int node = nodes.size() - 1; node >= 0; node--) {

@@ -206,7 +206,7 @@ public final class Member {
     long blindingChange = context.getRandom().nextLong();
     ReplyLayout.complete(words, blindingChange, statistics, isMover, false);
     return masker.maskReply(
-        MaskedReply.computeBasis(poll.teamId(), context.getIndex(), base),
+        MaskedReply.computeBasis(poll.holderSetId(), context.getIndex(), base),
         words,
         token.withBlindedChecksum(base.getBlindedChecksum() + checksumChange + blindingChange),
         movesLookahead);
@@ -214,7 +214,7 @@ public final class Member {
 
   /** A change that the operator can compute hides nobody. */
   private boolean countsTowardMinMovers() {
-    return context.getRosterPolicy().hidesOthers(context.getIndex());
+    return context.getRosterPolicy().countsTowardMinMovers(context.getIndex());
   }
 
   static boolean hasWatts(MemberPoll poll, long[] words) {

@@ -80,7 +80,8 @@ final class MemberOffset {
         new Offer(
             key.hashLoad(latest.hashDefaultPlan(), 1),
             token.getAnchorDigest(),
-            (byte) (context.getRosterPolicy().hidesOthers(context.getIndex()) ? traits : 0),
+            (byte)
+                (context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0),
             false));
   }
 
@@ -101,7 +102,8 @@ final class MemberOffset {
   }
 
   private long computeOffsetBasis(MemberPoll poll, Token token) {
-    return MaskedReply.computeOffsetBasis(poll.teamId(), context.getIndex(), token, poll.poll());
+    return MaskedReply.computeOffsetBasis(
+        poll.holderSetId(), context.getIndex(), token, poll.poll());
   }
 
   boolean isSent(MemberPoll poll, Token token) {

@@ -13,14 +13,14 @@ import org.treeplan.protocol.run.RunRequest;
  * The public part of a poll, as a host prepares it once for all its members of a cohort.
  *
  * @param request has the horizon of the poll's epoch
- * @param teamId see {@link CohortPoll#computeTeamId}
+ * @param holderSetId see {@link CohortPoll#computeHolderSetId}
  */
 public record MemberPoll(
     RunRequest request,
     Poll poll,
     int cohort,
     List<Party> holders,
-    long teamId,
+    long holderSetId,
     Optional<MemberSignal> signal) {
   /** Derives the cohort's signal from the root's. */
   public static MemberPoll create(RunRequest request, Poll poll, CohortPoll cohort) {
@@ -34,7 +34,7 @@ public record MemberPoll(
         poll,
         cohort.cohort(),
         cohort.holders(),
-        cohort.computeTeamId(poll.layout()),
+        cohort.computeHolderSetId(poll.layout()),
         poll.signal()
             .map(
                 signal ->

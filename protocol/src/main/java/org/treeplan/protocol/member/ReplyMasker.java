@@ -16,7 +16,7 @@ final class ReplyMasker {
   private final MaskKeys keys;
   private final int[] holderKeyIds;
   private int layout = -1;
-  private long teamId;
+  private long holderSetId;
   private boolean needsKeyCheck;
 
   ReplyMasker(AgentContext context) {
@@ -26,7 +26,7 @@ final class ReplyMasker {
   }
 
   boolean hasKeys(MemberPoll poll) {
-    return layout == poll.poll().layout() && teamId == poll.teamId();
+    return layout == poll.poll().layout() && holderSetId == poll.holderSetId();
   }
 
   /** New plans readmit an excluded device, whose masks would void its cohort's sum once more. */
@@ -47,11 +47,11 @@ final class ReplyMasker {
     return needsKeyCheck;
   }
 
-  /** Agrees keys with the holders that have changed, unless the topology forbids the team. */
+  /** Agrees keys with the holders that have changed, unless the topology forbids the holder set. */
   void agreeKeys(MemberPoll poll) {
     if (poll.holders().isEmpty()
         || hasKeys(poll)
-        || !context.getDrops().check(isPermittedTeam(poll), DropReason.OUT_OF_ROLE)) {
+        || !context.getDrops().check(isPermittedHolderSet(poll), DropReason.OUT_OF_ROLE)) {
       return;
     }
     int nextLayout = poll.poll().layout();
@@ -68,7 +68,7 @@ final class ReplyMasker {
       }
     }
     layout = nextLayout;
-    teamId = poll.teamId();
+    holderSetId = poll.holderSetId();
   }
 
   /** Adds every holder's mask to {@code words}. No token iteration may be used twice. */
@@ -93,7 +93,7 @@ final class ReplyMasker {
   }
 
   /** The holders must be candidates of this member's own cohort, each on another host. */
-  private boolean isPermittedTeam(MemberPoll poll) {
+  private boolean isPermittedHolderSet(MemberPoll poll) {
     Topology topology = context.getAuthority().getTopology(poll.poll().layout());
     return topology.getCohort(context.getIndex()) == poll.cohort()
         && poll.holders().size() == holderKeyIds.length

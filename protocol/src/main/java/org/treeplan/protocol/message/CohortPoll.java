@@ -10,7 +10,7 @@ import org.treeplan.protocol.token.TokenTable;
 /**
  * Polled members of one cohort, each with its working token.
  *
- * @param holders empty while the cohort has no complete team
+ * @param holders empty while the cohort has no complete holder set
  * @param feedback the approved change of the cohort's subtree; empty unless the run awaits it
  * @param agents roster indexes
  * @param committed their tokens in the latest committed round, if there is one
@@ -35,7 +35,7 @@ public record CohortPoll(
   }
 
   /** Returns a value that changes whenever the members' mask keys do. */
-  public long computeTeamId(int layout) {
+  public long computeHolderSetId(int layout) {
     long id = layout;
     for (Party holder : holders) {
       id = SplitMix.mix(id, Party.computeKeyId(holder.publicKey()));

@@ -17,13 +17,13 @@ import org.treeplan.protocol.token.Token;
  */
 public record MaskedReply(
     long basis, long[] words, Token token, long[] maskResiduals, long[] lookaheadCounts) {
-  public static long computeBasis(long teamId, int agent, Token baseToken) {
-    return SplitMix.mix(SplitMix.mix(teamId, agent), baseToken.iteration()) + baseToken.tag();
+  public static long computeBasis(long holderSetId, int agent, Token baseToken) {
+    return SplitMix.mix(SplitMix.mix(holderSetId, agent), baseToken.iteration()) + baseToken.tag();
   }
 
   /** Returns the basis of an offset, which no move changes. */
-  public static long computeOffsetBasis(long teamId, int agent, Token baseToken, Poll poll) {
-    return SplitMix.mix(SplitMix.mix(teamId, agent), baseToken.getAnchorDigest())
+  public static long computeOffsetBasis(long holderSetId, int agent, Token baseToken, Poll poll) {
+    return SplitMix.mix(SplitMix.mix(holderSetId, agent), baseToken.getAnchorDigest())
         + (poll.hasRounds() ? 1 : 0)
         + (poll.grant().grant().includesLookahead() ? 2 : 0);
   }

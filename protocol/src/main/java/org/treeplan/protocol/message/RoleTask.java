@@ -105,7 +105,7 @@ public sealed interface RoleTask {
    */
   record Decide(
       Optional<Baseline> baseline,
-      Census census,
+      MemberCounts memberCounts,
       Optional<Collect> sums,
       long millisUntilStart,
       long millisUntilFinal)

@@ -39,7 +39,7 @@ public record RosterPolicy(RosterIndex roster, TreeSettings settings) {
   }
 
   /** Returns whether the agent at {@code index} counts toward the size of a sum. */
-  public boolean hidesOthers(int index) {
+  public boolean countsTowardMinMovers(int index) {
     return index >= roster.getStandInCount() || !includesEnrolledHomes();
   }
 

@@ -32,7 +32,7 @@ final class ResumptionPolicy {
   }
 
   boolean shouldResume(RoleTask.Decide task, Search search) {
-    returnedCount += task.census().returnedCount();
+    returnedCount += task.memberCounts().returnedCount();
     boolean resumes =
         returnedCount >= significantCount || (returnedCount > 0 && isDue(task, search));
     if (resumes) {

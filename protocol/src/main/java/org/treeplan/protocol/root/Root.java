@@ -155,7 +155,8 @@ public final class Root {
       List<SealedContent.Proposal> approved) {
     search.getLoop().setTimeLimit(clock.estimateRemainingCount());
     if (hasRounds) {
-      batches.recordCensus(task.census(), -task.millisUntilStart(), task.millisUntilFinal());
+      batches.recordMemberCounts(
+          task.memberCounts(), -task.millisUntilStart(), task.millisUntilFinal());
     }
     switch (state) {
       case LOADING -> {
@@ -177,10 +178,10 @@ public final class Root {
         search.addBatch(approved);
       }
       case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(sums -> search.applyMoves(sums, task.census()));
+          outcome.ifPresent(sums -> search.applyMoves(sums, task.memberCounts()));
       case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
     }
-    if (task.census().returnedCount() > 0) {
+    if (task.memberCounts().returnedCount() > 0) {
       search.getLoop().recordReturn();
     }
     return hasRounds ? search.proposeRound(reserve.updateShare()) : Optional.empty();
@@ -201,14 +202,14 @@ public final class Root {
       search.resume();
     }
     if (search.getLoop().lacksReplies()
-        && task.census().activeCount() > 0
+        && task.memberCounts().activeCount() > 0
         && resumption.claimRetry(task)) {
       search.getLoop().awaitAllReplies();
     }
     if (batches.isDue()) {
       return State.ADMITTING;
     }
-    if (!search.isConverged() && task.census().joinedCount() > 0) {
+    if (!search.isConverged() && task.memberCounts().joinedCount() > 0) {
       return search.getLoop().needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
     if (search.isDeferred()) {

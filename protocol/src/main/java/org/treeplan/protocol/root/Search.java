@@ -16,7 +16,7 @@ import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
 import org.treeplan.core.search.StopReport;
-import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
@@ -163,7 +163,7 @@ final class Search {
     return count;
   }
 
-  void applyMoves(Collector.Outcome sums, Census census) {
+  void applyMoves(Collector.Outcome sums, MemberCounts memberCounts) {
     SealedContent.Report report = sums.report();
     addProposals(report.proposals());
     iterationCount++;
@@ -174,8 +174,8 @@ final class Search {
             report.memberCount(),
             ReplyLayout.getMoverCount(report.statistics()),
             ReplyLayout.getStatistics(report.statistics()),
-            census.activeCount(),
-            census.lateReplyCount() > 0,
+            memberCounts.activeCount(),
+            memberCounts.lateReplyCount() > 0,
             rounds.canPublish()));
     LOG.debug(
         "Iteration {} has a peak of {} W; the last round has {} W",

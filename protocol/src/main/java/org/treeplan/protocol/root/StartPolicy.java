@@ -1,7 +1,7 @@
 package org.treeplan.protocol.root;
 
 import java.util.concurrent.TimeUnit;
-import org.treeplan.protocol.message.Census;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.timing.Timeouts;
@@ -27,8 +27,8 @@ final class StartPolicy {
   }
 
   Root.State selectState(RoleTask.Decide task) {
-    Census census = task.census();
-    boolean canStart = spec.canStart(task.millisUntilStart(), census.waitingCount());
+    MemberCounts memberCounts = task.memberCounts();
+    boolean canStart = spec.canStart(task.millisUntilStart(), memberCounts.waitingCount());
     if (dryRunMillisUntilStart > 0) {
       lastDryRunMillis = Math.max(0, dryRunMillisUntilStart - task.millisUntilStart());
       dryRunMillisUntilStart = 0;
@@ -36,7 +36,7 @@ final class StartPolicy {
     if (dryRunCount < DRY_RUN_COUNT
         && task.millisUntilStart() > lastDryRunMillis / 2
         && (canStart || task.millisUntilStart() <= Timeouts.WARM_UP_MILLIS)
-        && isMajority(census.presentCount())) {
+        && isMajority(memberCounts.presentCount())) {
       dryRunCount++;
       dryRunMillisUntilStart = task.millisUntilStart();
       return Root.State.WARMING_UP;
@@ -44,8 +44,8 @@ final class StartPolicy {
     // The standard profiles take their shape from the joins, so these should be most of the roster.
     boolean isPastHalfOfWindow = -task.millisUntilStart() >= task.millisUntilFinal();
     return canStart
-            && census.waitingCount() >= spec.request().tree().minMovers()
-            && (isMajority(census.waitingCount()) || isPastHalfOfWindow)
+            && memberCounts.waitingCount() >= spec.request().tree().minMovers()
+            && (isMajority(memberCounts.waitingCount()) || isPastHalfOfWindow)
         ? Root.State.JOINING
         : Root.State.WAITING;
   }
@@ -59,7 +59,7 @@ final class StartPolicy {
 
   /** Absent homes keep their selections, so a run that ends at convergence does not await them. */
   boolean canStartAmendment(RoleTask.Decide task) {
-    int presentCount = task.census().presentCount();
+    int presentCount = task.memberCounts().presentCount();
     return (spec.canStart(task.millisUntilStart(), presentCount) && presentCount > 0)
         || (spec.request().finalizeWhenConverged() && isMajority(presentCount));
   }

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * For one step of the iterations, tells which agents have stalled briefly, which are always slow,
- * and which are gone.
+ * and which are unresponsive.
  */
 public final class FailureDetector {
 
@@ -77,7 +77,7 @@ public final class FailureDetector {
   }
 
   /** Returns whether {@code agent} has not answered at all for longer than any answer takes. */
-  public boolean isGone(int agent) {
+  public boolean isUnresponsive(int agent) {
     return hasMissedFor(agent, Timeouts.MAX_LATENCY_NANOS) && getWaitNanos(agent) == 0;
   }
 

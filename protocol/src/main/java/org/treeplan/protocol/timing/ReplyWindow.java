@@ -14,7 +14,7 @@ public final class ReplyWindow {
   /** The longest grace period, as a share of the time that the quorum took. */
   private static final double MAX_GRACE_SHARE = 0.25;
 
-  /** A few missing answers are worth less. Each can void those of a whole team of holders. */
+  /** A few missing answers are worth less. Each can void those of a whole holder set. */
   private static final double GRACE_PER_MISSING_SHARE = 4;
 
   private final Scheduler scheduler;

@@ -233,7 +233,7 @@ public final class Holder {
               .agreeMaskKey(
                   member.publicKey(), scope.layout(), member.agent(), context.getIndex()));
       keyIds[offset] = keyId;
-      hidingMembers.set(offset, context.getRosterPolicy().hidesOthers(member.agent()));
+      hidingMembers.set(offset, context.getRosterPolicy().countsTowardMinMovers(member.agent()));
     }
   }
 

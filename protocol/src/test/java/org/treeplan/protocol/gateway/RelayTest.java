@@ -105,7 +105,7 @@ class RelayTest {
     MaskedReply reply = move.reply().orElseThrow();
     long basis =
         MaskedReply.computeOffsetBasis(
-            createCohort(BASE_TOKEN).computeTeamId(0),
+            createCohort(BASE_TOKEN).computeHolderSetId(0),
             AGENT,
             BASE_TOKEN,
             new Poll(
@@ -163,7 +163,7 @@ class RelayTest {
         new Token(iteration, (byte) 0, digest, 0)
             .withBlindedChecksum(ReplyLayout.computeResidual(words));
     long basis =
-        MaskedReply.computeBasis(createCohort(BASE_TOKEN).computeTeamId(0), AGENT, BASE_TOKEN);
+        MaskedReply.computeBasis(createCohort(BASE_TOKEN).computeHolderSetId(0), AGENT, BASE_TOKEN);
     return new Message.MemberAnswer(
         RUN,
         iteration,

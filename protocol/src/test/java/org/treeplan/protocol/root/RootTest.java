@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.message.Census;
 import org.treeplan.protocol.message.IterationKind;
+import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
@@ -23,10 +23,11 @@ import org.treeplan.protocol.tree.Collector;
 class RootTest {
   private static final int AGENT_COUNT = TestSpecs.AGENT_COUNT;
   private static final long MILLIS_UNTIL_FINAL = 500_000;
-  private static final Census ABSENT = new Census(0, 0, 0, 0, 0, 0, 0, 0, false);
-  private static final Census READY = new Census(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false);
-  private static final Census JOINED =
-      new Census(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false);
+  private static final MemberCounts ABSENT = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false);
+  private static final MemberCounts READY =
+      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false);
+  private static final MemberCounts JOINED =
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 
@@ -65,8 +66,9 @@ class RootTest {
   void idlesWithoutMembersUntilABatchCanBeOpened() {
     assertThat(root.decide(createLoadTask(true, ABSENT), Optional.empty()).status().isIdle())
         .isTrue();
-    Census late =
-        new Census(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, AGENT_COUNT, false);
+    MemberCounts late =
+        new MemberCounts(
+            AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, AGENT_COUNT, false);
     assertThat(decideKind(createTask(late, 0))).isEqualTo(IterationKind.JOIN);
   }
 
@@ -121,14 +123,18 @@ class RootTest {
     return root.decide(task, Optional.empty()).order().orElseThrow().kind();
   }
 
-  private static RoleTask.Decide createTask(Census census, long millisUntilStart) {
+  private static RoleTask.Decide createTask(MemberCounts memberCounts, long millisUntilStart) {
     return new RoleTask.Decide(
-        Optional.empty(), census, Optional.empty(), millisUntilStart, MILLIS_UNTIL_FINAL);
+        Optional.empty(), memberCounts, Optional.empty(), millisUntilStart, MILLIS_UNTIL_FINAL);
   }
 
-  private static RoleTask.Decide createLoadTask(boolean isRound, Census census) {
+  private static RoleTask.Decide createLoadTask(boolean isRound, MemberCounts memberCounts) {
     return new RoleTask.Decide(
-        Optional.of(createBaseline(isRound)), census, Optional.empty(), 0, MILLIS_UNTIL_FINAL);
+        Optional.of(createBaseline(isRound)),
+        memberCounts,
+        Optional.empty(),
+        0,
+        MILLIS_UNTIL_FINAL);
   }
 
   private static RoleTask.Baseline createBaseline(boolean isRound) {

@@ -25,7 +25,7 @@ class FailureDetectorTest {
     missRequests(2, 1_200);
 
     assertThat(detector.hasFailed(AGENT)).isTrue();
-    assertThat(detector.isGone(AGENT)).isFalse();
+    assertThat(detector.isUnresponsive(AGENT)).isFalse();
     assertThat(detector.isSuspected(AGENT + 1)).isFalse();
   }
 
@@ -52,15 +52,15 @@ class FailureDetectorTest {
   }
 
   @Test
-  void silentAgentIsGoneUntilItAnswers() {
+  void silentAgentIsUnresponsiveUntilItAnswers() {
     missRequests(9, 1_000);
-    assertThat(detector.isGone(AGENT)).isTrue();
+    assertThat(detector.isUnresponsive(AGENT)).isTrue();
 
     answerLate(2_000);
-    assertThat(detector.isGone(AGENT)).isFalse();
+    assertThat(detector.isUnresponsive(AGENT)).isFalse();
 
     missRequests(9, 1_000);
-    assertThat(detector.isGone(AGENT)).isTrue();
+    assertThat(detector.isUnresponsive(AGENT)).isTrue();
   }
 
   @Test

@@ -35,7 +35,7 @@ final class Knowledge {
 
   void addReply(int relayParty, ReplyTruth reply) {
     if (parties.isEnrolled(reply.agent())) {
-      int[] holders = reply.team().parties();
+      int[] holders = reply.holderSet().parties();
       requireInvariant(
           Arrays.stream(holders).filter(party -> party != Parties.OPERATOR).distinct().count()
               == Math.max(3, holders.length),
@@ -159,7 +159,7 @@ final class Knowledge {
     return Terms.isDelta(term)
         ? !isSecret(reply)
         : term != Terms.getPadTerm(reply.index())
-            && reply.team().parties()[Terms.getSide(term)] == party;
+            && reply.holderSet().parties()[Terms.getSide(term)] == party;
   }
 
   private boolean isSecret(ReplyTruth reply) {

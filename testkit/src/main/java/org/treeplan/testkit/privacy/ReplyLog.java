@@ -21,7 +21,7 @@ import org.treeplan.testkit.simulation.check.RunTruth;
 
 /** Decrypts and keeps every reply of one run, since a late reply is opened in a later iteration. */
 final class ReplyLog {
-  private record Polled(Poll poll, Token token, ReplyTruth.Team team) {}
+  private record Polled(Poll poll, Token token, ReplyTruth.HolderSet holderSet) {}
 
   private final RunTruth run;
   private final Parties parties;
@@ -54,15 +54,15 @@ final class ReplyLog {
   void recordPoll(Message.HostPoll message) {
     Poll poll = message.poll();
     for (CohortPoll cohort : message.cohorts()) {
-      ReplyTruth.Team team =
-          new ReplyTruth.Team(
+      ReplyTruth.HolderSet holderSet =
+          new ReplyTruth.HolderSet(
               cohort.holders().stream().mapToInt(Party::agent).toArray(),
               cohort.holders().stream()
                   .mapToInt(holder -> parties.getKeyOwner(holder.publicKey()))
                   .toArray());
       for (int row = 0; row < cohort.agents().length; row++) {
         getEntries(pollsByIteration, poll.iteration())
-            .put(cohort.agents()[row], new Polled(poll, cohort.tokens().get(row), team));
+            .put(cohort.agents()[row], new Polled(poll, cohort.tokens().get(row), holderSet));
       }
     }
   }
@@ -84,7 +84,7 @@ final class ReplyLog {
             replies.size(),
             agent,
             kind,
-            polled.team(),
+            polled.holderSet(),
             kind == ReplyTruth.Kind.JOIN
                 ? new int[run.getRequest().getSlotCount()]
                 : getWatts(previous, firstSlot),

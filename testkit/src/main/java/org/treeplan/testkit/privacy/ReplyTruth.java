@@ -17,7 +17,7 @@ public record ReplyTruth(
     int index,
     int agent,
     Kind kind,
-    Team team,
+    HolderSet holderSet,
     int[] previousWatts,
     int[] chosenWatts,
     boolean isLong,
@@ -30,7 +30,7 @@ public record ReplyTruth(
   }
 
   /** By side, the holders that the member was told, and the parties that own their keys. */
-  public record Team(int[] agents, int[] parties) {}
+  public record HolderSet(int[] agents, int[] parties) {}
 
   /**
    * Returns a linear checksum of the first {@code slotCount} words: that of a sum is the sum of the
@@ -57,18 +57,18 @@ public record ReplyTruth(
   int getMaskTerm(int holder) {
     return Terms.getMaskTerm(
         index,
-        IntStream.range(0, team.agents().length)
-            .filter(side -> team.agents()[side] == holder)
+        IntStream.range(0, holderSet.agents().length)
+            .filter(side -> holderSet.agents()[side] == holder)
             .findFirst()
             .orElseThrow());
   }
 
   /** Returns the {@link Terms} whose sum is the masked reply. */
   IntStream streamTerms() {
-    return IntStream.rangeClosed(0, team.agents().length)
+    return IntStream.rangeClosed(0, holderSet.agents().length)
         .map(
             side ->
-                side < team.agents().length
+                side < holderSet.agents().length
                     ? Terms.getMaskTerm(index, side)
                     : Terms.getDeltaTerm(index));
   }

@@ -67,7 +67,7 @@ final class CohortFixture {
   final DropCounter drops = new DropCounter();
   final List<Integer> accusedAgents = new ArrayList<>();
   final Topology topology;
-  final List<Party> team;
+  final List<Party> holderSet;
 
   private final Simulation simulation;
   private final RunContext run;
@@ -110,9 +110,10 @@ final class CohortFixture {
             drops,
             Set.of());
     topology = authority.getTopology(0);
-    team = topology.streamCandidates(Role.HOLDER, 0).limit(3).mapToObj(this::getParty).toList();
+    holderSet =
+        topology.streamCandidates(Role.HOLDER, 0).limit(3).mapToObj(this::getParty).toList();
     holders =
-        team.stream().map(holder -> new Holder(getContext(holder.agent()), SCOPE, 0)).toList();
+        holderSet.stream().map(holder -> new Holder(getContext(holder.agent()), SCOPE, 0)).toList();
   }
 
   AgentContext getContext(int agent) {
@@ -140,7 +141,7 @@ final class CohortFixture {
   }
 
   /** Asks the member at {@code offset} for its join, after a roll call if it has had none. */
-  Optional<MaskedReply> pollJoin(int offset, long iteration, List<Party> polledTeam) {
+  Optional<MaskedReply> pollJoin(int offset, long iteration, List<Party> polledHolderSet) {
     Member member =
         members.computeIfAbsent(
             topology.getMember(0, offset),
@@ -158,12 +159,12 @@ final class CohortFixture {
                   .isEmpty();
               return created;
             });
-    return pollMember(member, IterationKind.JOIN, iteration, polledTeam);
+    return pollMember(member, IterationKind.JOIN, iteration, polledHolderSet);
   }
 
   List<MaskedReply> pollJoins(int memberCount) {
     return IntStream.range(0, memberCount)
-        .mapToObj(offset -> pollJoin(offset, SCOPE.iteration(), team).orElseThrow())
+        .mapToObj(offset -> pollJoin(offset, SCOPE.iteration(), holderSet).orElseThrow())
         .toList();
   }
 
@@ -223,11 +224,11 @@ final class CohortFixture {
   }
 
   private Optional<MaskedReply> pollMember(
-      Member member, IterationKind kind, long iteration, List<Party> polledTeam) {
+      Member member, IterationKind kind, long iteration, List<Party> polledHolderSet) {
     Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), new BitSet());
     CohortPoll cohort =
         new CohortPoll(
-            0, polledTeam, new long[0], new int[0], TokenTable.create(0), ZoneSignal.NONE);
+            0, polledHolderSet, new long[0], new int[0], TokenTable.create(0), ZoneSignal.NONE);
     return member
         .answerPoll(MemberPoll.create(run.spec().request(), poll, cohort), Token.STANDARD_PROFILE)
         .flatMap(Message.MemberAnswer::reply);

@@ -34,7 +34,7 @@ class CollectorTest {
     for (RoleResult result : cohort.releaseToRoot(Release.DELTA, replies)) {
       masks.add(
           new Sealed(
-              cohort.team.get(masks.size()).agent(),
+              cohort.holderSet.get(masks.size()).agent(),
               0,
               ((RoleResult.SealedOutput) result).ciphertext()));
     }

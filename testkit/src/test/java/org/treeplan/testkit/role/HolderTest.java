@@ -47,7 +47,7 @@ class HolderTest {
             Release.FORWARD,
             cohort.pollJoins(memberCount),
             cohort.collectCountMasks(memberCount),
-            cohort.team.get(0));
+            cohort.holderSet.get(0));
     assertThat(outputs)
         .filteredOn(output -> ((RoleResult.SealedOutput) output).padCiphertext().length > 0)
         .hasSize(expectedPadCount);

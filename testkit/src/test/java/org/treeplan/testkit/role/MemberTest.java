@@ -39,17 +39,17 @@ class MemberTest {
 
   @Test
   void masksOneReplyPerIteration() {
-    assertThat(cohort.pollJoin(0, SCOPE.iteration() + 1, cohort.team)).isPresent();
+    assertThat(cohort.pollJoin(0, SCOPE.iteration() + 1, cohort.holderSet)).isPresent();
 
-    assertThat(cohort.pollJoin(0, SCOPE.iteration() + 1, cohort.team)).isEmpty();
-    assertThat(cohort.pollJoin(0, SCOPE.iteration(), cohort.team)).isEmpty();
+    assertThat(cohort.pollJoin(0, SCOPE.iteration() + 1, cohort.holderSet)).isEmpty();
+    assertThat(cohort.pollJoin(0, SCOPE.iteration(), cohort.holderSet)).isEmpty();
     assertThat(cohort.drops.getCount(DropReason.OUT_OF_TURN)).isPositive();
   }
 
   @Test
   void refusesTooFewRepeatedAndUndrawnHolders() {
-    Party first = cohort.team.get(0);
-    Party second = cohort.team.get(1);
+    Party first = cohort.holderSet.get(0);
+    Party second = cohort.holderSet.get(1);
 
     assertThat(cohort.pollJoin(0, SCOPE.iteration(), List.of(first, second))).isEmpty();
     assertThat(cohort.pollJoin(1, SCOPE.iteration(), List.of(first, second, second))).isEmpty();

@@ -13,7 +13,7 @@ package org.treeplan.protocol.message;
  * @param batchSize after round 0, the offsets that could be opened now
  * @param hasExposedBatch whether those of one zone are all of sites that have accepted exposure
  */
-public record Census(
+public record MemberCounts(
     int presentCount,
     int joinedCount,
     int activeCount,
@@ -23,5 +23,5 @@ public record Census(
     int lateReplyCount,
     int batchSize,
     boolean hasExposedBatch) {
-  public static final Census EMPTY = new Census(0, 0, 0, 0, 0, 0, 0, 0, false);
+  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false);
 }
