@@ -29,6 +29,7 @@ import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.registry.ApiCredential;
+import org.treeplan.protocol.registry.Registry;
 
 /** Wires a ledger replica: replicated log, state machine, transport and HTTP API. */
 public final class LedgerProcess {
@@ -50,10 +51,10 @@ public final class LedgerProcess {
     credentials =
         Credentials.readForPeer(directory, Certificates.getReplicaPeer(config.replicaIndex()));
     authority = CertificateAuthority.read(directory);
+    Registry registry = InitialRegistry.read(directory).createRegistry();
     state =
         new LedgerState(
-            InitialRegistry.read(directory).createRegistry(),
-            () -> new FileBuffer(settings.dataDirectory()));
+            registry, registry.getHostCount(), () -> new FileBuffer(settings.dataDirectory()));
   }
 
   /** Returns once the HTTP API is served. It responds 503 until the log has recovered. */

@@ -57,7 +57,7 @@ final class FormatFixtures {
   static final String DATE = "2027-01-12";
   static final String SEGMENT = "log/current/log_inprogress_0";
   private static final int AGENTS_PER_HOST = 8;
-  private static final int HOST_COUNT = 3;
+  static final int HOST_COUNT = 3;
 
   private final List<Command> commands = new ArrayList<>();
   private final InitialRegistry registry =
@@ -73,7 +73,7 @@ final class FormatFixtures {
                           "key-" + host,
                           createAgents(host)))
               .toList());
-  private final LedgerState state = new LedgerState(registry.createRegistry());
+  private final LedgerState state = new LedgerState(registry.createRegistry(), HOST_COUNT);
 
   /** Has 256 plans, so that every token decrypts to one of them. */
   private final PlanSet plans =

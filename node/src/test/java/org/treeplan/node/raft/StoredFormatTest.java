@@ -113,9 +113,11 @@ class StoredFormatTest {
   @MethodSource("listDirectories")
   void theLogAndTheSnapshotYieldTheSameState(Path directory) throws Exception {
     byte[] snapshot = Files.readAllBytes(directory.resolve("ledger.snapshot"));
-    var loaded = new LedgerState(new Registry());
+    var loaded = new LedgerState(new Registry(), FormatFixtures.HOST_COUNT);
     loaded.readSnapshot(new ByteArrayInputStream(snapshot));
-    var replayed = new LedgerState(InitialRegistry.read(directory).createRegistry());
+    var replayed =
+        new LedgerState(
+            InitialRegistry.read(directory).createRegistry(), FormatFixtures.HOST_COUNT);
     readLog(directory).forEach(entry -> replayed.apply(entry, 0));
 
     for (LedgerState state : List.of(loaded, replayed)) {

@@ -86,7 +86,7 @@ final class AttendanceRecorder {
             .getSoftware()
             .listHostGroups(run.environment.wallClockMillis().getAsLong());
     RunAttendance committed = run.getState().getAttendance(run.spec.id());
-    TokenTable committedTokens = run.getState().getTokens(run.spec.key());
+    TokenTable committedTokens = run.getState().getCommittedTokens(run.spec.key()).tokens();
     long nowNanos = run.scheduler.getNanoTime();
     if (startedNanos.isEmpty() && run.getState().getRun(run.spec.id()).latestRound().isPresent()) {
       startedNanos = OptionalLong.of(nowNanos);

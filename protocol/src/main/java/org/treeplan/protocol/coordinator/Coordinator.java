@@ -40,7 +40,10 @@ final class Coordinator {
         new AttendanceRecorder(
             run,
             () -> epoch == null ? TreeHealth.UNKNOWN : health.createHealth(epoch.getLayout()),
-            () -> epoch == null ? run.getState().getTokens(spec.key()) : epoch.getTokens());
+            () ->
+                epoch == null
+                    ? run.getState().getCommittedTokens(spec.key()).tokens()
+                    : epoch.getTokens());
     election =
         new RootElection(
             run,

@@ -25,6 +25,7 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.TokenTable;
@@ -78,7 +79,7 @@ final class Epoch {
   /** Continues from the committed state {@code head}. */
   void load(RunHead head) {
     tokens = new WorkingTokens(run, head.tokens());
-    hasRounds = head.baseline().isRound();
+    hasRounds = head.baseline().state() != RunState.JOINING;
     committer.setBase(head, tokens);
     iteration = null;
     run.attendance.unsettleAll();

@@ -54,7 +54,9 @@ final class PollStep {
     this.wave = wave;
     this.onFinished = onFinished;
     run = context.run();
-    committed = run.getState().findCommittedTokens(run.spec.key());
+    committed =
+        Optional.of(run.getState().getCommittedTokens(run.spec.key()))
+            .filter(tokens -> tokens.round() >= 0);
     startNanos = context.scheduler().getNanoTime();
   }
 

@@ -1,6 +1,7 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.List;
+import java.util.Optional;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.JoinBatch;
@@ -21,7 +22,9 @@ final class Format3Replay {
     if (nowMillis >= run.getSpec().getStartAtMillis()) {
       run.startWithoutRoot(nowMillis);
     }
-    run.finalizeIfDue(nowMillis);
+    if (run.isDue(nowMillis)) {
+      run.finalizeRun(nowMillis);
+    }
     if (command instanceof Command.Format3Joins joins) {
       run.requireEpoch(joins.epoch());
       recordJoins(run, joins.batch());
@@ -38,7 +41,7 @@ final class Format3Replay {
   }
 
   private static void recordJoins(RunRecord run, JoinBatch batch) {
-    for (JoinBatch recorded : run.getHistory().joinBatches()) {
+    for (JoinBatch recorded : run.getRoundLog().joinBatches()) {
       if (recorded.tokens().iteration() == batch.tokens().iteration()) {
         return;
       }
@@ -50,22 +53,21 @@ final class Format3Replay {
         hasWidth(run, batch.delta())
             && batch.tokens().agents().length() <= run.getTokens().getSize(),
         "the join batch does not match its slots and roster");
-    run.getHistory().joinBatches().add(batch);
+    run.getRoundLog().joinBatches().add(batch);
   }
 
   private static void commitRound(RunRecord run, Command.Format3Round command, long nowMillis) {
-    RunHistory.Entry base = run.getLatestEntry();
-    if (base.id() == command.id()) {
+    if (!run.isNewRound(command.id(), command.baseId())) {
       return;
     }
-    List<JoinBatch> batches = run.getHistory().joinBatches();
+    RoundLog.Entry base = run.getRoundLog().findLatest().orElseThrow();
+    List<JoinBatch> batches = run.getRoundLog().joinBatches();
     int batchCount = command.admittedBatchCount();
     run.require(
-        base.id() == command.baseId()
-            && hasWidth(run, command.total())
+        hasWidth(run, command.total())
             && batchCount >= base.admittedBatchCount()
             && batchCount <= batches.size(),
-        "the round does not match its base, slots and join batches");
+        "the round does not match its slots and join batches");
     RoundValidator.requireNoWorse(
         run.getSpec(), List.of(command.total()), base.round().listZoneTotals());
     TokenTable tokens = run.getTokens().copy();
@@ -76,15 +78,11 @@ final class Format3Replay {
     run.require(
         computeChecksum(tokens) == command.tableChecksum(),
         "the root's token table differs from the ledger's");
-    Round round =
-        run.createRound(
-            tokens,
-            command.iterationCount(),
-            List.of(command.total()),
-            command.certificate(),
-            nowMillis);
-    run.appendRound(
-        new RunHistory.Entry(round, command.id(), batchCount, command.updates()), tokens);
+    var result =
+        new RunRecord.SearchResult(
+            command.iterationCount(), command.certificate(), Optional.empty());
+    Round round = run.advanceTo(tokens, List.of(command.total()), result, nowMillis);
+    run.getRoundLog().appendRound(round, command.id(), batchCount, command.updates());
   }
 
   private static boolean hasWidth(RunRecord run, long[] aggregate) {

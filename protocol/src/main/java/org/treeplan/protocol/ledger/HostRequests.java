@@ -183,7 +183,7 @@ final class HostRequests {
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
-        run.getInheritance().map(Inheritance::tokens).orElse(run.getTokens()).select(indexes));
+        run.getInheritedTokens().select(indexes));
   }
 
   private Reply describeJoin(RunRecord run, int agent) {
@@ -238,7 +238,7 @@ final class HostRequests {
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
         backedUpRows,
         numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
-        Aggregate.getWatts(run.getFirstRound().total()),
+        Aggregate.getWatts(run.getRoundLog().entries().get(0).round().total()),
         Inheritance.listEarlierTokens(runs, run, numbers));
   }
 

@@ -8,14 +8,12 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
-import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
@@ -30,7 +28,7 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
    * they know that plan, and a total without it would reveal it.
    */
   static Roster createRoster(RunRecord base, Registry registry) {
-    RosterIndex baseRoster = base.createRosterIndex();
+    RosterIndex baseRoster = base.getSpec().createRosterIndex();
     return registry.createRoster(
         number -> {
           int index = baseRoster.findIndex(number);
@@ -40,9 +38,9 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
 
   /** Returns {@code request} with the ancestors and the standard profiles of {@code base}. */
   static RunRequest createRequest(RunRecord base, RunRequest request, boolean isNextDayFinal) {
-    RunRequest baseRequest = base.getSpec().request();
+    RunRequest baseRequest = base.getRequest();
     List<Amendment.Ancestor> ancestors = new ArrayList<>(baseRequest.getAncestors());
-    ancestors.add(new Amendment.Ancestor(base.getSpec().key(), base.getClaim().epoch()));
+    ancestors.add(new Amendment.Ancestor(base.getSpec().key(), base.getEpoch()));
     boolean isFresh = request.amendment().isEmpty() || request.dropsShifts();
     // The comfort phase would move homes that the amendment does not need.
     SearchSettings search = request.search();
@@ -66,56 +64,21 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
         .withProfileShape(baseRequest.profileShape());
   }
 
-  /**
-   * Maps the final run {@code base} to the roster of {@code profiles} and the zones of {@code
-   * grid}.
-   */
-  static Inheritance create(RunRecord base, StandardProfiles profiles, RunGrid grid) {
-    RosterIndex baseRoster = base.createRosterIndex();
-    TokenTable tokens = TokenTable.create(profiles.roster().getSize());
-    for (int index = 0; index < tokens.getSize(); index++) {
-      int baseIndex = baseRoster.findIndex(profiles.roster().getAgentNumber(index));
-      if (baseIndex >= 0) {
-        tokens.set(index, base.getTokens().get(baseIndex));
-      }
-    }
-    List<long[]> totals = mapTotals(base, base.sumJoinedPlans(), profiles, grid, tokens);
-    return new Inheritance(Aggregate.sum(totals), tokens, grid.packTotals(totals));
+  /** Returns the tokens of the final run {@code base} on the roster of {@code spec}. */
+  static TokenTable mapTokens(RunRecord base, RunSpec spec) {
+    return selectTokens(base, base.getTokens(), spec.roster().streamAgents().toArray()).copy();
   }
 
-  /** Returns the {@link Anchors#totals} of {@code base} on the roster and zones of {@code run}. */
-  static ZoneTotals mapAnchorTotals(RunRecord base, RunRecord run) {
-    if (!base.getAnchors().hasTotals()) {
-      return ZoneTotals.NONE;
-    }
-    List<long[]> plans =
-        base.subtractProfiles(
-            base.getAnchors().totals().splitTotal(base.getFirstRound().total()), base.getTokens());
-    return ZoneTotals.of(
-        mapTotals(base, plans, run.getProfiles(), run.getSpec().runGrid(), run.getTokens()));
-  }
-
-  /**
-   * Adds the {@code plans} of each zone of {@code base} to the standard profiles of its new zone.
-   */
-  private static List<long[]> mapTotals(
-      RunRecord base,
-      List<long[]> plans,
-      StandardProfiles profiles,
-      RunGrid grid,
-      TokenTable tokens) {
+  /** Returns the zone in {@code spec} of each zone of {@code base} that still has agents. */
+  static Map<Integer, Integer> mapZones(RunSpec base, RunSpec spec) {
     Map<Integer, Integer> zonesByBaseZone = new HashMap<>();
-    RosterIndex baseRoster = base.createRosterIndex();
-    for (int index = 0; index < tokens.getSize(); index++) {
-      int baseIndex = baseRoster.findIndex(profiles.roster().getAgentNumber(index));
-      if (baseIndex >= 0) {
-        zonesByBaseZone.put(base.getSpec().getZone(baseIndex), grid.getZone(index));
-      }
-    }
-    List<long[]> totals = profiles.sumUnjoined(base.getSpec().request(), grid, tokens);
-    zonesByBaseZone.forEach(
-        (baseZone, zone) -> Aggregate.add(totals.get(zone), plans.get(baseZone)));
-    return totals;
+    int[] baseIndexes =
+        spec.roster().streamAgents().map(base.createRosterIndex()::findIndex).toArray();
+    IntStream.range(0, baseIndexes.length)
+        .filter(index -> baseIndexes[index] >= 0)
+        .forEach(
+            index -> zonesByBaseZone.put(base.getZone(baseIndexes[index]), spec.getZone(index)));
+    return zonesByBaseZone;
   }
 
   /**
@@ -124,7 +87,7 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
   static List<EarlierTokens> listEarlierTokens(RunCatalog runs, RunRecord run, int[] agents) {
     List<RunRecord> chain =
         Stream.concat(
-                run.getSpec().request().getAncestors().stream()
+                run.getRequest().getAncestors().stream()
                     .map(ancestor -> runs.getByKey(ancestor.run())),
                 Stream.of(run))
             .toList();
@@ -138,9 +101,9 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
                 earlier.add(
                     new EarlierTokens(
                         selectTokens(first, tokens, agents),
-                        first.getSpec().request().getFrozenSlotCount())));
+                        first.getRequest().getFrozenSlotCount())));
     for (int age = 1; age < chain.size(); age++) {
-      RunRequest request = chain.get(age).getSpec().request();
+      RunRequest request = chain.get(age).getRequest();
       RunRecord parent = chain.get(age - 1);
       if (request.dropsShifts()) {
         earlier.replaceAll(
@@ -158,12 +121,8 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
   }
 
   private static TokenTable selectTokens(RunRecord run, TokenTable tokens, int[] agents) {
-    if (tokens.getSize() == 0) {
-      throw new RefusedException(
-          RefusedException.Reason.NOT_FOUND,
-          "the selections of run " + run.getSpec().id() + " are past retention");
-    }
-    RosterIndex roster = run.createRosterIndex();
+    run.requireSelections(tokens.getSize() > 0);
+    RosterIndex roster = run.getSpec().createRosterIndex();
     TokenTable selected = TokenTable.create(agents.length);
     for (int row = 0; row < agents.length; row++) {
       int index = roster.findIndex(agents[row]);
@@ -175,10 +134,7 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
   /** Gives the final {@code amendment} the backups of the agents whose token it has inherited. */
   static void copyBackups(RunRecord base, RunRecord amendment) {
     TokenTable tokens = amendment.getTokens();
-    int[] numbers =
-        IntStream.range(0, tokens.getSize())
-            .map(amendment.createRosterIndex()::getAgentNumber)
-            .toArray();
+    int[] numbers = amendment.getSpec().roster().streamAgents().toArray();
     TokenTable inherited = selectTokens(base, base.getTokens(), numbers);
     int[] agents =
         IntStream.range(0, numbers.length)

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.treeplan.protocol.grid.GridDefinition;
@@ -36,8 +37,6 @@ public final class LedgerFormat {
       boolean isRestored,
       GridDefinition grid) {}
 
-  record Content(Head head, List<RunRecord> runs) {}
-
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}
 
@@ -66,14 +65,14 @@ public final class LedgerFormat {
     return decodeBlock(entry, 1, requireVersion(entry[0]), COMMAND, "Command");
   }
 
-  static ReplicatedLog.Snapshot captureSnapshot(Content state) {
-    List<RunRecord.Snapshot> runs = state.runs().stream().map(RunRecord::createSnapshot).toList();
+  static ReplicatedLog.Snapshot captureSnapshot(Head head, Collection<RunRecord> records) {
+    List<RunRecord.Snapshot> runs = records.stream().map(RunRecord::createSnapshot).toList();
     List<ReplicatedLog.Snapshot> backups =
-        state.runs().stream().map(run -> run.getBackupTable().captureBlocks()).toList();
+        records.stream().map(run -> run.getBackupTable().captureBlocks()).toList();
     return stream -> {
       DataOutputStream output = new DataOutputStream(stream);
       output.writeByte(VERSION);
-      writeBlock(output, HEAD.encode(state.head()));
+      writeBlock(output, HEAD.encode(head));
       output.writeInt(runs.size());
       for (int index = 0; index < runs.size(); index++) {
         writeBlock(output, RUN.encode(runs.get(index)));
@@ -96,7 +95,7 @@ public final class LedgerFormat {
       BackupTable backups = new BackupTable(bufferFactory);
 
       backups.readBlocks(input, version);
-      runs.add(new RunRecord(run, backups, registry::getAgent));
+      runs.add(new RunRecord(run, backups, registry));
     }
     return new Loaded(head, registry, runs);
   }

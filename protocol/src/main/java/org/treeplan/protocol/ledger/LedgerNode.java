@@ -101,12 +101,7 @@ public final class LedgerNode {
   public List<RunSpec> checkRuns() {
     long nowMillis = environment.wallClockMillis().getAsLong();
     List<RunSpec> unfinished =
-        state.readRuns(
-            runs ->
-                runs.getAll().stream()
-                    .filter(run -> run.getPhase().isActive())
-                    .map(RunRecord::getSpec)
-                    .toList());
+        state.readRuns(runs -> runs.listUnfinished().stream().map(RunRecord::getSpec).toList());
 
     if (!environment.ledger().isLeader()) {
       announced = Optional.empty();

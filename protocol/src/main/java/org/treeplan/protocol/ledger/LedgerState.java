@@ -1,5 +1,7 @@
 package org.treeplan.protocol.ledger;
 
+import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collection;
@@ -10,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,18 +25,14 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
-import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
-import org.treeplan.protocol.run.RunGrid;
-import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 
@@ -62,29 +59,18 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private GridDefinition grid = GridDefinition.NONE;
   private volatile int revocationCount;
 
-  /** Creates the state before the first command. All replicas start from equal registries. */
-  public LedgerState(Registry initialRegistry, Supplier<AppendBuffer> bufferFactory) {
-    this(initialRegistry, initialRegistry.getHostCount(), bufferFactory);
-  }
-
-  /**
-   * Creates a state on the heap whose hosts from {@code firstEnrolledHost} count as enrolled homes.
-   */
+  /** Creates a state that keeps encrypted backups on the heap. */
   public LedgerState(Registry initialRegistry, int firstEnrolledHost) {
     this(initialRegistry, firstEnrolledHost, HeapBuffer::new);
   }
 
-  private LedgerState(
+  /** Creates the state before the first command. All replicas start from equal registries. */
+  public LedgerState(
       Registry initialRegistry, int firstEnrolledHost, Supplier<AppendBuffer> bufferFactory) {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, this::planGrid, this::includesEnrolledHomes, false);
-  }
-
-  /** Creates a state that keeps encrypted backups on the heap. */
-  public LedgerState(Registry initialRegistry) {
-    this(initialRegistry, HeapBuffer::new);
+    runs = new RunCatalog(bufferFactory, false);
   }
 
   @Override
@@ -92,7 +78,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     Command decoded = LedgerFormat.decodeCommand(command);
     Reply reply;
     try {
-      reply = applyCommand(decoded, command[0] >= LedgerFormat.ANCHOR_VERSION, leaderTimeMillis);
+      reply = applyCommand(decoded, command[0], leaderTimeMillis);
     } catch (RefusedException e) {
       reply = new Reply.Refused(e.getReason(), e.getMessage());
     }
@@ -106,28 +92,20 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .map(entry -> new Command.PutSetting(entry.getKey(), entry.getValue()))
             .toList();
     return LedgerFormat.captureSnapshot(
-        new LedgerFormat.Content(
-            new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored(), grid),
-            List.copyOf(runs.getAll())));
+        new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored(), grid),
+        runs.getAll());
   }
 
   @Override
   public synchronized void readSnapshot(InputStream input) throws IOException {
-
     LedgerFormat.Loaded snapshot = LedgerFormat.readSnapshot(input, bufferFactory);
     registry = snapshot.registry();
-
     revocationCount = registry.getRevocationCount();
-
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs =
-        new RunCatalog(
-            bufferFactory,
-            this::planGrid,
-            this::includesEnrolledHomes,
-            snapshot.head().isRestored());
+    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
+
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
   }
@@ -139,8 +117,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Like {@link #listRuns()}, for one ISO {@code date}. */
   public synchronized List<RunStatus> listRuns(String date) {
-    return listStatuses(
-        runs.getAll().stream().filter(run -> run.getSpec().request().date().equals(date)));
+    return listStatuses(runs.streamByDate(date));
   }
 
   private List<RunStatus> listStatuses(Stream<RunRecord> records) {
@@ -159,7 +136,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the retained rounds in ascending order: all of them, or round 0 and the final one. */
   public synchronized List<Round> getRounds(String id) {
-    return runs.getById(id).getRounds();
+    return runs.getById(id).getRoundLog().listRounds();
   }
 
   public synchronized String getRunId(long run) {
@@ -178,8 +155,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns the id of the later, final run that stands for the date of run {@code id}. */
   public synchronized Optional<String> findReplacement(String id) {
     RunSpec spec = runs.getById(id).getSpec();
-    return runs.findByDate(spec.request().date())
-        .filter(run -> run.getPhase() == RunPhase.FINAL && run.getSpec().number() > spec.number())
+    return runs.findResult(spec.request().date())
+        .filter(run -> run.getSpec().number() > spec.number())
         .map(run -> run.getSpec().id());
   }
 
@@ -191,10 +168,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   public synchronized List<RunAttendance> listAttendanceHistory(String id) {
     RunRecord run = runs.getById(id);
     Collection<RunRecord> earlier =
-        runs.getResultsByDate()
-            .headMap(run.getSpec().request().date(), false)
-            .descendingMap()
-            .values();
+        runs.getResultsByDate().headMap(run.getRequest().date(), false).descendingMap().values();
     return Stream.concat(Stream.of(run), earlier.stream())
         .map(RunRecord::getAttendance)
         .takeWhile(attendance -> attendance.getSize() > 0)
@@ -207,24 +181,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Throws the {@link RefusedException}, if any, that opening {@code request} would get now. */
   public synchronized void validateRun(RunRequest request, long nowMillis) {
-    runs.setKeepsAnchors(true);
-    runs.validateRequest(request, nowMillis);
-    validateRoster(request, registry.createRoster());
+    createLifecycle(LedgerFormat.VERSION, nowMillis).validateRequest(request);
   }
 
-  private void validateRoster(RunRequest request, Roster roster) {
-    new RosterPolicy(createRosterIndex(roster), request.tree()).validate();
-    requireGridSupport(request, grid);
-  }
-
-  private static void requireGridSupport(RunRequest request, GridDefinition definition) {
-    if (request.search().isClassic() && !definition.nodes().isEmpty()) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID,
-          "the grid has "
-              + definition.nodes().size()
-              + " nodes, but classic mode cannot enforce their limits; use the private search");
-    }
+  private RunLifecycle createLifecycle(int version, long nowMillis) {
+    return new RunLifecycle(runs, registry, firstEnrolledHost, grid, version, nowMillis);
   }
 
   public synchronized GridDefinition getGrid() {
@@ -233,27 +194,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the planner of the stored grid for the current roster. */
   public synchronized GridPlanner createGridPlanner(TreeSettings tree) {
-    return createGridPlanner(tree, registry.createRoster());
-  }
-
-  private GridPlanner createGridPlanner(TreeSettings tree, Roster roster) {
-    return new GridPlanner(
-        grid,
-        new RosterPolicy(createRosterIndex(roster), tree),
-        number -> registry.getAgent(number).id());
-  }
-
-  private boolean includesEnrolledHomes(RunRequest request) {
-    return new RosterPolicy(createRosterIndex(registry.createRoster()), request.tree())
-        .includesEnrolledHomes();
-  }
-
-  private RunGrid planGrid(RunRequest request, Roster roster, Optional<RunSpec> base) {
-    if (grid.nodes().isEmpty()) {
-      return RunGrid.NONE;
-    }
-    GridPlanner planner = createGridPlanner(request.tree(), roster);
-    return base.map(planner::planAmendment).orElseGet(planner::planRun);
+    return createLifecycle(LedgerFormat.VERSION, 0)
+        .createGridPlanner(registry.createRoster(), tree);
   }
 
   public RosterIndex createRosterIndex(Roster roster) {
@@ -271,22 +213,20 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   }
 
   public synchronized int getEpoch(long run) {
-    return runs.getByKey(run).getClaim().epoch();
+    return runs.getByKey(run).getEpoch();
   }
 
-  /** Returns the tokens of the latest round that this replica has applied. */
-  public synchronized Optional<CommittedTokens> findCommittedTokens(long key) {
+  /**
+   * Returns the tokens of the latest round that this replica has applied; of round -1 before any.
+   */
+  public synchronized CommittedTokens getCommittedTokens(long key) {
     RunRecord run = runs.getByKey(key);
-    return run.findLatestRound().map(round -> new CommittedTokens(round.number(), run.getTokens()));
+    return new CommittedTokens(
+        run.findLatestRound().map(Round::number).orElse(-1), run.getTokens());
   }
 
   public synchronized ReleasedOffers getReleasedOffers(long run) {
     return runs.getByKey(run).getAnchors().released();
-  }
-
-  /** Returns the tokens of the latest round, which must not be modified. */
-  public synchronized TokenTable getTokens(long run) {
-    return runs.getByKey(run).getTokens();
   }
 
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
@@ -296,8 +236,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the summed standard profiles of the agents at the roster {@code indexes} of a run. */
   public synchronized long[] sumStandardProfiles(long key, IntStream indexes) {
-    RunRecord run = runs.getByKey(key);
-    return run.getProfiles().sumProfiles(run.getSpec().request(), indexes);
+    return runs.getByKey(key).sumProfiles(indexes);
   }
 
   public synchronized <T> T readRegistry(Function<Registry, T> reader) {
@@ -338,30 +277,26 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .orElse(run.getAttendanceTable().getHealth()));
   }
 
-  private synchronized Reply applyCommand(Command command, boolean hasAnchors, long nowMillis) {
-    runs.setKeepsAnchors(hasAnchors);
-
+  private synchronized Reply applyCommand(Command command, int version, long nowMillis) {
+    RunLifecycle lifecycle = createLifecycle(version, nowMillis);
     if (command instanceof Command.Fenced fenced) {
-      applyFenced(fenced, nowMillis);
-      if (!hasAnchors) {
+      applyFenced(fenced, lifecycle);
+      if (version < LedgerFormat.ANCHOR_VERSION) {
         runs.getByKey(fenced.run()).discardAnchorTotals();
       }
     } else if (command instanceof Command.OpenRun open) {
-      return openRun(open.request(), roster -> validateRoster(open.request(), roster), nowMillis);
+      return openRun(open.request(), lifecycle);
     } else if (command instanceof Command.Format3Open open) {
-      return openRun(
-          open.request(),
-          roster -> Format3Roster.validate(roster, open.request().tree()),
-          nowMillis);
+      return openRun(open.request(), lifecycle);
     } else if (command instanceof Command.Administer administer) {
       registry.apply(administer.command(), nowMillis);
       revocationCount = registry.getRevocationCount();
     } else if (command instanceof Command.PutSetting setting) {
       putSetting(setting);
     } else if (command instanceof Command.Reconfigure change) {
-      applyReconfigure(change, nowMillis);
+      applyReconfigure(change, lifecycle);
     } else if (command instanceof Command.FinalizeIfDue due) {
-      finalizeIfDue(runs.getByKey(due.run()), nowMillis);
+      finalizeIfDue(runs.getByKey(due.run()), lifecycle);
     } else if (command instanceof Command.Format3 legacy) {
       Format3Replay.apply(runs.getByKey(legacy.run()), legacy, nowMillis);
     } else if (command instanceof Command.ClaimEpoch claim) {
@@ -382,23 +317,28 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return new Reply.Done();
   }
 
-  private Reply openRun(RunRequest request, Consumer<Roster> validateRoster, long nowMillis) {
-    RunRecord run = runs.openRun(request, registry, validateRoster, nowMillis);
-    runs.applyRetention(nowMillis);
-    return new Reply.Opened(run.getSpec().id());
+  /** A repeated request returns the run that it opened before. */
+  private Reply openRun(RunRequest request, RunLifecycle lifecycle) {
+    if (runs.findByNonce(request.nonce()).isEmpty()) {
+      lifecycle.validateRequest(request);
+      lifecycle.openRun(request);
+    }
+    runs.applyRetention(lifecycle.nowMillis());
+    return new Reply.Opened(runs.findByNonce(request.nonce()).orElseThrow().getSpec().id());
   }
 
-  private void applyReconfigure(Command.Reconfigure change, long nowMillis) {
-    if (change.revision() != getRevision()) {
-      throw new RefusedException(
-          RefusedException.Reason.CONFLICT,
-          "revision is " + change.revision() + ", expected " + getRevision());
-    }
-    change.requests().forEach(request -> requireGridSupport(request, change.grid().orElse(grid)));
-    runs.validateReplacements(change.requests(), registry, this::validateRoster, nowMillis);
-    grid = change.grid().orElse(grid);
-    runs.replaceRuns(change.requests(), registry, nowMillis);
-    runs.applyRetention(nowMillis);
+  private void applyReconfigure(Command.Reconfigure change, RunLifecycle lifecycle) {
+    CONFLICT.require(
+        change.revision() == getRevision(),
+        "revision is %d, expected %d",
+        change.revision(),
+        getRevision());
+    GridDefinition nextGrid = change.grid().orElse(grid);
+    change.requests().forEach(request -> RunLifecycle.requireGridSupport(request, nextGrid));
+    change.requests().forEach(lifecycle::validateRequest);
+    grid = nextGrid;
+    change.requests().forEach(createLifecycle(lifecycle.version(), lifecycle.nowMillis())::openRun);
+    runs.applyRetention(lifecycle.nowMillis());
     change.settings().forEach(this::putSetting);
     settings.put(REVISION_KEY, Long.toString(change.revision() + 1));
   }
@@ -408,13 +348,16 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
   }
 
-  private void finalizeIfDue(RunRecord run, long nowMillis) {
-    runs.applyFinalization(run, () -> run.finalizeIfDue(nowMillis), registry, nowMillis);
+  private static void finalizeIfDue(RunRecord run, RunLifecycle lifecycle) {
+    if (run.isDue(lifecycle.nowMillis())) {
+      lifecycle.finalizeRun(run);
+    }
   }
 
-  private void applyFenced(Command.Fenced command, long nowMillis) {
+  private void applyFenced(Command.Fenced command, RunLifecycle lifecycle) {
+    long nowMillis = lifecycle.nowMillis();
     RunRecord run = runs.getByKey(command.run());
-    finalizeIfDue(run, nowMillis);
+    finalizeIfDue(run, lifecycle);
     run.requireEpoch(command.epoch());
     if (command instanceof Command.CommitRound commit) {
       run.commitRound(commit, nowMillis);
@@ -429,8 +372,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.CloseRun) {
       run.closeRun(nowMillis);
     } else if (command instanceof Command.FinalizeRun) {
-      run.require(run.getSpec().request().finalizeWhenConverged(), "it ends only at its cutoff");
-      runs.applyFinalization(run, () -> run.finalizeRun(nowMillis), registry, nowMillis);
+      run.require(run.getRequest().finalizeWhenConverged(), "it ends only at its cutoff");
+      lifecycle.finalizeRun(run);
     }
   }
 }

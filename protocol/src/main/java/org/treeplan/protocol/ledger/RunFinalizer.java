@@ -39,7 +39,7 @@ final class RunFinalizer {
       state
           .readRuns(
               runs ->
-                  runs.findByKey(key)
+                  Optional.of(runs.getByKey(key))
                       .filter(run -> run.getPhase().isActive())
                       .flatMap(run -> findDueCommand(run, nowMillis)))
           .ifPresent(command -> pendingCommands.put(key, ledger.execute(command)));
@@ -53,13 +53,13 @@ final class RunFinalizer {
     }
     if (!run.isClosed()) {
       return run.getPhase() == RunPhase.OPTIMIZING && nowMillis >= spec.getCloseAtMillis()
-          ? Optional.of(new Command.CloseRun(spec.key(), run.getClaim().epoch()))
+          ? Optional.of(new Command.CloseRun(spec.key(), run.getEpoch()))
           : Optional.empty();
     }
     long waitedMillis = nowMillis - closedAtMillis.computeIfAbsent(spec.key(), unused -> nowMillis);
     return spec.request().finalizeWhenConverged()
             && (waitedMillis >= spec.getBackupTimeoutMillis() || !awaitsBackups(run))
-        ? Optional.of(new Command.FinalizeRun(spec.key(), run.getClaim().epoch()))
+        ? Optional.of(new Command.FinalizeRun(spec.key(), run.getEpoch()))
         : Optional.empty();
   }
 

@@ -3,14 +3,16 @@ package org.treeplan.protocol.ledger;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
@@ -18,40 +20,38 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.registry.AgentRecord;
+import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
-import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The replicated state of one run. A method that throws {@link RefusedException} changes nothing.
- *
- * <pre>
- * JOINING --commitJoins--> OPTIMIZING --commitRound--> OPTIMIZING --finalizeRun--> FINAL
- * JOINING or OPTIMIZING --abandonRun--> ABANDONED
- * </pre>
- *
- * <p>An amendment leaves JOINING by its first commitRound, which extends the inherited result.
  */
 final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
 
+  /** What the root reports with a round. */
+  record SearchResult(
+      int iterationCount, Optional<Certificate> certificate, Optional<StopReport> stopReport) {
+    static final SearchResult NONE = new SearchResult(0, Optional.empty(), Optional.empty());
+  }
+
   /** The stored form. The backups follow it in blocks. */
   record Snapshot(
       RunSpec spec,
-      RunHistory history,
+      RoundLog history,
       TokenTable tokens,
       Claim claim,
       byte[] checkpoint,
@@ -64,95 +64,97 @@ final class RunRecord {
       AttendanceTable attendance,
       boolean isClosed,
       Optional<Inheritance> inheritance,
-      Anchors anchors) {}
+      Anchors anchors) {
+    RunState getState() {
+      if (isAbandoned) {
+        return RunState.ABANDONED;
+      }
+      RunState unfinished = isClosed ? RunState.CLOSED : RunState.OPTIMIZING;
+      return history
+          .findLatest()
+          .map(entry -> entry.round().isFinal() ? RunState.FINAL : unfinished)
+          .orElse(inheritance.isPresent() ? RunState.INHERITING : RunState.JOINING);
+    }
+  }
 
-  private final RunHistory history;
   private final BackupTable backups;
-  private final IntFunction<AgentRecord> agentsByNumber;
+  private final StandardProfiles profiles;
   private RunSpec spec;
+  private RunState state = RunState.JOINING;
+  private RoundLog rounds = new RoundLog(new ArrayList<>(), new ArrayList<>());
 
   /** Replaced, never modified, so that replies and snapshots can share it. */
   private TokenTable tokens;
 
   private AttendanceTable attendance;
-  private Optional<Inheritance> inheritance;
-  private Anchors anchors;
-  private Claim claim;
-  private byte[] checkpoint;
+  private Optional<Inheritance> inheritance = Optional.empty();
+  private Anchors anchors = Anchors.NONE;
+  private Claim claim = new Claim(0, -1, 0);
+  private byte[] checkpoint = {};
   private long startedAtMillis;
   private long finalizedAtMillis;
-  private boolean isAbandoned;
   private long homeSeedShare;
   private boolean hasOpenedJoins;
-
-  /** Set between the last round and the final entry. */
-  private boolean isClosed;
 
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
 
-  /** Each zone's standard profiles in the latest round, by its count of anchored agents. */
-  private final LruCache<Integer, List<long[]>> profileTotals = new LruCache<>(1);
-
   /** By attendance revision, round count, phase and roster size, on which it depends. */
   private final LruCache<List<?>, RunAttendance> attendanceViews = new LruCache<>(1);
 
-  RunRecord(Snapshot snapshot, BackupTable backups, IntFunction<AgentRecord> agentsByNumber) {
-    spec = snapshot.spec();
-    history = snapshot.history().copy();
+  RunRecord(RunSpec spec, AttendanceTable attendance, BackupTable backups, Registry registry) {
+    this.spec = spec;
+    this.attendance = attendance;
+    this.backups = backups;
+    profiles = new StandardProfiles(registry::getAgent);
+    tokens = TokenTable.create(spec.roster().getAgentCount());
+  }
+
+  RunRecord(Snapshot snapshot, BackupTable backups, Registry registry) {
+    this(snapshot.spec(), snapshot.attendance(), backups, registry);
+    rounds = snapshot.history().copy();
     tokens = snapshot.tokens();
-    attendance = snapshot.attendance();
     inheritance = snapshot.inheritance();
     anchors = snapshot.anchors();
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
-    isAbandoned = snapshot.isAbandoned();
     homeSeedShare = snapshot.homeSeedShare();
     hasOpenedJoins = snapshot.hasOpenedJoins();
     limitWatts = snapshot.limitWatts();
-    isClosed = snapshot.isClosed();
-    this.backups = backups;
-    this.agentsByNumber = agentsByNumber;
-  }
-
-  static Snapshot createOpenedSnapshot(RunSpec spec, AttendanceTable attendance) {
-    return new Snapshot(
-        spec,
-        new RunHistory(List.of(), List.of()),
-        TokenTable.create(spec.roster().getAgentCount()),
-        new Claim(0, -1, 0),
-        new byte[0],
-        0,
-        0,
-        false,
-        0,
-        false,
-        0,
-        attendance,
-        false,
-        Optional.empty(),
-        Anchors.NONE);
+    state = snapshot.getState();
   }
 
   /** Makes this newly opened run start from the result of {@code base}. */
   void inheritResult(RunRecord base) {
-    inheritance = Optional.of(Inheritance.create(base, getProfiles(), spec.runGrid()));
-    tokens = inheritance.get().tokens();
+    tokens = Inheritance.mapTokens(base, spec);
+    List<long[]> totals = mapTotals(base, base.getLatestTotals());
+    ZoneTotals anchorTotals =
+        base.anchors.hasTotals()
+            ? ZoneTotals.of(mapTotals(base, base.anchors.totals().splitTotal(totals.get(0))))
+            : ZoneTotals.NONE;
+    if (getRequest().dropsShifts()) {
+      totals = anchorTotals.splitTotal(Aggregate.sum(totals));
+      tokens = tokens.withoutShifts();
+    }
+    state = RunState.INHERITING;
+    inheritance =
+        Optional.of(
+            new Inheritance(Aggregate.sum(totals), tokens, spec.runGrid().packTotals(totals)));
+    anchors = new Anchors(base.anchors.released(), anchorTotals, Optional.empty());
     claim = new Claim(base.claim.epoch(), -1, 0);
     limitWatts = base.limitWatts;
     checkpoint = base.checkpoint;
-    anchors =
-        new Anchors(
-            base.anchors.released(), Inheritance.mapAnchorTotals(base, this), Optional.empty());
-    if (spec.request().dropsShifts()) {
-      List<long[]> totals = anchors.totals().splitTotal(inheritance.get().total());
-      tokens = tokens.withoutShifts();
-      inheritance =
-          Optional.of(
-              new Inheritance(Aggregate.sum(totals), tokens, spec.runGrid().packTotals(totals)));
-    }
+  }
+
+  /** Converts {@code baseTotals} from the roster and the zones of {@code base} to this run's. */
+  private List<long[]> mapTotals(RunRecord base, List<long[]> baseTotals) {
+    List<long[]> plans = base.profiles.subtractProfiles(base.spec, base.tokens, baseTotals);
+    List<long[]> totals = profiles.sumUnanchored(spec, tokens);
+    Inheritance.mapZones(base.spec, spec)
+        .forEach((baseZone, zone) -> Aggregate.add(totals.get(zone), plans.get(baseZone)));
+    return totals;
   }
 
   /** Takes over the releases of an unfinished run that this one replaces. */
@@ -177,31 +179,32 @@ final class RunRecord {
     checkpoint = new byte[0];
   }
 
-  Optional<Inheritance> getInheritance() {
-    return inheritance;
+  /** Returns the tokens of the result that this unfinished run continues. */
+  TokenTable getInheritedTokens() {
+    return inheritance.map(Inheritance::tokens).orElse(tokens);
   }
 
   Snapshot createSnapshot() {
     return new Snapshot(
         spec,
-        history.copy(),
+        rounds.copy(),
         limitWatts == 0 ? tokens.withoutTags() : tokens.compactAnchors(),
         claim,
         checkpoint,
         startedAtMillis,
         finalizedAtMillis,
-        isAbandoned,
+        state == RunState.ABANDONED,
         homeSeedShare,
         hasOpenedJoins,
         limitWatts,
         attendance,
-        isClosed,
+        state == RunState.CLOSED,
         inheritance,
         anchors);
   }
 
-  RunHistory getHistory() {
-    return history;
+  RoundLog getRoundLog() {
+    return rounds;
   }
 
   TokenTable getTokens() {
@@ -212,14 +215,16 @@ final class RunRecord {
     return spec;
   }
 
-  Claim getClaim() {
-    return claim;
+  RunRequest getRequest() {
+    return spec.request();
+  }
+
+  int getEpoch() {
+    return claim.epoch();
   }
 
   RunPhase getPhase() {
-    return findLatestRound()
-        .map(round -> round.isFinal() ? RunPhase.FINAL : RunPhase.OPTIMIZING)
-        .orElse(isAbandoned ? RunPhase.ABANDONED : RunPhase.JOINING);
+    return state.getPhase();
   }
 
   void claimEpoch(Command.ClaimEpoch command) {
@@ -235,7 +240,22 @@ final class RunRecord {
   }
 
   void requireUnfinished() {
-    require(getPhase().isActive(), isAbandoned ? "it is abandoned" : "it is final");
+    require(getPhase().isActive(), describeState());
+  }
+
+  private void requireTransitionTo(RunState next) {
+    require(state.canTransitionTo(next), describeState());
+  }
+
+  private void transitionTo(RunState next) {
+    requireTransitionTo(next);
+    state = next;
+  }
+
+  private String describeState() {
+    return getPhase() == RunPhase.JOINING
+        ? "it has no round 0"
+        : "it is " + state.name().toLowerCase(Locale.ROOT);
   }
 
   void requireEpoch(int epoch) {
@@ -245,7 +265,7 @@ final class RunRecord {
 
   boolean hasStarted(long nowMillis) {
     return hasOpenedJoins
-        || !anchors.released().groups().isEmpty()
+        || hasReleasedBatches()
         || getPhase() != RunPhase.JOINING
         || nowMillis >= spec.getStartAtMillis();
   }
@@ -267,20 +287,20 @@ final class RunRecord {
     TokenTable next = RoundValidator.applyUpdates(spec, tokens, joins);
     RoundValidator.requireConsistent(
         spec, joins.listZoneTotals(), joins, next, joins.addedLimitWatts());
-    getProfiles()
-        .fitShape(joins.total(), next)
+    profiles
+        .fitShape(spec.createRosterIndex(), next, joins.total())
         .ifPresent(shape -> spec = spec.withRequest(spec.request().withProfileShape(shape)));
     limitWatts = joins.addedLimitWatts();
-    startedAtMillis = nowMillis;
-    history.joinBatches().clear();
-    List<long[]> totals = combineTotals(joins.listZoneTotals(), sumUnjoinedProfiles(next), 1);
+    rounds.joinBatches().clear();
+    List<long[]> totals = joins.listZoneTotals();
+    List<long[]> unanchored = profiles.sumUnanchored(spec, next);
+    IntStream.range(0, totals.size())
+        .forEach(zone -> Aggregate.add(totals.get(zone), unanchored.get(zone)));
     anchors =
         new Anchors(anchors.released(), ZoneTotals.of(totals), Optional.empty())
-            .addRound(ZoneTotals.NONE, createRosterIndex(), tokens, next);
-    appendRound(
-        new RunHistory.Entry(
-            createRound(next, 0, totals, Optional.empty(), nowMillis), 0, 0, removeTags(joins)),
-        next);
+            .addRound(ZoneTotals.NONE, spec.createRosterIndex(), tokens, next);
+    rounds.appendRound(
+        advanceTo(next, totals, SearchResult.NONE, nowMillis), 0, 0, joins.updates());
   }
 
   /** Commits round 0, unless it exists: the initial total, and any joins of ledger format 3. */
@@ -288,28 +308,21 @@ final class RunRecord {
     if (getPhase() != RunPhase.JOINING) {
       return;
     }
-    List<long[]> totals = computeInitialTotals();
+    List<long[]> totals = getLatestTotals();
+    List<TokenUpdate> updates = listUpdates(tokens);
     TokenTable next = tokens.copy();
-    for (JoinBatch batch : history.joinBatches()) {
+    for (JoinBatch batch : rounds.joinBatches()) {
       Aggregate.add(totals.get(0), batch.delta());
       next.apply(batch.tokens());
     }
-    startedAtMillis = nowMillis;
-    Round round = createRound(next, 0, totals, Optional.empty(), nowMillis);
-    appendRound(
-        new RunHistory.Entry(round, 0, history.joinBatches().size(), listUpdates(tokens)), next);
+    Round round = advanceTo(next, totals, SearchResult.NONE, nowMillis);
+    rounds.appendRound(round, 0, rounds.getAdmittedBatchCount(), updates);
   }
 
   void commitRound(Command.CommitRound command, long nowMillis) {
-    boolean extendsInheritance = inheritance.isPresent() && getPhase() == RunPhase.JOINING;
-    long baseId = extendsInheritance ? 0 : getLatestEntry().id();
-    if (baseId == command.id()) {
+    if (!isNewRound(command.id(), command.baseId())) {
       return;
     }
-    require(!isClosed, "it is closed");
-    require(
-        baseId == command.baseId(),
-        "base " + command.baseId() + " is not the latest round, " + baseId);
     Command.RoundContent content = command.content();
     TokenTable next = RoundValidator.applyUpdates(spec, tokens, content);
     long nextLimitWatts =
@@ -317,85 +330,85 @@ final class RunRecord {
             + (limitWatts > 0 ? limitWatts : (long) PlanSet.MAX_WATTS * tokens.countJoined());
     List<long[]> totals = content.listZoneTotals();
     RoundValidator.requireConsistent(
-        spec, subtractProfiles(totals, next), content, next, nextLimitWatts);
-    List<long[]> baseTotals = getLatestTotals();
-    if (extendsInheritance
-        && inheritance.get().hasNewPlansIn(next)
-        && RoundValidator.isWorse(spec, totals, baseTotals)) {
-      // The operator has asked for these plans, so this round is round 0.
-      startedAtMillis = nowMillis;
-    } else {
-      RoundValidator.requireNoWorse(spec, totals, baseTotals);
+        spec, profiles.subtractProfiles(spec, next, totals), content, next, nextLimitWatts);
+    // The operator has asked for an amendment's new plans, so a round that they make worse is round
+    // 0.
+    if (state != RunState.INHERITING
+        || !inheritance.orElseThrow().hasNewPlansIn(next)
+        || !RoundValidator.isWorse(spec, totals, getLatestTotals())) {
+      RoundValidator.requireNoWorse(spec, totals, getLatestTotals());
       startWithoutRoot(nowMillis);
     }
     limitWatts = nextLimitWatts;
-    if (spec.request().getFrozenSlotCount() > 0 && inheritance.isEmpty()) {
+    if (getRequest().getFrozenSlotCount() > 0 && inheritance.isEmpty()) {
       anchors = anchors.withFirstTokens(tokens);
     }
-    anchors = anchors.addRound(content.addedOffsets(), createRosterIndex(), tokens, next);
+    anchors = anchors.addRound(content.addedOffsets(), spec.createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
-    Round round =
-        createRound(next, command.iterationCount(), totals, command.certificate(), nowMillis)
-            .withStopReport(command.stopReport());
-    appendRound(
-        new RunHistory.Entry(
-            round,
-            command.id(),
-            history.findLatest().map(RunHistory.Entry::admittedBatchCount).orElse(0),
-            round.number() == 0 ? listUpdates(next) : removeTags(content)),
-        next);
+    var result =
+        new SearchResult(command.iterationCount(), command.certificate(), command.stopReport());
+    Round round = advanceTo(next, totals, result, nowMillis);
+    List<TokenUpdate> updates = round.number() == 0 ? listUpdates(next) : content.updates();
+    rounds.appendRound(round, command.id(), rounds.getAdmittedBatchCount(), updates);
   }
 
-  private void startAmendment(long nowMillis) {
-    if (inheritance.isPresent()) {
-      startWithoutRoot(nowMillis);
+  /** Returns false if round {@code id} is the latest, and refuses it unless it can follow that. */
+  boolean isNewRound(long id, long baseId) {
+    require(state != RunState.JOINING, describeState());
+    long latestId = rounds.getLatestId();
+    if (id != latestId) {
+      requireTransitionTo(RunState.OPTIMIZING);
+      require(baseId == latestId, "base " + baseId + " is not the latest round, " + latestId);
     }
+    return id != latestId;
   }
 
-  void appendRound(RunHistory.Entry entry, TokenTable roundTokens) {
-    history.entries().add(entry);
-    tokens = roundTokens;
-  }
-
-  RunHistory.Entry getLatestEntry() {
-    require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
-    return history.findLatest().orElseThrow();
+  /** Makes {@code next} the committed tokens, and returns their round for the {@link RoundLog}. */
+  Round advanceTo(TokenTable next, List<long[]> totals, SearchResult result, long nowMillis) {
+    transitionTo(RunState.OPTIMIZING);
+    tokens = next;
+    startedAtMillis = rounds.entries().isEmpty() ? nowMillis : startedAtMillis;
+    return new Round(
+        spec.id(),
+        rounds.entries().size(),
+        result.iterationCount(),
+        false,
+        Math.max(
+            findLatestRound().map(Round::elapsedMillis).orElse(0L), nowMillis - startedAtMillis),
+        Aggregate.sum(totals),
+        result.certificate(),
+        next.getSize(),
+        next.getSize() - next.countJoined(),
+        spec.runGrid().packTotals(totals),
+        result.stopReport());
   }
 
   void closeRun(long nowMillis) {
-    startAmendment(nowMillis);
-    require(getPhase() == RunPhase.OPTIMIZING, "it has no round 0");
-    isClosed = true;
+    if (state == RunState.INHERITING) {
+      startWithoutRoot(nowMillis);
+    }
+    transitionTo(RunState.CLOSED);
   }
 
   /** Returns whether the latest round is the last one. */
   boolean isClosed() {
-    return isClosed || getPhase() == RunPhase.FINAL;
+    return state == RunState.CLOSED || state == RunState.FINAL;
   }
 
-  void finalizeIfDue(long nowMillis) {
-    if (getPhase().isActive() && nowMillis >= spec.getFinalizeAtMillis()) {
-      startWithoutRoot(nowMillis);
-      finalizeRun(nowMillis);
-    }
+  boolean isDue(long nowMillis) {
+    return getPhase().isActive() && nowMillis >= spec.getFinalizeAtMillis();
   }
 
   void finalizeRun(long nowMillis) {
-    startAmendment(nowMillis);
+    if (isDue(nowMillis)) {
+      startWithoutRoot(nowMillis);
+    }
+    closeRun(nowMillis);
+    transitionTo(RunState.FINAL);
+    rounds.finalizeLatest();
     inheritance = Optional.empty();
-    RunHistory.Entry latest = getLatestEntry();
-    history
-        .entries()
-        .set(
-            latest.round().number(),
-            new RunHistory.Entry(
-                latest.round().toFinal(),
-                latest.id(),
-                latest.admittedBatchCount(),
-                latest.updates()));
     tokens = tokens.withoutTags();
     finalizedAtMillis = nowMillis;
-    isClosed = false;
   }
 
   /**
@@ -403,12 +416,11 @@ final class RunRecord {
    * could reuse iteration ids, and with them token pads, or produce a second final result.
    */
   void abandonRun() {
-    isAbandoned = true;
-    isClosed = false;
+    transitionTo(RunState.ABANDONED);
     backups.clear();
     inheritance = Optional.empty();
-    history.entries().clear();
-    history.joinBatches().clear();
+    rounds.entries().clear();
+    rounds.joinBatches().clear();
     checkpoint = new byte[0];
     discardSelections();
   }
@@ -425,7 +437,7 @@ final class RunRecord {
 
   RunAttendance getAttendance() {
     return attendanceViews.computeIfAbsent(
-        List.of(attendance.revision(), history.entries().size(), getPhase(), tokens.getSize()),
+        List.of(attendance.revision(), rounds.entries().size(), getPhase(), tokens.getSize()),
         unused -> new RunAttendance(spec.roster(), attendance, tokens, finalizedAtMillis));
   }
 
@@ -460,22 +472,16 @@ final class RunRecord {
         spec.runGrid());
   }
 
-  List<Round> getRounds() {
-    return history.entries().stream().map(RunHistory.Entry::round).toList();
-  }
-
   RunHead getHead() {
     requireUnfinished();
     Optional<Round> latest = findLatestRound();
     List<long[]> totals = getLatestTotals();
-    boolean isRound = latest.isPresent() || inheritance.isPresent();
     long[] blindings =
-        isRound
-            ? RoundValidator.computeBlindings(spec, subtractProfiles(totals, tokens), tokens)
-            : new long[totals.size()];
+        RoundValidator.computeBlindings(
+            spec, profiles.subtractProfiles(spec, tokens, totals), tokens);
     return new RunHead(
         new RoleTask.Baseline(
-            isRound,
+            state,
             new RoundProposal(
                 Aggregate.sum(totals),
                 Arrays.stream(blindings).sum(),
@@ -484,67 +490,57 @@ final class RunRecord {
                 checkpoint,
                 spec.runGrid().packTotals(totals),
                 spec.getGrid().isEmpty() ? new long[0] : blindings,
-                latest.flatMap(Round::stopReport)),
-            latest.isEmpty() && inheritance.isPresent()),
-        history.findLatest().map(RunHistory.Entry::id).orElse(0L),
+                latest.flatMap(Round::stopReport))),
+        rounds.getLatestId(),
         tokens,
         homeSeedShare,
         spec.request().includesLookahead(),
-        hasUnrecordedRelease() && !isRound && anchors.released().groups().isEmpty());
+        hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches());
   }
 
   /** Returns whether default plans of this date may have been opened without a record of whose. */
   boolean hasUnrecordedRelease() {
-    return hasOpenedJoins || spec.repeat() || !history.joinBatches().isEmpty();
+    return hasOpenedJoins || spec.repeat() || !rounds.joinBatches().isEmpty();
   }
 
-  StandardProfiles getProfiles() {
-    return new StandardProfiles(createRosterIndex(), agentsByNumber);
+  boolean hasReleasedBatches() {
+    return !anchors.released().groups().isEmpty();
   }
 
-  /** Returns an index that does not tell enrolled homes from stand-ins. */
-  RosterIndex createRosterIndex() {
-    return new RosterIndex(spec.roster(), Integer.MAX_VALUE);
+  long[] sumProfiles(IntStream rosterIndexes) {
+    return profiles.sumProfiles(spec, rosterIndexes);
   }
 
-  /** Returns each zone's sum of plans in the latest round. */
-  List<long[]> sumJoinedPlans() {
-    return subtractProfiles(getLatestTotals(), tokens);
+  boolean hasSelections() {
+    return tokens.getSize() > 0;
+  }
+
+  void requireSelections(boolean isRetained) {
+    NOT_FOUND.require(
+        isRetained && hasSelections(), "the selections of run %s are past retention", spec.id());
   }
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
   Round getRoundWithTokens(Optional<Integer> number) {
-    if (isAbandoned) {
-      throw new RefusedException(
-          NOT_FOUND,
-          "run "
-              + spec.id()
-              + " was abandoned by a restore of the ledger; the operator must repeat it");
-    }
+    NOT_FOUND.require(
+        state != RunState.ABANDONED,
+        "run %s was abandoned by a restore of the ledger; the operator must repeat it",
+        spec.id());
     Optional<Round> found =
         number.isEmpty()
             ? findLatestRound()
-            : getRounds().stream().filter(round -> round.number() == number.get()).findAny();
-    if (tokens.getSize() == 0
-        || (found.isPresent() && !found.get().isFinal() && !history.canReplay())) {
-      throw new RefusedException(
-          NOT_FOUND, "the selections of run " + spec.id() + " are past retention");
-    }
-    return found.orElseThrow(
-        () ->
-            new RefusedException(
-                NOT_FOUND, "run " + spec.id() + " has no round " + number.orElse(0)));
-  }
-
-  /** Requires a committed round. */
-  Round getFirstRound() {
-    return history.entries().get(0).round();
+            : rounds.listRounds().stream()
+                .filter(round -> round.number() == number.get())
+                .findAny();
+    requireSelections(found.isEmpty() || found.get().isFinal() || rounds.canReplay());
+    NOT_FOUND.require(found.isPresent(), "run %s has no round %d", spec.id(), number.orElse(0));
+    return found.orElseThrow();
   }
 
   TokenTable getTokens(Round round, int[] rosterIndexes) {
     return round.number() == findLatestRound().orElseThrow().number()
         ? tokens.select(rosterIndexes)
-        : history.replayTokens(round.number(), rosterIndexes);
+        : rounds.replayTokens(round.number(), rosterIndexes);
   }
 
   /**
@@ -559,13 +555,9 @@ final class RunRecord {
   }
 
   long estimateBytes() {
-    return history.estimateBytes()
+    return rounds.estimateBytes()
         + (2L * Long.BYTES + 1) * tokens.getSize()
         + attendance.estimateBytes();
-  }
-
-  void discardEarlierRounds() {
-    history.discardEarlierRounds();
   }
 
   void discardSelections() {
@@ -576,82 +568,23 @@ final class RunRecord {
   }
 
   Optional<Round> findLatestRound() {
-    return history.findLatest().map(RunHistory.Entry::round);
+    return rounds.findLatest().map(RoundLog.Entry::round);
   }
 
   /** Returns one total per zone, like the other methods that return a list of totals. */
   private List<long[]> getLatestTotals() {
-    return findLatestRound().map(Round::listZoneTotals).orElseGet(this::computeInitialTotals);
-  }
-
-  private List<long[]> computeInitialTotals() {
-    return inheritance
-        .map(result -> result.zoneTotals().splitTotal(result.total()))
-        .orElseGet(() -> sumUnjoinedProfiles(tokens));
+    return findLatestRound()
+        .map(Round::listZoneTotals)
+        .or(() -> inheritance.map(result -> result.zoneTotals().splitTotal(result.total())))
+        .orElseGet(() -> profiles.sumUnanchored(spec, tokens));
   }
 
   /** Returns the updates that lead from the standard profiles to {@code table}. */
   private static List<TokenUpdate> listUpdates(TokenTable table) {
-    return table.computeUpdates(TokenTable.create(table.getSize())).stream()
-        .map(TokenUpdate::withoutTags)
-        .toList();
-  }
-
-  private List<long[]> sumUnjoinedProfiles(TokenTable table) {
-    return getProfiles().sumUnjoined(spec.request(), spec.runGrid(), table);
-  }
-
-  /** Returns a round's {@code totals} without the standard profiles, to which no anchor returns. */
-  List<long[]> subtractProfiles(List<long[]> totals, TokenTable table) {
-    int anchoredCount = table.countTokens(Token::isAnchored);
-    List<long[]> profiles =
-        anchoredCount == tokens.countTokens(Token::isAnchored)
-            ? profileTotals.computeIfAbsent(anchoredCount, unused -> sumUnjoinedProfiles(table))
-            : sumUnjoinedProfiles(table);
-    return combineTotals(totals, profiles, -1);
-  }
-
-  /** Returns {@code first + sign * second}, zone by zone. */
-  private static List<long[]> combineTotals(List<long[]> first, List<long[]> second, int sign) {
-    return IntStream.range(0, first.size())
-        .mapToObj(
-            zone ->
-                IntStream.range(0, first.get(zone).length)
-                    .mapToLong(word -> first.get(zone)[word] + sign * second.get(zone)[word])
-                    .toArray())
-        .toList();
-  }
-
-  private static List<TokenUpdate> removeTags(Command.RoundContent content) {
-    return content.updates().stream().map(TokenUpdate::withoutTags).toList();
-  }
-
-  Round createRound(
-      TokenTable table,
-      int iterationCount,
-      List<long[]> totals,
-      Optional<Certificate> certificate,
-      long nowMillis) {
-    long elapsedMillis =
-        Math.max(
-            findLatestRound().map(Round::elapsedMillis).orElse(0L), nowMillis - startedAtMillis);
-    return new Round(
-        spec.id(),
-        history.entries().size(),
-        iterationCount,
-        false,
-        elapsedMillis,
-        Aggregate.sum(totals),
-        certificate,
-        table.getSize(),
-        table.getSize() - table.countJoined(),
-        spec.runGrid().packTotals(totals),
-        Optional.empty());
+    return table.computeUpdates(TokenTable.create(table.getSize()));
   }
 
   void require(boolean condition, String cause) {
-    if (!condition) {
-      throw new RefusedException(CONFLICT, "run " + spec.id() + ": " + cause);
-    }
+    CONFLICT.require(condition, "run %s: %s", spec.id(), cause);
   }
 }

@@ -1,58 +1,105 @@
 package org.treeplan.protocol.ledger;
 
+import java.nio.IntBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.registry.AgentRecord;
-import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
 
-/** The standard profiles of a roster, from its agents' declared energy or fallback curves. */
-record StandardProfiles(RosterIndex roster, IntFunction<AgentRecord> agentsByNumber) {
+/**
+ * The standard profiles of one run, from its agents' declared energy or fallback curves. A list of
+ * totals has one {@link Aggregate} per zone.
+ */
+final class StandardProfiles {
+  private final IntFunction<AgentRecord> agentsByNumber;
+
+  /** By the shape and the unanchored agents, which most rounds leave unchanged. */
+  private final LruCache<List<?>, List<long[]>> unanchoredTotals = new LruCache<>(1);
+
+  StandardProfiles(IntFunction<AgentRecord> agentsByNumber) {
+    this.agentsByNumber = agentsByNumber;
+  }
+
   /** Returns the {@link Aggregate} of the agents at the roster {@code indexes}. */
-  long[] sumProfiles(RunRequest request, IntStream indexes) {
+  long[] sumProfiles(RunSpec spec, IntStream indexes) {
+    return sumProfiles(spec.request(), streamAgents(spec.createRosterIndex(), indexes));
+  }
+
+  private static long[] sumProfiles(RunRequest request, Stream<AgentRecord> agents) {
     long[] total = new long[Aggregate.getWidth(request.getSlotCount())];
-    streamAgents(indexes)
-        .forEach(
-            agent -> {
-              int[] watts = request.computeProfile(agent.dailyWattHours(), agent.fallbackWatts());
-              for (int slot = 0; slot < watts.length; slot++) {
-                total[slot] += watts[slot];
-              }
-            });
+    agents.forEach(
+        agent -> {
+          int[] watts = request.computeProfile(agent.dailyWattHours(), agent.fallbackWatts());
+          for (int slot = 0; slot < watts.length; slot++) {
+            total[slot] += watts[slot];
+          }
+        });
     return total;
   }
 
-  /** Returns each zone's total of the agents whose anchor is their standard profile. */
-  List<long[]> sumUnjoined(RunRequest request, RunGrid grid, TokenTable tokens) {
-    List<IntStream.Builder> zones =
-        Stream.generate(IntStream::builder).limit(grid.grid().getZoneCount()).toList();
+  /** Returns a copy of the totals of the agents whose anchor is their standard profile. */
+  List<long[]> sumUnanchored(RunSpec spec, TokenTable tokens) {
+    BitSet indexes = new BitSet();
     IntStream.range(0, tokens.getSize())
         .filter(index -> !tokens.get(index).isAnchored())
-        .forEach(index -> zones.get(grid.getZone(index)).accept(index));
-    return zones.stream().map(indexes -> sumProfiles(request, indexes.build())).toList();
+        .forEach(indexes::set);
+    return unanchoredTotals
+        .computeIfAbsent(
+            List.of(IntBuffer.wrap(spec.request().profileShape()), indexes),
+            unused -> sumByZone(spec, indexes))
+        .stream()
+        .map(long[]::clone)
+        .toList();
+  }
+
+  private List<long[]> sumByZone(RunSpec spec, BitSet indexes) {
+    RosterIndex roster = spec.createRosterIndex();
+    List<IntStream.Builder> zones =
+        Stream.generate(IntStream::builder).limit(spec.getGrid().getZoneCount()).toList();
+    indexes.stream().forEach(index -> zones.get(spec.getZone(index)).accept(index));
+    return zones.stream()
+        .map(zone -> sumProfiles(spec.request(), streamAgents(roster, zone.build())))
+        .toList();
+  }
+
+  /** Returns the {@code totals} of a round with {@code tokens}, without its standard profiles. */
+  List<long[]> subtractProfiles(RunSpec spec, TokenTable tokens, List<long[]> totals) {
+    List<long[]> differences = sumUnanchored(spec, tokens);
+    for (int zone = 0; zone < totals.size(); zone++) {
+      long[] total = totals.get(zone);
+      long[] words = differences.get(zone);
+      Arrays.setAll(words, index -> total[index] - words[index]);
+    }
+    return differences;
   }
 
   /** Returns the shape of the joined agents' total per declared watt-hour, if it is usable. */
-  Optional<int[]> fitShape(long[] joinedTotal, TokenTable tokens) {
+  Optional<int[]> fitShape(RosterIndex roster, TokenTable tokens, long[] joinedTotal) {
+    long[] energies =
+        streamAgents(roster, IntStream.range(0, tokens.getSize()))
+            .mapToLong(AgentRecord::dailyWattHours)
+            .toArray();
     return StandardProfile.fitShape(
         Aggregate.getWatts(joinedTotal),
-        streamEnergies(IntStream.range(0, tokens.getSize()).filter(tokens::isJoined)).toArray(),
-        streamEnergies(IntStream.range(0, tokens.getSize())).map(Math::abs).max().orElse(0));
+        IntStream.range(0, energies.length)
+            .filter(tokens::isJoined)
+            .mapToLong(index -> energies[index])
+            .toArray(),
+        Arrays.stream(energies).map(Math::abs).max().orElse(0));
   }
 
-  private LongStream streamEnergies(IntStream indexes) {
-    return streamAgents(indexes).mapToLong(AgentRecord::dailyWattHours);
-  }
-
-  private Stream<AgentRecord> streamAgents(IntStream indexes) {
+  private Stream<AgentRecord> streamAgents(RosterIndex roster, IntStream indexes) {
     return indexes.map(roster::getAgentNumber).mapToObj(agentsByNumber);
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.run.RunState;
 
 /** What the coordinator asks of a holder, a collector or the root. */
 public sealed interface RoleTask {
@@ -116,11 +117,6 @@ public sealed interface RoleTask {
     }
   }
 
-  /**
-   * The latest committed round, or before round 0 the total of the standard profiles.
-   *
-   * @param isInherited whether the round is the result from which an amendment without rounds
-   *     starts
-   */
-  record Baseline(boolean isRound, RoundProposal round, boolean isInherited) {}
+  /** The latest committed round, the inherited result, or the total of the standard profiles. */
+  record Baseline(RunState state, RoundProposal round) {}
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.treeplan.protocol.crypto.Keys;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /**
  * One host's agents in number order, stored by column.
@@ -26,7 +27,7 @@ public record AgentTable(
   public static AgentTable of(List<Row> rows) {
     ByteBuffer publicKeys = ByteBuffer.allocate(rows.size() * Keys.KEY_BYTES);
     for (Row row : rows) {
-      Checks.requireValid(
+      Reason.INVALID.require(
           row.publicKey().length == Keys.KEY_BYTES,
           "public_key of agent '%s' has %d bytes, expected %d",
           row.id(),

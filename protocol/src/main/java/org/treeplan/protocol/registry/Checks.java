@@ -1,11 +1,9 @@
 package org.treeplan.protocol.registry;
 
-import java.util.Locale;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** Validates registry input. Every failure is a {@link RefusedException}. */
-@SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
 public final class Checks {
   private static final int MAX_NAME_LENGTH = 128;
 
@@ -16,7 +14,7 @@ public final class Checks {
 
   /** Requires that {@code value} is usable as a URL path segment and in a file name. */
   public static void requireName(String field, String value) {
-    requireValid(
+    Reason.INVALID.require(
         !value.isEmpty()
             && value.length() <= MAX_NAME_LENGTH
             && value.equals(value.strip())
@@ -32,21 +30,11 @@ public final class Checks {
   /** Requires an agent id and a daily energy that the registry accepts. */
   public static void requireAgent(String agentId, long dailyWattHours) {
     requireName("agent_id", agentId);
-    requireValid(
+    Reason.INVALID.require(
         dailyWattHours >= -MAX_DAILY_WATT_HOURS && dailyWattHours <= MAX_DAILY_WATT_HOURS,
         "daily energy of agent '%s' is %d Wh, expected a magnitude of at most %d",
         agentId,
         dailyWattHours,
         MAX_DAILY_WATT_HOURS);
-  }
-
-  static void requireValid(boolean condition, String format, Object... arguments) {
-    require(condition, Reason.INVALID, format, arguments);
-  }
-
-  static void require(boolean condition, Reason reason, String format, Object... arguments) {
-    if (!condition) {
-      throw new RefusedException(reason, String.format(Locale.ROOT, format, arguments));
-    }
   }
 }

@@ -26,15 +26,13 @@ final class CredentialStore {
       return;
     }
     Checks.requireName("name", credential.name());
-    Checks.require(
+    Reason.CONFLICT.require(
         credentialsByHash.values().stream()
             .noneMatch(other -> other.name().equals(credential.name())),
-        Reason.CONFLICT,
         "credential '%s' already exists",
         credential.name());
-    Checks.require(
+    Reason.CONFLICT.require(
         credentialsByHash.size() < MAX_CREDENTIAL_COUNT,
-        Reason.CONFLICT,
         "the limit of %d credentials is reached; revoke one first",
         MAX_CREDENTIAL_COUNT);
     credentialsByHash.put(hash, credential);
@@ -44,12 +42,11 @@ final class CredentialStore {
     if (!credentialsByHash.containsKey(hash)) {
       return;
     }
-    Checks.require(
+    Reason.CONFLICT.require(
         credentialsByHash.values().stream()
             .anyMatch(
                 other ->
                     other.role() == ApiCredential.Role.OPERATOR && !other.tokenHash().equals(hash)),
-        Reason.CONFLICT,
         "cannot revoke the last operator credential; create another first");
     credentialsByHash.remove(hash);
     revokedHashes.add(hash);

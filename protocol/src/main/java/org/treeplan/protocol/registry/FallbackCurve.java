@@ -1,5 +1,7 @@
 package org.treeplan.protocol.registry;
 
+import org.treeplan.protocol.runtime.RefusedException.Reason;
+
 /**
  * A public curve that replaces an agent's standard profile: the mean watts of each local hour of
  * the day. An empty array declares none.
@@ -15,14 +17,14 @@ public final class FallbackCurve {
    * limit. The home could otherwise set the roster's peak alone.
    */
   public static void validate(int[] hourlyWatts, long dailyWattHours) {
-    Checks.requireValid(
+    Reason.INVALID.require(
         hourlyWatts.length == 0 || hourlyWatts.length == HOUR_COUNT,
         "fallback_watts has %d values, expected %d",
         hourlyWatts.length,
         HOUR_COUNT);
     long maxWatts = Math.max(MIN_LIMIT_WATTS, Math.abs(dailyWattHours));
     for (long watts : hourlyWatts) {
-      Checks.requireValid(
+      Reason.INVALID.require(
           Math.abs(watts) <= maxWatts,
           "fallback_watts contains %d, expected a magnitude of at most %d",
           watts,

@@ -21,16 +21,14 @@ final class GatewayStore {
     Checks.requireName("name", command.name());
     List<GatewayRecord> active = listActive();
     for (GatewayRecord other : active) {
-      Checks.require(
+      Reason.CONFLICT.require(
           !other.name().equals(command.name()) && !other.address().equals(command.address()),
-          Reason.CONFLICT,
           "gateway '%s' already exists at %s",
           other.name(),
           other.address());
     }
-    Checks.require(
+    Reason.CONFLICT.require(
         active.size() < MAX_GATEWAY_COUNT,
-        Reason.CONFLICT,
         "the limit of %d gateways is reached; remove one first",
         MAX_GATEWAY_COUNT);
     gateways.add(

@@ -187,11 +187,8 @@ public final class Registry {
 
   /** Returns the agent with {@code number}, even if it is removed. */
   public AgentRecord getAgent(int number) {
-    Checks.require(
-        number >= 0 && number < nextAgent,
-        Reason.NOT_FOUND,
-        "agent number %d is not enrolled",
-        number);
+    Reason.NOT_FOUND.require(
+        number >= 0 && number < nextAgent, "agent number %d is not enrolled", number);
     HostEntry entry =
         hosts.get(Objects.requireNonNull(hostsByFirstAgent.floorEntry(number)).getValue());
     AgentTable agents = entry.agents();
@@ -293,12 +290,12 @@ public final class Registry {
     }
     Checks.requireName("name", command.name());
     AgentTable agents = command.agents();
-    Checks.requireValid(!agents.ids().isEmpty(), "host '%s' has no agents", command.name());
+    Reason.INVALID.require(!agents.ids().isEmpty(), "host '%s' has no agents", command.name());
     Set<String> distinctIds = new HashSet<>();
     for (int index = 0; index < agents.ids().size(); index++) {
       String agentId = agents.ids().get(index);
       Checks.requireAgent(agentId, agents.dailyWattHours()[index]);
-      Checks.requireValid(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
+      Reason.INVALID.require(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
       requireEnrollment(agentId, false);
     }
     agents.ids().forEach(invitations::closeInvitations);
@@ -333,7 +330,7 @@ public final class Registry {
     for (Invitation invitation : added) {
       String agentId = invitation.agentId();
       Checks.requireAgent(agentId, invitation.dailyWattHours());
-      Checks.requireValid(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
+      Reason.INVALID.require(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
       requireEnrollment(agentId, invitation.replacesDevice());
     }
     invitations.removeExpired(nowMillis);
@@ -356,16 +353,14 @@ public final class Registry {
     Optional<AgentRecord> previous = findAgent(agentId);
     if (previous.isPresent() && Arrays.equals(previous.get().publicKey(), command.publicKey())) {
       HostEntry entry = hosts.get(previous.get().host());
-      Checks.require(
+      Reason.CONFLICT.require(
           entry.agents().ids().size() == 1,
-          Reason.CONFLICT,
           "agent '%s' shares host '%s' with other agents; enroll it with a new secret",
           agentId,
           entry.host().name());
-      Checks.require(
+      Reason.CONFLICT.require(
           command.fallbackWatts().length == 0
               || Arrays.equals(command.fallbackWatts(), previous.get().fallbackWatts()),
-          Reason.CONFLICT,
           "agent '%s' keeps its fallback curve; enroll it with a new secret to change that",
           agentId);
       replaceKey(entry.host(), command.address(), key);
@@ -425,9 +420,9 @@ public final class Registry {
   }
 
   private void requireEnrollment(String agentId, boolean expected) {
-    Checks.require(
+    Reason reason = expected ? Reason.NOT_FOUND : Reason.CONFLICT;
+    reason.require(
         agentsById.containsKey(agentId) == expected,
-        expected ? Reason.NOT_FOUND : Reason.CONFLICT,
         "agent '%s' is %s enrolled",
         agentId,
         expected ? "not" : "already");

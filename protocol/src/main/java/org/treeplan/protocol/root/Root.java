@@ -16,6 +16,7 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.timing.Timeouts;
 import org.treeplan.protocol.tree.Collector;
 
@@ -160,7 +161,7 @@ public final class Root {
     }
     switch (state) {
       case LOADING -> {
-        hasRounds = task.baseline().orElseThrow().isRound();
+        hasRounds = task.baseline().orElseThrow().state() != RunState.JOINING;
         search =
             new Search(
                 spec,

@@ -24,6 +24,7 @@ import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.tree.Collector;
 
@@ -55,7 +56,7 @@ final class Search {
     request = spec.request();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), request.tree());
     totals = new WorkingTotals(spec, committed);
-    isInherited = baseline.isInherited();
+    isInherited = baseline.state() == RunState.INHERITING;
     iterationCount = stopped.map(Search::getIterationCount).orElse(committed.iterationCount());
     proposedBound = committed.certificate();
     proposedReport = committed.stopReport();

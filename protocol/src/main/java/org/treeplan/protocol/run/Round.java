@@ -32,25 +32,17 @@ public record Round(
   }
 
   public Round toFinal() {
-    return copyWith(true, stopReport);
-  }
-
-  public Round withStopReport(Optional<StopReport> report) {
-    return copyWith(isFinal, report);
-  }
-
-  private Round copyWith(boolean newIsFinal, Optional<StopReport> report) {
     return new Round(
         runId,
         number,
         iteration,
-        newIsFinal,
+        true,
         elapsedMillis,
         total,
         certificate,
         agentCount,
         standardProfileCount,
         zoneTotals,
-        report);
+        stopReport);
   }
 }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
 import org.treeplan.protocol.topology.ZoneIndex;
 
 /**
@@ -31,6 +32,11 @@ public record RunSpec(
 
   public int getZone(int rosterIndex) {
     return runGrid.getZone(rosterIndex);
+  }
+
+  /** Returns an index that does not tell enrolled homes from stand-ins. */
+  public RosterIndex createRosterIndex() {
+    return new RosterIndex(roster, Integer.MAX_VALUE);
   }
 
   public ZoneIndex createZoneIndex() {

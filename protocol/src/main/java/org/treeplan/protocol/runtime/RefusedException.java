@@ -1,5 +1,6 @@
 package org.treeplan.protocol.runtime;
 
+import java.util.Locale;
 import java.util.Objects;
 
 /** A request that was not carried out, with a message for the user. */
@@ -12,7 +13,15 @@ public final class RefusedException extends RuntimeException {
     FORBIDDEN,
     NOT_FOUND,
     CONFLICT,
-    UNAVAILABLE
+    UNAVAILABLE;
+
+    /** Refuses for this reason with the formatted message, unless {@code condition} holds. */
+    @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
+    public void require(boolean condition, String format, Object... arguments) {
+      if (!condition) {
+        throw new RefusedException(this, String.format(Locale.ROOT, format, arguments));
+      }
+    }
   }
 
   private final Reason reason;

@@ -57,7 +57,7 @@ class LedgerStateTest {
 
   @BeforeEach
   void commitRoundZero() {
-    state = new LedgerState(TestRegistries.createRegistry(0));
+    state = new LedgerState(TestRegistries.createRegistry(0), 3);
     assertThat(apply(createOpenCommand(1))).isEqualTo(new Reply.Opened(RUN_ID));
     run = state.readRuns(runs -> runs.getById(RUN_ID).getSpec().key());
     Command joins = createJoins(run);
@@ -168,7 +168,7 @@ class LedgerStateTest {
     apply(createCommit(1, 20, 10, createTotal(80, 40)));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     state.captureSnapshot().writeTo(output);
-    LedgerState restored = new LedgerState(new Registry());
+    LedgerState restored = new LedgerState(new Registry(), 3);
     restored.readSnapshot(new ByteArrayInputStream(output.toByteArray()));
     RunRecord restoredRun = restored.readRuns(runs -> runs.getByKey(run));
     assertThat(

@@ -24,7 +24,7 @@ class NextDayGuardTest {
   private static final String AMENDMENT = "2027-01-12-2";
   private static final Objective PEAK = Objective.of("peak");
 
-  private final LedgerState state = new LedgerState(TestRegistries.createRegistry(0));
+  private final LedgerState state = new LedgerState(TestRegistries.createRegistry(0), 3);
   private long nowMillis;
 
   @BeforeEach

@@ -17,6 +17,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TestSpecs;
 import org.treeplan.protocol.tree.Collector;
 
@@ -139,7 +140,8 @@ class RootTest {
 
   private static RoleTask.Baseline createBaseline(boolean isRound) {
     return new RoleTask.Baseline(
-        isRound, new RoundProposal(createTotal(), 0, 0, Optional.empty(), new byte[0]), false);
+        isRound ? RunState.OPTIMIZING : RunState.JOINING,
+        new RoundProposal(createTotal(), 0, 0, Optional.empty(), new byte[0]));
   }
 
   private static long[] createTotal() {

@@ -10,21 +10,50 @@ import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 
-/**
- * The committed rounds of one run, from which any round's tokens follow.
- *
- * @param joinBatches the joins of ledger format 3, which were recorded apart from the rounds
- */
-record RunHistory(List<Entry> entries, List<JoinBatch> joinBatches) {
-  /** A round with the tokens that changed in it. */
+/** The committed rounds of one run, from which any round's tokens follow. Mutable. */
+record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
+  /**
+   * A round with the tokens that changed in it.
+   *
+   * @param admittedBatchCount how many {@code joinBatches} it includes. Only ledger format 3
+   *     recorded joins apart from the rounds
+   */
   record Entry(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {}
 
-  RunHistory copy() {
-    return new RunHistory(new ArrayList<>(entries), new ArrayList<>(joinBatches));
+  RoundLog copy() {
+    return new RoundLog(new ArrayList<>(entries), new ArrayList<>(joinBatches));
   }
 
   Optional<Entry> findLatest() {
     return entries.isEmpty() ? Optional.empty() : Optional.of(entries.get(entries.size() - 1));
+  }
+
+  /** Returns the id that the next round must name as its base. */
+  long getLatestId() {
+    return findLatest().map(Entry::id).orElse(0L);
+  }
+
+  int getAdmittedBatchCount() {
+    return findLatest().map(Entry::admittedBatchCount).orElse(joinBatches.size());
+  }
+
+  List<Round> listRounds() {
+    return entries.stream().map(Entry::round).toList();
+  }
+
+  void appendRound(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {
+    entries.add(
+        new Entry(
+            round,
+            id,
+            admittedBatchCount,
+            updates.stream().map(TokenUpdate::withoutTags).toList()));
+  }
+
+  void finalizeLatest() {
+    Entry latest = entries.remove(entries.size() - 1);
+    appendRound(
+        latest.round().toFinal(), latest.id(), latest.admittedBatchCount(), latest.updates());
   }
 
   /** Returns the tokens at the roster {@code indexes} as of round {@code roundNumber}. */

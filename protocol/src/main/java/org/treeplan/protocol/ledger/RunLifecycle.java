@@ -1,0 +1,242 @@
+package org.treeplan.protocol.ledger;
+
+import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
+import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.treeplan.protocol.attendance.AttendanceTable;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.grid.GridPlanner;
+import org.treeplan.protocol.privacy.RosterPolicy;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.JoinPeriod;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
+
+/** Opens and finalizes runs by the rules of the log entry's format {@code version}. */
+record RunLifecycle(
+    RunCatalog runs,
+    Registry registry,
+    int firstEnrolledHost,
+    GridDefinition grid,
+    int version,
+    long nowMillis) {
+
+  /** Throws {@link RefusedException} unless {@link #openRun} may open {@code request}. */
+  void validateRequest(RunRequest request) {
+    Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
+    CONFLICT.require(
+        replaced.filter(run -> run.getPhase() != RunPhase.JOINING).isEmpty(),
+        "the run for %s has started",
+        request.date());
+    INVALID.require(
+        request.cutoffMillis() > nowMillis,
+        "cutoff %s is not after the ledger's time, %s",
+        Instant.ofEpochMilli(request.cutoffMillis()),
+        Instant.ofEpochMilli(nowMillis));
+    CONFLICT.require(
+        replaced.isPresent() || runs.listUnfinished().size() < RunCatalog.MAX_UNFINISHED_RUNS,
+        "%d runs are unfinished, which is the limit; wait until one is final",
+        RunCatalog.MAX_UNFINISHED_RUNS);
+    try {
+      request.search().objective().validate(request.getSlotCount());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(INVALID, String.valueOf(e.getMessage()));
+    }
+    Optional<RunRecord> base = findBase(request);
+    base.ifPresent(result -> validateBase(result, request));
+    if (base.isPresent() || request.getFrozenSlotCount() > 0 || opensPlansOnce(request)) {
+      runs.findNewest(request.date(), RunPhase::isActive)
+          .ifPresent(
+              other ->
+                  CONFLICT.require(
+                      other.getRequest().nonce() == request.nonce(),
+                      "run %s is unfinished; amend its result once it is final",
+                      other.getSpec().id()));
+    }
+    Roster roster = createRoster(request);
+    if (version == LedgerFormat.POSITIONAL_VERSION) {
+      Format3Roster.validate(roster, request.tree());
+    } else {
+      createPolicy(roster, request.tree()).validate();
+      requireGridSupport(request, grid);
+    }
+  }
+
+  static void requireGridSupport(RunRequest request, GridDefinition grid) {
+    INVALID.require(
+        !request.search().isClassic() || grid.nodes().isEmpty(),
+        "the grid has %d nodes, but classic mode cannot enforce their limits; use the private search",
+        grid.nodes().size());
+  }
+
+  private void validateBase(RunRecord base, RunRequest request) {
+    RunSpec spec = base.getSpec();
+    String remedy = opensPlansOnce(request) ? "" : "; set fresh to replace its result";
+    int slotCount =
+        request.withLookaheadIncluded(spec.request().includesLookahead()).getSlotCount();
+    CONFLICT.require(
+        base.hasSelections(),
+        "run %s cannot be continued: its selections are past retention%s",
+        spec.id(),
+        remedy);
+    CONFLICT.require(
+        spec.request().getSlotCount() == slotCount,
+        "run %s cannot be continued: it has %d slots including its lookahead_hours, not %d%s",
+        spec.id(),
+        spec.request().getSlotCount(),
+        slotCount,
+        remedy);
+    if (request.amendment().isEmpty()) {
+      RunGrid current = planGrid(request, spec.roster(), Optional.empty());
+      RunGrid inherited = planGrid(request, spec.roster(), Optional.of(spec));
+      boolean keepsZones =
+          current.grid().zoneNodes().equals(inherited.grid().zoneNodes())
+              && current.zoneBits().equals(inherited.zoneBits());
+      CONFLICT.require(
+          keepsZones && base.getAnchors().hasTotals(),
+          "a fresh run would open the enrolled homes' default plans for %s again, because %s; amend run %s instead",
+          request.date(),
+          keepsZones ? "their sum is not stored" : "the zones have changed",
+          spec.id());
+    }
+  }
+
+  /**
+   * Opens a validated {@code request}. A run's specification is immutable, so a joining run with
+   * the same nonce is abandoned, and its id passes to a run with a new key.
+   */
+  void openRun(RunRequest request) {
+    openRun(request, createRoster(request));
+  }
+
+  private void openRun(RunRequest request, Roster roster) {
+    Optional<RunRecord> base = findBase(request);
+    Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
+    Optional<Anchors> replacedAnchors = replaced.map(RunRecord::getAnchors);
+    replaced.ifPresent(RunRecord::abandonRun);
+    int number = runs.getAll().size() + 1;
+    RunSpec spec =
+        new RunSpec(
+            (nowMillis << 20) + number,
+            number,
+            replaced.map(run -> run.getSpec().id()).orElse(runs.createId(request.date())),
+            replaced.map(RunRecord::hasUnrecordedRelease).orElse(isRepeat(request)),
+            nowMillis,
+            resolveAmendment(request, base).withAgentCount(roster.getAgentCount()),
+            roster,
+            planGrid(request, roster, base.map(RunRecord::getSpec)));
+    AttendanceTable attendance =
+        runs.findNewest(RunRecord::hasSelections)
+            .map(earlier -> AttendanceTable.inherit(roster, earlier.getAttendance(), nowMillis))
+            .orElse(AttendanceTable.EMPTY);
+    RunRecord run = runs.createRun(spec, attendance, registry);
+    base.ifPresent(run::inheritResult);
+    replacedAnchors.ifPresent(run::inheritReleases);
+  }
+
+  /** Finalizes {@code run}, which freezes its date in an amendment of the previous date. */
+  void finalizeRun(RunRecord run) {
+    run.finalizeRun(nowMillis);
+    run.getRequest()
+        .findParent()
+        .ifPresent(base -> Inheritance.copyBackups(runs.getByKey(base.run()), run));
+    NextDayGuard.findUnfrozenAmendment(runs, run).ifPresent(this::freezeNextDay);
+  }
+
+  /**
+   * A specification is immutable and a round is never withdrawn, so {@code amendment} opens again
+   * if it has no round, and otherwise ends at its latest one.
+   */
+  private void freezeNextDay(RunRecord amendment) {
+    RunSpec spec = amendment.getSpec();
+    Optional<Long> resultKey = findBase(spec.request()).map(base -> base.getSpec().key());
+    if (amendment.getPhase() == RunPhase.JOINING
+        && nowMillis < spec.getCloseAtMillis()
+        && resultKey.equals(spec.request().findBase().map(Amendment.Ancestor::run))) {
+      openRun(
+          JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
+          spec.roster());
+    } else {
+      finalizeRun(amendment);
+    }
+  }
+
+  /** Returns the result that {@code request} amends, or whose anchors it keeps. */
+  private Optional<RunRecord> findBase(RunRequest request) {
+    return runs.findResult(request.date())
+        .filter(
+            run ->
+                request.amendment().isPresent() || (opensPlansOnce(request) && countsPlans(run)));
+  }
+
+  GridPlanner createGridPlanner(Roster roster, TreeSettings tree) {
+    return new GridPlanner(
+        grid, createPolicy(roster, tree), agent -> registry.getAgent(agent).id());
+  }
+
+  private RunGrid planGrid(RunRequest request, Roster roster, Optional<RunSpec> base) {
+    if (grid.nodes().isEmpty()) {
+      return RunGrid.NONE;
+    }
+    GridPlanner planner = createGridPlanner(roster, request.tree());
+    return base.map(planner::planAmendment).orElseGet(planner::planRun);
+  }
+
+  private RunRequest resolveAmendment(RunRequest request, Optional<RunRecord> base) {
+    boolean isAmendment = request.amendment().isPresent();
+    boolean freezesNextDay =
+        isAmendment && NextDayGuard.freezesNextDay(runs, request, base.isPresent());
+    if (base.isPresent()) {
+      return Inheritance.createRequest(base.get(), request, freezesNextDay);
+    }
+    return isAmendment
+        ? request.withAmendment(new Amendment(List.of(), false, freezesNextDay))
+        : request;
+  }
+
+  private Roster createRoster(RunRequest request) {
+    return findBase(request)
+        .map(base -> Inheritance.createRoster(base, registry))
+        .orElseGet(registry::createRoster);
+  }
+
+  private boolean isRepeat(RunRequest request) {
+    return runs.isRestored()
+        || runs.findNewest(request.date(), phase -> true)
+            .filter(run -> version < LedgerFormat.ANCHOR_VERSION || mayHaveOpenedPlans(run))
+            .isPresent();
+  }
+
+  private static boolean mayHaveOpenedPlans(RunRecord run) {
+    return run.getPhase() != RunPhase.FINAL
+        || run.hasUnrecordedRelease()
+        || run.hasReleasedBatches()
+        || countsPlans(run);
+  }
+
+  private static boolean countsPlans(RunRecord result) {
+    Round round = result.findLatestRound().orElseThrow();
+    return round.standardProfileCount() < round.agentCount();
+  }
+
+  /** Returns whether a second sum of the date's default plans could isolate an enrolled home. */
+  private boolean opensPlansOnce(RunRequest request) {
+    return version >= LedgerFormat.ANCHOR_VERSION
+        && createPolicy(registry.createRoster(), request.tree()).includesEnrolledHomes();
+  }
+
+  private RosterPolicy createPolicy(Roster roster, TreeSettings tree) {
+    return new RosterPolicy(new RosterIndex(roster, firstEnrolledHost), tree);
+  }
+}
