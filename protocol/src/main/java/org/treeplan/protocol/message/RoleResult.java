@@ -24,7 +24,7 @@ public sealed interface RoleResult {
    * The masks of a holder, or the report of a collector.
    *
    * @param padCiphertext a part of forwarded masks that is sealed to the collector instead; empty
-   *     if the list could be opened by itself
+   *     if the list could be opened by itself and the run has no lookahead
    * @param lookaheadMoverCount of the whole pool, in answer to {@link RoleTask.Release#DELTA}
    */
   record SealedOutput(byte[] ciphertext, byte[] padCiphertext, int lookaheadMoverCount)

@@ -5,8 +5,16 @@ import org.treeplan.protocol.privacy.SumSize;
 
 /** The plaintext of a {@link Sealed} message. */
 public sealed interface SealedContent {
-  /** Holder to the holder that leads its pool. */
-  record ForwardedMasks(MaskSum masks, SumSize size) implements SealedContent {}
+  /**
+   * Holder to the holder that leads its pool.
+   *
+   * @param counts a {@link SumSize} in words of fixed width, so the ciphertext's length hides it
+   */
+  record ForwardedMasks(MaskSum masks, int[] counts) implements SealedContent {
+    public ForwardedMasks {
+      SumSize.fromWords(counts);
+    }
+  }
 
   /** Holder to collector. */
   record ReleasedMasks(MaskSum masks) implements SealedContent {}

@@ -13,6 +13,19 @@ public record SumSize(
     int memberCount, int moverCount, int exposedCount, int lookaheadMoverCount, int lateCount) {
   public static final SumSize EMPTY = new SumSize(0, 0, 0, 0, 0);
 
+  /** Reverses {@link #toWords}. */
+  public static SumSize fromWords(int[] words) {
+    if (words.length != EMPTY.toWords().length) {
+      throw new IllegalArgumentException(
+          "words has length " + words.length + ", expected " + EMPTY.toWords().length);
+    }
+    return new SumSize(words[0], words[1], words[2], words[3], words[4]);
+  }
+
+  public int[] toWords() {
+    return new int[] {memberCount, moverCount, exposedCount, lookaheadMoverCount, lateCount};
+  }
+
   public SumSize add(SumSize other) {
     return new SumSize(
         memberCount + other.memberCount,

@@ -108,7 +108,7 @@ public final class Holder {
       }
       Aggregate.add(words, part.get().masks().words());
       residual += part.get().masks().residual();
-      size = size.add(part.get().size());
+      size = size.add(SumSize.fromWords(part.get().counts()));
     }
     if (!hasOnlyUnreleasedNonces(list) || !canRelease(task, list, size)) {
       return decline(DropReason.PRIVACY);
@@ -148,7 +148,8 @@ public final class Holder {
 
   /**
    * With the operator, the pool's leading holders could open a list that is too small. So the first
-   * holder of such a list seals a random part of its masks to the collector instead.
+   * holder of such a list seals a random part of its masks to the collector instead. With a
+   * lookahead it always does, because the pad would show whether the list has lookahead movers.
    */
   private RoleResult forwardMasks(
       RoleTask.ReleaseMasks task,
@@ -158,7 +159,9 @@ public final class Holder {
     long[] words = masks.words();
     long padResidual = 0;
     byte[] padCiphertext = {};
-    if (list.side() == 0 && policy.isPrivate() && !canOpenDelta(list, size)) {
+    if (list.side() == 0
+        && policy.isPrivate()
+        && (context.getRequest().includesLookahead() || !canOpenDelta(list, size))) {
       long[] pad = context.getRandom().longs(words.length).toArray();
       Arrays.setAll(words, index -> words[index] - pad[index]);
       padResidual = ReplyLayout.computeResidual(pad);
@@ -166,7 +169,7 @@ public final class Holder {
     }
     SealedContent content =
         new SealedContent.ForwardedMasks(
-            new SealedContent.MaskSum(words, masks.residual() - padResidual), size);
+            new SealedContent.MaskSum(words, masks.residual() - padResidual), size.toWords());
     return new RoleResult.SealedOutput(
         context.getKey().seal(task.scope(), task.recipient(), content), padCiphertext, 0);
   }

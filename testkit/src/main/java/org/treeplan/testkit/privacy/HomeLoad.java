@@ -25,10 +25,9 @@ record HomeLoad(int[] counted, int[] anchor, boolean isProfile) {
     selection.plans().ifPresent(plans -> subtractShift(anchor, selection.watts(), plans, request));
     int[] profile = run.resolveToken(agent, Token.STANDARD_PROFILE).countedWatts();
     int start = request.getFrozenSlotCount();
-    return new HomeLoad(
-        counted,
-        anchor,
-        Arrays.equals(anchor, start, anchor.length, profile, start, profile.length));
+    boolean isProfile = Arrays.equals(anchor, start, anchor.length, profile, start, profile.length);
+    // The frozen slots of anchor still include a shift, which is not public.
+    return new HomeLoad(counted, isProfile ? profile : anchor, isProfile);
   }
 
   /** Compares the arrays by identity, which is enough for those of one {@link TotalLog}. */

@@ -134,13 +134,7 @@ final class Knowledge {
 
   /** Returns whether {@code summed} has only offsets of sites that a sum cannot hide. */
   private static boolean isExposedBatch(List<ReplyTruth> summed) {
-    return !summed.isEmpty()
-        && summed.stream()
-            .allMatch(
-                reply ->
-                    reply.isJoin()
-                        && !(HomeLoad.isProtected(reply.chosenWatts())
-                            && HomeLoad.isProtected(reply.previousWatts())));
+    return !summed.isEmpty() && summed.stream().allMatch(ReplyTruth::isExposed);
   }
 
   private void addDeltas(int party, List<ReplyTruth> summed) {
@@ -162,7 +156,7 @@ final class Knowledge {
             && reply.holderSet().parties()[Terms.getSide(term)] == party;
   }
 
-  private boolean isSecret(ReplyTruth reply) {
+  boolean isSecret(ReplyTruth reply) {
     return !parties.isKnownToOperator(reply.agent());
   }
 

@@ -187,7 +187,7 @@ final class ObserverAudit implements Observer {
   /**
    * Totals are paired within a scope. Without enrolled homes, a fresh run opens all plans again.
    */
-  private String getScope(RunTruth run) {
+  String getScope(RunTruth run) {
     return hasEnrolledHomes
         ? run.getRequest().date()
         : run.findBase().map(this::getScope).orElse(run.getId());

@@ -1,5 +1,7 @@
 package org.treeplan.testkit.privacy;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
 import org.treeplan.testkit.simulation.Violation;
@@ -61,13 +64,23 @@ public final class PrivacyAudit implements Observer {
 
   /**
    * Returns every sum that a party can open so far, in order of time. Throws a {@link Violation} if
-   * one of them, or a difference of totals, has too few homes.
+   * one of them, a combination of batches or a difference of totals has too few homes.
    */
   public List<OpenedSum> verifyOpenableSums() {
-    List<OpenedSum> sums =
-        transcriptsByRun.values().stream()
-            .flatMap(transcript -> transcript.verifyOpenableSums().stream())
-            .toList();
+    List<OpenedSum> sums = new ArrayList<>();
+    Map<String, List<List<ReplyTruth>>> batchesByScope = new HashMap<>();
+    Map<String, Integer> minMoversByScope = new HashMap<>();
+    for (RunTranscript transcript : transcriptsByRun.values()) {
+      List<OpenedSum> runSums = transcript.verifyOpenableSums();
+      sums.addAll(runSums);
+      String scope = observer.getScope(transcript.getRun());
+      RunRequest request = transcript.getRun().getRequest();
+      List<List<ReplyTruth>> batches =
+          batchesByScope.computeIfAbsent(scope, unused -> new ArrayList<>());
+      runSums.stream().filter(OpenedSum::hasJoin).map(OpenedSum::movers).forEach(batches::add);
+      BatchAudit.checkBatches(
+          batches, request, minMoversByScope.merge(scope, request.tree().minMovers(), Math::min));
+    }
     List<ObserverAudit.Leak> leaks = observer.findLeaks();
     Violation.require(leaks.isEmpty(), Violation.Invariant.PRIVATE, () -> leaks.get(0).describe());
     return sums;

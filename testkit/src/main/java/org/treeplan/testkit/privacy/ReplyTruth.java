@@ -73,6 +73,11 @@ public record ReplyTruth(
                     : Terms.getDeltaTerm(index));
   }
 
+  /** Returns whether this is the offset of a site that a sum cannot hide. */
+  boolean isExposed() {
+    return isJoin() && !(HomeLoad.isProtected(chosenWatts) && HomeLoad.isProtected(previousWatts));
+  }
+
   boolean isMover() {
     return !Arrays.equals(previousWatts, chosenWatts);
   }
@@ -82,10 +87,8 @@ public record ReplyTruth(
    */
   boolean isLookaheadMover(RunRequest request) {
     int daySlotCount = request.getDaySlotCount();
-    if (chosenWatts.length == daySlotCount
-        || kind == Kind.JOIN
-        || (request.countsUnderPrices() && !isLong)) {
-      return chosenWatts.length > daySlotCount && isLong;
+    if (chosenWatts.length == daySlotCount || (request.countsUnderPrices() && !isLong)) {
+      return false;
     }
     long[] delta = computeDelta();
     int[] daySlots = request.getHorizon().mapToDaySlots();

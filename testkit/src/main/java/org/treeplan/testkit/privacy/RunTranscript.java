@@ -49,6 +49,7 @@ final class RunTranscript {
   private final Parties parties;
   private final ReplyLog replies;
   private final Knowledge knowledge;
+  private final ListChecker lists;
   private final Map<Integer, Topology> topologiesByLayout = new HashMap<>();
   private final Map<Long, Poll> pollsByIteration = new HashMap<>();
   private final Map<RequestId, RoleTask> unansweredTasks = new HashMap<>();
@@ -65,6 +66,7 @@ final class RunTranscript {
     this.parties = parties;
     replies = new ReplyLog(run, parties);
     knowledge = new Knowledge(run, parties, replies.getReplies());
+    lists = new ListChecker(run, knowledge);
   }
 
   void recordMessage(int from, int to, Message message) {
@@ -81,6 +83,10 @@ final class RunTranscript {
     } else if (message instanceof Message.Forwarded forwarded) {
       recordCall(from, to, forwarded.call());
     }
+  }
+
+  RunTruth getRun() {
+    return run;
   }
 
   List<OpenedSum> verifyOpenableSums() {
@@ -151,12 +157,16 @@ final class RunTranscript {
     }
     if (output.padCiphertext().length > 0) {
       terms.add(recordPad(id, batch, output.padCiphertext()));
+    } else if (task.release() == RoleTask.Release.FORWARD) {
+      // A faulty device can extend its empty pad, which the coordinator then passes on.
+      pads.put(id, new MaskSum(List.of(), new int[0], 0));
     }
     for (Sealed sealed : task.parts()) {
       MaskSum part = getMaskSum(id.iteration(), sealed);
       summed.addAll(part.replies());
       Arrays.stream(part.terms()).forEach(terms);
     }
+    lists.checkRelease(task, output, batch, summed);
     MaskSum masks = new MaskSum(summed, terms.build().toArray(), computeChecksum(words));
     maskSums.put(id, masks);
     int recipient = getRecipient(ciphertext);

@@ -7,11 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
@@ -30,6 +32,7 @@ class LookaheadPrivacyTest {
           new ClusterShape(AGENT_COUNT, 8, 0, 3, DAY_SLOT_COUNT, LinkModel.DATA_CENTER)
               .withEnrolledHomes(AGENT_COUNT));
   private final PrivacyAudit audit = PrivacyAudit.observeCluster(cluster);
+  private int cohortSize = 50;
 
   @ParameterizedTest
   @CsvSource({"peak, 40", "peak, 100", "peak, 300", "variance, 60", "price, 60"})
@@ -47,11 +50,67 @@ class LookaheadPrivacyTest {
         .anyMatch(reply -> reply.agent() > 100);
   }
 
+  /** Most cohorts have min_movers movers, but only a few long plans. */
+  @Test
+  void aCohortShowsNothingAboutItsFewLongPlans() {
+    cohortSize = 100;
+    submitPlans(openRun(Objective.of("peak"), 0), IntStream.range(0, AGENT_COUNT), 33);
+
+    assertThat(executeRuns()).anyMatch(sum -> !sum.hasJoin());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "31, 31", "32, 0"})
+  void lateLongPlansAreOpenedOnlyTogetherAndKeepNoOtherHomeOut(
+      int lateLongCount, int firstOpenedAgent) {
+    int lateCount = 70;
+    RunRequest request = openRun(Objective.of("peak"), 0);
+    submitPlans(request, IntStream.range(lateCount, AGENT_COUNT), 2 * lateCount);
+    IntStream.range(0, lateCount)
+        .forEach(
+            agent ->
+                scheduleExport(
+                    request, agent, agent < lateLongCount ? 2 * DAY_SLOT_COUNT : DAY_SLOT_COUNT));
+
+    List<OpenedSum> sums = executeRuns();
+
+    assertThat(
+            sums.stream()
+                .flatMap(sum -> sum.movers().stream())
+                .filter(ReplyTruth::isJoin)
+                .mapToInt(ReplyTruth::agent)
+                .distinct()
+                .sorted()
+                .toArray())
+        .isEqualTo(IntStream.range(firstOpenedAgent, AGENT_COUNT).toArray());
+    assertThat(IntStream.range(firstOpenedAgent, AGENT_COUNT))
+        .allMatch(
+            agent ->
+                cluster.getLatestRun().getLatestSelection(agent).kind() == Selection.Kind.PLAN);
+  }
+
+  @Test
+  void aFreshRunDoesNotIsolateAnAddedLongPlan() {
+    RunRequest request = openRun(Objective.of("peak"), 0);
+    submitPlans(request, IntStream.range(1, AGENT_COUNT), 80);
+    cluster
+        .getSimulation()
+        .getEvents()
+        .schedule(4 * START_NANOS, () -> submitPlans(request, IntStream.of(0), 1));
+    openRun(Objective.of("peak"), 5 * START_NANOS);
+
+    assertThat(executeRuns().stream().flatMap(sum -> sum.movers().stream()))
+        .noneMatch(reply -> reply.isJoin() && reply.agent() == 0);
+    assertThat(cluster.getLatestRun().getRounds()).hasSizeGreaterThan(1);
+    assertThat(cluster.getLatestRun().getRounds().get(0).round().total())
+        .isEqualTo(cluster.getRounds().getRuns().get(0).getRounds().get(0).round().total());
+  }
+
   private RunRequest openRun(Objective objective, long delayNanos) {
     RunRequest request =
         cluster
             .createRequest(
-                TreeSettings.create(2, 50, AuditedCluster.MIN_MOVERS, 1),
+                TreeSettings.create(2, cohortSize, AuditedCluster.MIN_MOVERS, 1),
                 new SearchSettings(objective, 20, false),
                 delayNanos + START_NANOS,
                 delayNanos + 4 * START_NANOS,
@@ -74,6 +133,20 @@ class LookaheadPrivacyTest {
               .getSimulation()
               .submitPlans(agent, request.date(), new PlanSet(watts, new long[8], 0));
         });
+  }
+
+  /** Submits one late plan, which lowers the cost. */
+  private void scheduleExport(RunRequest request, int agent, int slotCount) {
+    int[][] watts = {IntStream.range(0, slotCount).map(slot -> -1_000 - slot).toArray()};
+    cluster
+        .getSimulation()
+        .getEvents()
+        .schedule(
+            START_NANOS * 5 / 4,
+            () ->
+                cluster
+                    .getSimulation()
+                    .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0)));
   }
 
   private List<OpenedSum> executeRuns() {
