@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.treeplan.node.process.ProcessSettings;
 import picocli.CommandLine.Option;
 
-/** Lets one process run several hosts or gateways. */
+/** Lets one process run several hosts, gateways or replicas. */
 final class ExtraConfigOptions {
   @Option(
       names = "--extra-config",

@@ -3,6 +3,7 @@ package org.treeplan.cli.command;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.treeplan.node.process.LedgerProcess;
+import org.treeplan.node.process.NodeProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -10,8 +11,11 @@ import picocli.CommandLine.Mixin;
 public final class LedgerCommand implements Callable<Integer> {
   @Mixin private ProcessOptions options = new ProcessOptions();
 
+  @Mixin private ExtraConfigOptions extraConfigs = new ExtraConfigOptions();
+
   @Override
   public Integer call() throws IOException {
-    return ProcessOptions.serveUntilStopped(LedgerProcess.start(options.toSettings()));
+    return ProcessOptions.serveUntilStopped(
+        NodeProcess.startGroup(extraConfigs.listSettings(options), LedgerProcess::start));
   }
 }

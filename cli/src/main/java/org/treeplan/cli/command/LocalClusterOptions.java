@@ -84,12 +84,12 @@ public final class LocalClusterOptions {
     Arguments.requireRange("--replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     return new ClusterSpec(
             plans, day, 1, hosts, replicaCount, tree.minMovers(), enablesFaultInjection, jvmOptions)
-        .withLayout(createLayout(hosts, MAX_HOST_COUNT, 0));
+        .withLayout(createLayout(hosts, MAX_HOST_COUNT, 0, replicaCount));
   }
 
   /**
    * Returns {@code spec} with the defaults of a cluster in which no process is killed. Its hosts
-   * share one JVM, which loads and compiles their code once. So do its gateways
+   * share one JVM, which loads and compiles their code once. So do its replicas, and its gateways
    * (journal/0240-shared-processes.md).
    */
   public ClusterSpec shareProcesses(ClusterSpec spec) {
@@ -98,15 +98,17 @@ public final class LocalClusterOptions {
             ? 0
             : Math.min(MAX_GATEWAY_COUNT, spec.hostCount() / HOSTS_PER_GATEWAY);
     return spec.withLayout(
-        createLayout(spec.hostCount(), 1, gateways > spec.replicaCount() ? gateways : 0));
+        createLayout(spec.hostCount(), 1, gateways > spec.replicaCount() ? gateways : 0, 1));
   }
 
-  private ProcessLayout createLayout(int hosts, int defaultProcessCount, int defaultGatewayCount) {
+  private ProcessLayout createLayout(
+      int hosts, int defaultProcessCount, int defaultGatewayCount, int replicaProcessCount) {
     int processes = Objects.requireNonNullElse(hostProcessCount, defaultProcessCount);
     int gateways = Objects.requireNonNullElse(gatewayCount, defaultGatewayCount);
     Arguments.requireRange("--host-processes", processes, 1, MAX_HOST_COUNT);
     Arguments.requireRange("--local-gateways", gateways, 0, MAX_GATEWAY_COUNT);
-    return new ProcessLayout(Math.min(hosts, processes), gateways, Math.min(gateways, processes));
+    return new ProcessLayout(
+        Math.min(hosts, processes), gateways, Math.min(gateways, processes), replicaProcessCount);
   }
 
   /** One host more than the minimum lets a run continue while a host is down. */

@@ -144,7 +144,9 @@ final class SolveOptions {
     if (!search.objective().isPlainPeak()) {
       System.out.print(ResultSummary.describeCost(result, search.objective()));
     }
-    cluster.archiveClasses();
+    if (archivesClasses) {
+      cluster.haltProcesses();
+    }
     return RunExitCode.computeExitCode(result.run());
   }
 

@@ -38,7 +38,7 @@ public record ClusterSpec(
         day,
         dayCount,
         hostCount,
-        new ProcessLayout(hostCount, 0, 0),
+        new ProcessLayout(hostCount, 0, 0, replicaCount),
         replicaCount,
         minMoversFloor,
         enablesFaultInjection,

@@ -3,13 +3,9 @@ package org.treeplan.cli.local;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,14 +41,17 @@ public final class LocalCluster extends ClusterClient {
     ClientConfig operator = ClientConfig.read(deployment.getOperatorDirectory());
     ProcessCommands commands = new ProcessCommands(spec);
     List<ProcessEntry> entries = new ArrayList<>();
-    for (int index = 0; index < spec.replicaCount(); index++) {
-      ProcessDirectory directory = deployment.getReplicaDirectory(index);
-      StartedProcess process =
-          startProcess(processes, directory, commands.createReplicaCommand(directory));
-      entries.add(
-          createEntry(process, directory, Role.LEDGER, operator.replicas().get(index), null, null));
-    }
     ProcessLayout layout = spec.layout();
+    for (List<ProcessDirectory> directories :
+        groupDirectories(
+            deployment::getReplicaDirectory, spec.replicaCount(), layout.replicaProcessCount())) {
+      StartedProcess process =
+          startProcess(processes, directories.get(0), commands.createReplicaCommand(directories));
+      for (ProcessDirectory directory : directories) {
+        Endpoint address = operator.replicas().get(entries.size());
+        entries.add(createEntry(process, directory, Role.LEDGER, address, null, null));
+      }
+    }
     for (List<ProcessDirectory> directories :
         groupDirectories(
             deployment::getGatewayDirectory, layout.gatewayCount(), layout.gatewayProcessCount())) {
@@ -118,19 +117,9 @@ public final class LocalCluster extends ClusterClient {
     processes.killProcess(Path.of(process.logFile()));
   }
 
-  /** Writes the missing {@link ClassArchives}. The cluster is unusable afterwards. */
-  public void archiveClasses() throws IOException {
-    List<CompletableFuture<?>> exits = new ArrayList<>();
-    Set<Role> roles = EnumSet.noneOf(Role.class);
-    for (ProcessEntry process : getManifest().processes()) {
-      if (process.command().contains(ClassArchives.RECORD_OPTION) && roles.add(process.role())) {
-        Path archive = ClassArchives.getFile(process.role().name().toLowerCase(Locale.ROOT));
-        exits.add(processes.haltProcess(Path.of(process.logFile()), archive.toString()));
-      }
-    }
-    CompletableFuture.allOf(exits.toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, 1, TimeUnit.MINUTES)
-        .join();
+  /** Halts the processes, which write their {@link ClassArchives} if they record them. */
+  public void haltProcesses() throws IOException, InterruptedException {
+    processes.haltProcesses(Duration.ofMinutes(2));
   }
 
   /** Starts a process again after its exit, and waits until it serves requests. */

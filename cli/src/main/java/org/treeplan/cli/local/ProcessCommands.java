@@ -16,14 +16,18 @@ final class ProcessCommands {
   private static final int PLAN_HEAP_FACTOR = 2;
 
   /**
-   * With the default limits, C2 takes a quarter of a first run's CPU
-   * (journal/0006-cpu-per-agent.md).
+   * With the default inlining limits, C2 takes a quarter of a first run's CPU
+   * (journal/0006-cpu-per-agent.md). The nodes of one JVM run the same loops at the same time, and
+   * contend for their branch counters (journal/0400-cold-solve.md).
    */
-  private static final List<String> HOST_JIT_OPTIONS =
-      List.of("-XX:FreqInlineSize=80", "-XX:InlineSmallCode=700");
-
-  /** A local replica stops before C2's code repays its compile time. */
-  private static final List<String> REPLICA_JIT_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
+  private static final List<String> JIT_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=80",
+          "-XX:InlineSmallCode=700",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-C1ProfileBranches",
+          "-XX:-C1ProfileCalls",
+          "-XX:-C1ProfileInlinedCalls");
 
   private final ClusterSpec spec;
 
@@ -31,9 +35,11 @@ final class ProcessCommands {
     this.spec = spec;
   }
 
-  List<String> createReplicaCommand(ProcessDirectory directory) {
+  List<String> createReplicaCommand(List<ProcessDirectory> directories) {
     return createCommand(
-        "ledger", List.of(directory), REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size());
+        "ledger",
+        directories,
+        REPLICA_HEAP_BYTES_PER_AGENT * spec.plans().agents().size() * directories.size());
   }
 
   List<String> createGatewayCommand(List<ProcessDirectory> directories) {
@@ -59,17 +65,18 @@ final class ProcessCommands {
       String subcommand, List<ProcessDirectory> directories, long dataHeapBytes) {
     ProcessDirectory directory = directories.get(0);
     List<String> jvmOptions =
-        computeJvmOptions(directories.size(), BASE_HEAP_BYTES + dataHeapBytes);
+        computeJvmOptions(
+            subcommand.equals("ledger") && directories.size() > 1
+                ? spec.hostCount()
+                : directories.size(),
+            BASE_HEAP_BYTES + dataHeapBytes);
     // With a million agents, the parallel collector's pauses exceed the election timeout.
     boolean needsShortPauses = !subcommand.equals("host") && spec.layout().gatewayCount() > 0;
     jvmOptions.add(needsShortPauses ? "-XX:+UseG1GC" : "-XX:+UseParallelGC");
-    // Without stand-ins, the replicas serve enrolled homes. With gateways, the roster is large.
-    boolean hasLightLoad =
-        subcommand.equals("ledger") && spec.hostCount() > 0 && spec.layout().gatewayCount() == 0;
-    jvmOptions.addAll(hasLightLoad ? REPLICA_JIT_OPTIONS : HOST_JIT_OPTIONS);
-    if (!spec.jvmOptions().contains(ClassArchives.RECORD_OPTION)) {
-      jvmOptions.addAll(ClassArchives.createJvmOptions(subcommand));
-    }
+    jvmOptions.addAll(JIT_OPTIONS);
+    jvmOptions.addAll(
+        ClassArchives.createJvmOptions(
+            subcommand, spec.jvmOptions().contains(ClassArchives.RECORD_OPTION)));
     jvmOptions.addAll(spec.jvmOptions());
     List<String> command = JavaCommand.createCliCommand(jvmOptions);
     command.add(subcommand);

@@ -6,11 +6,12 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Child processes that end when this group is closed or this process dies. Thread-safe. */
 public final class ProcessGroup implements Closeable {
@@ -40,13 +41,18 @@ public final class ProcessGroup implements Closeable {
         Objects.requireNonNull(processesByLogFile.remove(logFile)).destroyForcibly().toHandle());
   }
 
-  /** Ends the input of a process with {@code line}. The result completes when it has halted. */
-  synchronized CompletableFuture<?> haltProcess(Path logFile, String line) throws IOException {
-    Process process = Objects.requireNonNull(processesByLogFile.get(logFile));
-    try (var input = process.outputWriter(StandardCharsets.UTF_8)) {
-      input.write(line);
+  /** Ends the input of every process, and waits up to {@code timeout} for each to halt. */
+  void haltProcesses(Duration timeout) throws IOException, InterruptedException {
+    List<Process> processes;
+    synchronized (this) {
+      processes = List.copyOf(processesByLogFile.values());
     }
-    return process.onExit();
+    for (Process process : processes) {
+      process.getOutputStream().close();
+    }
+    for (Process process : processes) {
+      process.waitFor(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
   }
 
   /** After an earlier exit, {@code onExit} alone would wait for the pid's next owner. */

@@ -1,7 +1,7 @@
 package org.treeplan.cli.local;
 
 /**
- * How the hosts and standalone gateways of a local cluster are divided among processes. Each
- * replica has its own.
+ * How the hosts, standalone gateways and replicas of a local cluster are divided among processes.
  */
-public record ProcessLayout(int hostProcessCount, int gatewayCount, int gatewayProcessCount) {}
+public record ProcessLayout(
+    int hostProcessCount, int gatewayCount, int gatewayProcessCount, int replicaProcessCount) {}

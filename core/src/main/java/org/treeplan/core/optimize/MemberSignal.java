@@ -1,6 +1,5 @@
 package org.treeplan.core.optimize;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.treeplan.core.plan.Aggregate;
@@ -32,21 +31,26 @@ public record MemberSignal(
     SplittableRandom random =
         new SplittableRandom(
             new SplittableRandom(randomSeed).nextLong() + cohort / signal.cohortsPerDraw());
-    double[] prices =
-        Vectors.createVector(
-            signal.prices().length,
-            slot ->
-                (double) signal.prices()[slot]
-                    + (zone.prices().length == 0 ? 0 : zone.prices()[slot])
-                    + signal.priceNoise() * random.nextDouble(-1, 1));
-    double maxPrice = Arrays.stream(prices).map(Math::abs).max().orElse(0);
+    double[] prices = new double[signal.prices().length];
+    double maxPrice = 0;
+    for (int slot = 0; slot < prices.length; slot++) {
+      prices[slot] =
+          (double) signal.prices()[slot]
+              + (zone.prices().length == 0 ? 0 : zone.prices()[slot])
+              + signal.priceNoise() * random.nextDouble(-1, 1);
+      maxPrice = Math.max(maxPrice, Math.abs(prices[slot]));
+    }
     double scale = maxPrice > 0 ? MAX_PRICE / maxPrice : 1;
+    int[] scaledPrices = new int[prices.length];
+    for (int slot = 0; slot < prices.length; slot++) {
+      scaledPrices[slot] = (int) Math.round(scale * prices[slot]);
+    }
     int[] weights = signal.boundWeights().clone();
     for (int slot = 0; slot < zone.boundWeights().length; slot++) {
       weights[slot] += zone.boundWeights()[slot];
     }
     return new MemberSignal(
-        Arrays.stream(prices).mapToInt(price -> (int) Math.round(scale * price)).toArray(),
+        scaledPrices,
         weights,
         zone.rule().multiplyPrices(scale),
         signal.localCostPrices().multiplyPrices(scale),

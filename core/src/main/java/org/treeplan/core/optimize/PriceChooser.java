@@ -68,11 +68,34 @@ final class PriceChooser implements MemberChooser {
             && maxDifference <= Integer.MAX_VALUE >> SLOT_BITS;
     entries = Arrays.copyOf(buffer, isCached ? length : 0);
     squaredDistances = new float[isCached ? getPairIndex(planCount, 0) : 0];
-    for (int plan = 1; isCached && plan < planCount; plan++) {
+    if (isCached) {
+      cacheSquaredDistances();
+    }
+  }
+
+  /** Expands each squared distance into products of the sparse {@link #entries}, which is exact. */
+  private void cacheSquaredDistances() {
+    long[] squaredNorms = new long[localCosts.length];
+    for (int plan = 1; plan < squaredNorms.length; plan++) {
+      squaredNorms[plan] = multiplyDifferences(plan, plan);
       for (int other = 0; other < plan; other++) {
-        squaredDistances[getPairIndex(plan, other)] = computeSquaredDistance(plan, other);
+        squaredDistances[getPairIndex(plan, other)] =
+            (float)
+                (squaredNorms[plan] + squaredNorms[other] - 2 * multiplyDifferences(plan, other));
       }
     }
+  }
+
+  /** Returns the dot product of two cached plans' differences from the first plan. */
+  private long multiplyDifferences(int plan, int other) {
+    int[] first = plans.getWatts(0);
+    int[] watts = plans.getWatts(plan);
+    long sum = 0;
+    for (int index = entries[other]; entries[index] != 0; index++) {
+      int slot = entries[index] & SLOT_MASK;
+      sum += (long) (watts[slot] - first[slot]) * (entries[index] >> SLOT_BITS);
+    }
+    return sum;
   }
 
   @Override

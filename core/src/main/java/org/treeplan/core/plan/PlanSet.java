@@ -25,6 +25,7 @@ public final class PlanSet {
 
   private final int[][] watts;
   private final long[] localCosts;
+  private final int slotCount;
   private final int defaultIndex;
   private final Optional<Double> beta;
 
@@ -55,6 +56,7 @@ public final class PlanSet {
       }
     }
     this.watts = watts;
+    slotCount = watts[0].length;
     this.localCosts = localCosts;
     this.defaultIndex = defaultIndex;
     this.beta = beta;
@@ -69,7 +71,7 @@ public final class PlanSet {
   }
 
   public int getSlotCount() {
-    return watts[0].length;
+    return slotCount;
   }
 
   public int getDefaultIndex() {

@@ -1,13 +1,17 @@
 package org.treeplan.node.plans;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
@@ -32,6 +36,10 @@ public final class PlanFiles {
 
   /** Suffices because a file in another notation than these has another slot count. */
   private static final int NOTATION_SAMPLE_SIZE = 32;
+
+  /** Up to 10^15. A double holds every integer of 15 digits. */
+  private static final double[] POWERS_OF_TEN =
+      DoubleStream.iterate(1, power -> 10 * power).limit(16).toArray();
 
   private PlanFiles() {}
 
@@ -94,8 +102,9 @@ public final class PlanFiles {
     var watts = new ArrayList<int[]>();
     var costs = LongStream.builder();
     Optional<Double> beta = Optional.empty();
+    int[] buffer = new int[PlanSet.MAX_SLOT_COUNT];
     int lineNumber = 0;
-    for (String line : readText(file).lines().toList()) {
+    for (String line : splitLines(readText(file))) {
       lineNumber++;
       if (line.isBlank() || watts.size() == maxPlanCount) {
         continue;
@@ -114,7 +123,9 @@ public final class PlanFiles {
           throw InputErrors.createError("missing ':', expected local_cost:v0,v1,...");
         }
         costs.add(PlanValues.parseLocalCost(line.substring(0, colon)));
-        int[] plan = parseValues(line.substring(colon + 1).toCharArray(), wattsPerUnit);
+        int[] plan =
+            parseValues(
+                line.substring(colon + 1).getBytes(StandardCharsets.UTF_8), wattsPerUnit, buffer);
         if (!watts.isEmpty() && plan.length != watts.get(0).length) {
           throw InputErrors.createError(
               "found "
@@ -143,31 +154,50 @@ public final class PlanFiles {
     }
   }
 
-  private static int[] parseValues(char[] text, double wattsPerUnit) {
-    int slotCount = 1;
-    for (char character : text) {
-      slotCount += character == ',' ? 1 : 0;
-    }
-    if (slotCount > PlanSet.MAX_SLOT_COUNT) {
-      throw InputErrors.createError(
-          "found " + slotCount + " values, expected at most " + PlanSet.MAX_SLOT_COUNT);
-    }
-    int[] watts = new int[slotCount];
-    int start = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
-      int end = start;
-      while (end < text.length && text[end] != ',') {
-        end++;
+  /** Like {@link String#lines}, but with the vectorized search for one character if possible. */
+  private static List<String> splitLines(String text) {
+    return text.indexOf('\r') < 0 ? List.of(text.split("\n", -1)) : text.lines().toList();
+  }
+
+  /** Parses a plain decimal in the pass that finds its end (journal/0400-cold-solve.md). */
+  private static int[] parseValues(byte[] text, double wattsPerUnit, int[] buffer) {
+    int slot = 0;
+    for (int start = 0; start <= text.length; slot++) {
+      boolean isNegative = start < text.length && text[start] == '-';
+      int firstDigit = isNegative ? start + 1 : start;
+      int end = firstDigit;
+      int point = -1;
+      long digits = 0;
+      boolean isPlain = true;
+      for (; end < text.length && text[end] != ','; end++) {
+        int digit = text[end] - '0';
+        if (digit >= 0 && digit <= 9) {
+          digits = 10 * digits + digit;
+        } else {
+          isPlain &= text[end] == '.' && point < 0;
+          point = end;
+        }
       }
+      int digitCount = end - firstDigit - (point < 0 ? 0 : 1);
       try {
-        watts[slot] =
-            PlanValues.roundWatts(
-                InputText.parseNumber(text, start, end) * wattsPerUnit, MAX_WATTS);
+        // The quotient of two exact doubles is correctly rounded, like the general parser's result.
+        double value =
+            isPlain && digitCount > 0 && digitCount < POWERS_OF_TEN.length
+                ? (double) (isNegative ? -digits : digits)
+                    / POWERS_OF_TEN[point < 0 ? 0 : end - point - 1]
+                : InputText.parseNumber(
+                    new String(text, start, end - start, StandardCharsets.UTF_8));
+        if (slot < buffer.length) {
+          buffer[slot] = PlanValues.roundWatts(value * wattsPerUnit, MAX_WATTS);
+        }
       } catch (RefusedException e) {
         throw InputErrors.addLocation("slot " + slot, e);
       }
       start = end + 1;
     }
-    return watts;
+    if (slot > buffer.length) {
+      throw InputErrors.createError("found " + slot + " values, expected at most " + buffer.length);
+    }
+    return Arrays.copyOf(buffer, slot);
   }
 }

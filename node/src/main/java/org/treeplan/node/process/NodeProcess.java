@@ -39,7 +39,7 @@ public final class NodeProcess implements AutoCloseable {
   private static final Codec<Message> MESSAGE_CODEC = Codec.of(Message.class);
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-  /** Starts a host or a gateway. */
+  /** Starts a host, a gateway or a replica. */
   @FunctionalInterface
   public interface Starter {
     NodeProcess startNode(ProcessSettings settings) throws IOException;
@@ -99,7 +99,10 @@ public final class NodeProcess implements AutoCloseable {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            addService(starter.startNode(settings));
+            var unused =
+                addService(starter.startNode(settings))
+                    .termination
+                    .thenAccept(failure -> failure.ifPresent(this::reportFailure));
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

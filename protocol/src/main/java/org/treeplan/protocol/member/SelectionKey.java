@@ -102,9 +102,8 @@ final class SelectionKey {
     content.putInt(plans.getPlanCount()).putInt(plans.getDefaultIndex());
     for (int plan = 0; plan < plans.getPlanCount(); plan++) {
       content.putLong(plans.getLocalCost(plan));
-      for (int watts : plans.getWatts(plan)) {
-        content.putInt(watts);
-      }
+      content.asIntBuffer().put(plans.getWatts(plan));
+      content.position(content.position() + plans.getSlotCount() * Integer.BYTES);
     }
     return ByteBuffer.wrap(
             Keys.computeHmac(identity.deriveKey("digest", firstRun), content.array()))

@@ -6,7 +6,6 @@ import com.google.protobuf.WireFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Array;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -21,32 +20,25 @@ final class ArrayField extends FieldEncoding {
   ArrayField(int number, FieldDescriptorProto.Type type) {
     super(number, WireFormat.WIRETYPE_LENGTH_DELIMITED);
     this.type = type;
-    int wireType = new NumberEncoding(type).getWireType();
+    int wireType = new ScalarEncoding(type, Number.class).getWireType();
     elementTag = ValueEncoding.createTag(number, wireType);
     elementBytes = wireType == WireFormat.WIRETYPE_FIXED32 ? Integer.BYTES : Long.BYTES;
     emptyArray = createArray(0);
   }
 
   @Override
-  void writeField(WireWriter output, Field field, Object record)
-      throws IOException, IllegalAccessException {
-    writeArray(output, field.get(record));
-  }
-
-  void writeArray(WireWriter output, Object array) throws IOException {
-    int byteCount = countBytes(array);
-    if (byteCount == 0) {
-      return;
+  void writeField(WireWriter output, Object component) {
+    int byteCount = Math.multiplyExact(Array.getLength(component), elementBytes);
+    if (byteCount > 0) {
+      output.writeVarint(tag);
+      ByteBuffer buffer = output.reserveDelimited(byteCount);
+      switch (type) {
+        case TYPE_SFIXED32 -> buffer.asIntBuffer().put((int[]) component);
+        case TYPE_FLOAT -> buffer.asFloatBuffer().put((float[]) component);
+        case TYPE_DOUBLE -> buffer.asDoubleBuffer().put((double[]) component);
+        default -> buffer.asLongBuffer().put((long[]) component);
+      }
     }
-    byte[] bytes = output.getScratchArray(byteCount);
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    switch (type) {
-      case TYPE_SFIXED32 -> buffer.asIntBuffer().put((int[]) array);
-      case TYPE_FLOAT -> buffer.asFloatBuffer().put((float[]) array);
-      case TYPE_DOUBLE -> buffer.asDoubleBuffer().put((double[]) array);
-      default -> buffer.asLongBuffer().put((long[]) array);
-    }
-    output.getStream(byteCount).writeByteArray(number, bytes, 0, byteCount);
   }
 
   /** The state is the bytes of the only occurrence, or a stream that joins several. */
@@ -104,9 +96,5 @@ final class ArrayField extends FieldEncoding {
       case TYPE_DOUBLE -> new double[length];
       default -> new long[length];
     };
-  }
-
-  private int countBytes(Object array) {
-    return Math.multiplyExact(Array.getLength(array), elementBytes);
   }
 }

@@ -58,7 +58,8 @@ public final class Codec<T> {
 
   /** Replaces the content of {@code output} by the encoding of {@code value}. */
   public void write(WireWriter output, T value) {
-    output.writeMessage(encoding, value);
+    output.clear();
+    encoding.writeFields(output, value);
   }
 
   public byte[] encode(T value) {

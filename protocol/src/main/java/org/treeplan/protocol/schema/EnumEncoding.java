@@ -23,8 +23,8 @@ final class EnumEncoding extends ValueEncoding {
   }
 
   @Override
-  void writeValue(WireWriter output, Object value) throws IOException {
-    output.getStream(0).writeEnumNoTag(getNumber(value));
+  void writeValue(WireWriter output, Object value) {
+    output.writeVarint(getNumber(value));
   }
 
   @Override

@@ -1,26 +1,21 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads one record component as the tagged occurrences of one message field. */
 abstract class FieldEncoding {
   final int number;
   final int tag;
-  final int tagBytes;
 
   FieldEncoding(int number, int wireType) {
     this.number = number;
     tag = ValueEncoding.createTag(number, wireType);
-    tagBytes = CodedOutputStream.computeTagSize(number);
   }
 
-  abstract void writeField(WireWriter output, Field field, Object record)
-      throws IOException, IllegalAccessException;
+  abstract void writeField(WireWriter output, Object component);
 
   /** Reads one occurrence and returns the next state. {@code state} is null before the first. */
   abstract Object readField(CodedInputStream input, int actualTag, @Nullable Object state)

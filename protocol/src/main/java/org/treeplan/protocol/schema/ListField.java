@@ -3,7 +3,6 @@ package org.treeplan.protocol.schema;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +21,15 @@ final class ListField extends FieldEncoding {
   }
 
   @Override
-  void writeField(WireWriter output, Field field, Object record)
-      throws IOException, IllegalAccessException {
-    List<?> values = (List<?>) field.get(record);
+  void writeField(WireWriter output, Object component) {
+    List<?> values = (List<?>) component;
     if (!isPacked) {
       for (Object value : values) {
-        output.getStream(0).writeUInt32NoTag(tag);
+        output.writeVarint(tag);
         encoding.writeValue(output, value);
       }
     } else if (!values.isEmpty()) {
-      output.getStream(0).writeUInt32NoTag(tag);
+      output.writeVarint(tag);
       int start = output.startDelimited();
       for (Object value : values) {
         encoding.writeValue(output, value);

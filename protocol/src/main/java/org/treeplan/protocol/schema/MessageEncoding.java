@@ -6,13 +6,13 @@ import java.io.IOException;
 /** The encoding of a message: its fields, preceded by their length unless it is the root. */
 abstract class MessageEncoding extends ValueEncoding {
 
-  abstract void writeFields(WireWriter output, Object value) throws IOException;
+  abstract void writeFields(WireWriter output, Object value);
 
   /** Reads up to the current limit of {@code input}. */
   abstract Object readFields(CodedInputStream input) throws IOException;
 
   @Override
-  final void writeValue(WireWriter output, Object value) throws IOException {
+  final void writeValue(WireWriter output, Object value) {
     int start = output.startDelimited();
     writeFields(output, value);
     output.finishDelimited(start);

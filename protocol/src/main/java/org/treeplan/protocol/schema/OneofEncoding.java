@@ -19,9 +19,9 @@ final class OneofEncoding extends MessageEncoding {
   }
 
   @Override
-  void writeFields(WireWriter output, Object value) throws IOException {
+  void writeFields(WireWriter output, Object value) {
     Variant variant = getVariant(value);
-    output.getStream(0).writeUInt32NoTag(variant.tag());
+    output.writeVarint(variant.tag());
     variant.encoding().writeValue(output, value);
   }
 

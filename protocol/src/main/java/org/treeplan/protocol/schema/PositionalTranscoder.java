@@ -1,10 +1,10 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
-import java.io.ByteArrayOutputStream;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -51,8 +51,7 @@ public final class PositionalTranscoder {
 
   private byte[] readMessage(String fullName) throws IOException {
     List<FieldDescriptorProto> fields = SCHEMA.getMessage(fullName).getFieldList();
-    var bytes = new ByteArrayOutputStream();
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes, 64);
+    WireWriter output = new WireWriter();
     if (!fields.isEmpty() && FieldDeclarations.isInOneof(fields.get(0))) {
       copyValue(readVariant(fullName, fields), output);
     } else {
@@ -60,8 +59,7 @@ public final class PositionalTranscoder {
         copyField(field, output);
       }
     }
-    output.flush();
-    return bytes.toByteArray();
+    return Arrays.copyOf(output.getArray(), output.getLength());
   }
 
   private FieldDescriptorProto readVariant(String fullName, List<FieldDescriptorProto> fields)
@@ -76,7 +74,7 @@ public final class PositionalTranscoder {
     throw new MalformedDataException("unknown type tag " + tag + " in " + fullName);
   }
 
-  private void copyField(FieldDescriptorProto field, CodedOutputStream output) throws IOException {
+  private void copyField(FieldDescriptorProto field, WireWriter output) throws IOException {
     boolean isRepeated = field.getLabel() == FieldDescriptorProto.Label.LABEL_REPEATED;
     int elementBytes =
         switch (field.getType()) {
@@ -85,7 +83,7 @@ public final class PositionalTranscoder {
           default -> 0;
         };
     if (isRepeated && elementBytes > 0) {
-      copyArray(field, elementBytes, output);
+      writeBytes(field, input.readRawBytes(readCount(elementBytes) * elementBytes), output);
       return;
     }
     for (int count = isRepeated || field.getProto3Optional() ? readCount(1) : 1;
@@ -95,24 +93,26 @@ public final class PositionalTranscoder {
     }
   }
 
-  private void copyValue(FieldDescriptorProto field, CodedOutputStream output) throws IOException {
+  private void copyValue(FieldDescriptorProto field, WireWriter output) throws IOException {
     switch (field.getType()) {
-      case TYPE_MESSAGE ->
-          output.writeByteArray(field.getNumber(), readMessage(field.getTypeName()));
-      case TYPE_STRING, TYPE_BYTES -> copyArray(field, 1, output);
-      case TYPE_ENUM -> output.writeEnum(field.getNumber(), input.readSInt32());
+      case TYPE_MESSAGE -> writeBytes(field, readMessage(field.getTypeName()), output);
+      case TYPE_STRING, TYPE_BYTES -> writeBytes(field, input.readRawBytes(readCount(1)), output);
+      case TYPE_ENUM -> {
+        output.writeVarint(ValueEncoding.createTag(field.getNumber(), WireFormat.WIRETYPE_VARINT));
+        output.writeVarint(input.readSInt32());
+      }
       default -> {
-        var encoding = new NumberEncoding(field.getType());
-        output.writeTag(field.getNumber(), encoding.getWireType());
+        var encoding = new ScalarEncoding(field.getType(), Number.class);
+        output.writeVarint(ValueEncoding.createTag(field.getNumber(), encoding.getWireType()));
         encoding.writeBits(output, input.readSInt64());
       }
     }
   }
 
-  private void copyArray(FieldDescriptorProto field, int elementBytes, CodedOutputStream output)
-      throws IOException {
-    output.writeByteArray(
-        field.getNumber(), input.readRawBytes(readCount(elementBytes) * elementBytes));
+  private static void writeBytes(FieldDescriptorProto field, byte[] bytes, WireWriter output) {
+    output.writeVarint(
+        ValueEncoding.createTag(field.getNumber(), WireFormat.WIRETYPE_LENGTH_DELIMITED));
+    output.reserveDelimited(bytes.length).put(bytes);
   }
 
   /** Reads an element count that the remaining input can satisfy. */

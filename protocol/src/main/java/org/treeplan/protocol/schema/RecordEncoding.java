@@ -33,10 +33,10 @@ final class RecordEncoding extends MessageEncoding {
   }
 
   @Override
-  void writeFields(WireWriter output, Object value) throws IOException {
+  void writeFields(WireWriter output, Object value) {
     try {
       for (Component component : components) {
-        component.encoding().writeField(output, component.field(), value);
+        component.encoding().writeField(output, component.field().get(value));
       }
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(e);

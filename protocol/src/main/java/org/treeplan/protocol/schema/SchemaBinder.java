@@ -9,35 +9,18 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import org.treeplan.protocol.admission.Offer;
-import org.treeplan.protocol.message.MemberStatus;
-import org.treeplan.protocol.message.Message;
 
 /**
  * Matches Java types with the definitions of a {@link Schema} by name. A mismatch throws {@link
  * IllegalArgumentException} with the names on both sides.
  */
 final class SchemaBinder {
-  private static final Map<Class<?>, BytesEncoding.Kind> BYTES_KINDS =
-      Map.of(
-          byte[].class,
-          BytesEncoding.Kind.ARRAY,
-          String.class,
-          BytesEncoding.Kind.STRING,
-          BitSet.class,
-          BytesEncoding.Kind.BIT_SET,
-          byte.class,
-          BytesEncoding.Kind.SINGLE_BYTE);
-
   private final Schema schema;
   private final boolean isStrict;
 
@@ -81,15 +64,6 @@ final class SchemaBinder {
             : new OneofEncoding(type, bindVariants(type, messageName, fields));
     if (!fields.isEmpty()) {
       throw createMismatch(type, messageName, "the Java type lacks fields " + fields.keySet());
-    }
-    if (type == Message.MemberAnswer.class) {
-      Map<String, FieldDescriptorProto> declared =
-          schema.getMessage(messageName).getFieldList().stream()
-              .collect(Collectors.toMap(FieldDescriptorProto::getName, field -> field));
-      encoding =
-          new AnswerEncoding(
-              bindValue(MemberStatus.class, Objects.requireNonNull(declared.get("status"))),
-              bindValue(Offer.class, Objects.requireNonNull(declared.get("offer"))));
     }
     encodings.put(key, Optional.of(encoding));
     return encoding;
@@ -157,19 +131,14 @@ final class SchemaBinder {
     if (field.getLabel() == FieldDescriptorProto.Label.LABEL_REPEATED) {
       return new ArrayField(number, field.getType());
     }
-    ValueEncoding encoding = bindValue(type, field);
-    return type.isPrimitive() && encoding instanceof NumberEncoding primitive
-        ? new PrimitiveField(number, primitive)
-        : new SingularField(number, encoding, false);
+    return new SingularField(number, bindValue(type, field), false);
   }
 
   private ValueEncoding bindValue(Class<?> type, FieldDescriptorProto field) {
     return switch (field.getType()) {
       case TYPE_MESSAGE -> bindMessage(type, field.getTypeName());
       case TYPE_ENUM -> bindEnum(type, field.getTypeName());
-      case TYPE_BYTES, TYPE_STRING ->
-          new BytesEncoding(Objects.requireNonNull(BYTES_KINDS.get(type)));
-      default -> new NumberEncoding(field.getType());
+      default -> new ScalarEncoding(field.getType(), type);
     };
   }
 

@@ -2,7 +2,6 @@ package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +17,10 @@ final class SingularField extends FieldEncoding {
   }
 
   @Override
-  void writeField(WireWriter output, Field field, Object record)
-      throws IOException, IllegalAccessException {
-    Object value = findPresentValue(field.get(record));
-    if (value != null) {
-      output.getStream(0).writeUInt32NoTag(tag);
+  void writeField(WireWriter output, Object component) {
+    Object value = isOptional ? ((Optional<?>) component).orElse(null) : component;
+    if (value != null && (isOptional || !encoding.isDefault(value))) {
+      output.writeVarint(tag);
       encoding.writeValue(output, value);
     }
   }
@@ -43,12 +41,5 @@ final class SingularField extends FieldEncoding {
       return Optional.ofNullable(state);
     }
     return state == null ? encoding.createDefault() : state;
-  }
-
-  private @Nullable Object findPresentValue(Object component) {
-    if (isOptional) {
-      return ((Optional<?>) component).orElse(null);
-    }
-    return encoding.isDefault(component) ? null : component;
   }
 }

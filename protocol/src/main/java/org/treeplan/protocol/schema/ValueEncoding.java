@@ -10,7 +10,7 @@ abstract class ValueEncoding {
     return WireFormat.WIRETYPE_LENGTH_DELIMITED;
   }
 
-  abstract void writeValue(WireWriter output, Object value) throws IOException;
+  abstract void writeValue(WireWriter output, Object value);
 
   abstract Object readValue(CodedInputStream input) throws IOException;
 

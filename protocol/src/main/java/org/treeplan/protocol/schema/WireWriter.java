@@ -1,21 +1,16 @@
 package org.treeplan.protocol.schema;
 
 import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A reusable, growable output buffer. Not thread-safe. */
 public final class WireWriter {
-  private static final int MAX_TAG_AND_VARINT_BYTES = 15;
+  private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] array = new byte[256];
-  private byte[] scratchArray = {};
-
-  /** Writes to {@link #array} from index {@link #streamStart}. */
-  private CodedOutputStream stream = CodedOutputStream.newInstance(array);
-
-  private int streamStart;
+  private int length;
 
   /** Returns the backing array, whose first {@link #getLength} bytes are the output. */
   public byte[] getArray() {
@@ -23,67 +18,63 @@ public final class WireWriter {
   }
 
   public int getLength() {
-    return streamStart + stream.getTotalBytesWritten();
+    return length;
   }
 
-  void writeMessage(MessageEncoding encoding, Object value) {
-    setPosition(0);
-    try {
-      encoding.writeFields(this, value);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  void clear() {
+    length = 0;
+  }
+
+  void writeVarint(long value) {
+    ensureSpace(MAX_VARINT_BYTES);
+    long rest = value;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      array[length++] = (byte) (rest | 0x80);
+    }
+    array[length++] = (byte) rest;
+  }
+
+  /** Writes the low {@code byteCount} bytes of {@code value} in little-endian order. */
+  void writeFixed(long value, int byteCount) {
+    ensureSpace(byteCount);
+    for (int index = 0; index < byteCount; index++) {
+      array[length++] = (byte) (value >>> (index * Byte.SIZE));
     }
   }
 
-  /**
-   * Returns a stream with space for a tag, a number and {@code byteCount} bytes. It is valid until
-   * the next call.
-   */
-  CodedOutputStream getStream(int byteCount) {
-    if (stream.spaceLeft() - MAX_TAG_AND_VARINT_BYTES < byteCount) {
-      array =
-          Arrays.copyOf(
-              array,
-              Math.addExact(
-                  array.length, Math.max(array.length, byteCount + MAX_TAG_AND_VARINT_BYTES)));
-      setPosition(getLength());
-    }
-    return stream;
+  /** Writes the length {@code byteCount}, and returns the buffer for that many bytes of content. */
+  ByteBuffer reserveDelimited(int byteCount) {
+    writeVarint(byteCount);
+    ensureSpace(byteCount);
+    length += byteCount;
+    return ByteBuffer.wrap(array, length - byteCount, byteCount).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Reserves one byte for a length, and returns the index at which the content starts. */
-  int startDelimited() throws IOException {
-    getStream(0).writeRawByte(0);
-    return getLength();
+  int startDelimited() {
+    writeVarint(0);
+    return length;
   }
 
   /**
    * Fills in the length before {@code start}. A length of several bytes moves the content, which is
    * faster than measuring it first; see journal/0130-protocol-buffers.md.
    */
-  void finishDelimited(int start) throws IOException {
-    int byteCount = getLength() - start;
+  void finishDelimited(int start) {
+    int byteCount = length - start;
     int shift = CodedOutputStream.computeUInt32SizeNoTag(byteCount) - 1;
-    if (shift == 0) {
-      array[start - 1] = (byte) byteCount;
-      return;
+    ensureSpace(shift + MAX_VARINT_BYTES);
+    if (shift > 0) {
+      System.arraycopy(array, start, array, start + shift, byteCount);
     }
-    getStream(shift);
-    System.arraycopy(array, start, array, start + shift, byteCount);
-    CodedOutputStream.newInstance(array, start - 1, shift + 1).writeUInt32NoTag(byteCount);
-    setPosition(start + shift + byteCount);
+    length = start - 1;
+    writeVarint(byteCount);
+    length += byteCount;
   }
 
-  /** Returns an array of at least {@code byteCount} bytes that is valid until the next call. */
-  byte[] getScratchArray(int byteCount) {
-    if (byteCount > scratchArray.length) {
-      scratchArray = new byte[byteCount];
+  private void ensureSpace(int byteCount) {
+    if (array.length - length < byteCount) {
+      array = Arrays.copyOf(array, Math.addExact(array.length, Math.max(array.length, byteCount)));
     }
-    return scratchArray;
-  }
-
-  private void setPosition(int index) {
-    streamStart = index;
-    stream = CodedOutputStream.newInstance(array, index, array.length - index);
   }
 }

@@ -71,7 +71,7 @@ class ReleaseArchiveIT {
         "--max-iterations=1",
         "--data-dir=data",
         "--jvm-option=-Xlog:class+load");
-    for (String process : List.of("ledger-1", "host-0")) {
+    for (String process : List.of("ledger-0", "host-0")) {
       assertThat(directory.resolve("data/deployment/" + process + "/output.log"))
           .content(StandardCharsets.UTF_8)
           .contains("NodeProcess source: shared objects file");

@@ -18,11 +18,11 @@ import org.treeplan.node.ledgerapi.OpenRunBody;
 @Timeout(300)
 class SharedProcessIT {
   @Test
-  void solvesWithAllHostsInOneProcessAndAllGatewaysInAnother(@TempDir Path directory)
+  void solvesWithOneProcessEachForHostsGatewaysAndReplicas(@TempDir Path directory)
       throws Exception {
     var spec =
         TestClusters.createSpec(TestClusters.writeHomes(directory, 200), 5, false, List.of())
-            .withLayout(new ProcessLayout(1, 2, 1));
+            .withLayout(new ProcessLayout(1, 2, 1, 1));
     try (ExitCleanup cleanup = new ExitCleanup()) {
       LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), spec, cleanup);
       OpenRunBody settings = new OpenRunBody();
@@ -36,7 +36,7 @@ class SharedProcessIT {
               cluster.getManifest().processes().stream()
                   .map(ClusterManifest.ProcessEntry::pid)
                   .distinct())
-          .hasSize(3 + 1 + 1);
+          .hasSize(3);
     }
   }
 }
