@@ -127,25 +127,10 @@ public final class PlanSet {
    * Returns whether {@code other} is the same, including its local costs, beta and default plan.
    */
   public boolean hasSameContent(PlanSet other) {
-    return equalsInSlots(other, 0, getSlotCount());
-  }
-
-  /**
-   * Like {@link #hasSameContent}, but compares only the values from {@code firstSlot} until {@code
-   * endSlot}.
-   */
-  public boolean equalsInSlots(PlanSet other, int firstSlot, int endSlot) {
-    int slotCount = getSlotCount();
-    return watts.length == other.watts.length
-        && slotCount == other.getSlotCount()
-        && beta.equals(other.beta)
+    return beta.equals(other.beta)
         && defaultIndex == other.defaultIndex
         && Arrays.equals(localCosts, other.localCosts)
-        && IntStream.range(0, watts.length)
-            .allMatch(
-                index ->
-                    Arrays.equals(
-                        watts[index], firstSlot, endSlot, other.watts[index], firstSlot, endSlot));
+        && Arrays.deepEquals(watts, other.watts);
   }
 
   /** Returns a set whose plan at each index has the values that {@code getWatts} returns for it. */

@@ -47,12 +47,11 @@ final class HostAccess {
     return agent;
   }
 
-  /** Returns the ids of the agents that the request's token covers, or responds 401. */
-  List<String> listAgentIds(Context context) {
+  /** Returns the agents that the request's token covers, or responds 401. */
+  List<AgentConfig> listAgents(Context context) {
     int principal = authenticateToken(Requests.getBearerToken(context));
     return agentsById.values().stream()
         .filter(agent -> principal == ALL_AGENTS || agent.number() == principal)
-        .map(AgentConfig::id)
         .toList();
   }
 

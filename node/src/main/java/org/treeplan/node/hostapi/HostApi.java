@@ -76,8 +76,7 @@ public final class HostApi implements HttpApi {
         "/v1/status",
         context ->
             context.json(
-                health.describeStatus(
-                    access.listAgentIds(context), instructions.getCurrentTime())));
+                health.describeStatus(access.listAgents(context), instructions.getCurrentTime())));
     var days = new DayViews(instructions, store);
     routes.get(
         "/v1/agents/{agent}/days",
@@ -112,7 +111,7 @@ public final class HostApi implements HttpApi {
   /** Serves a PUT of {@link #PLANS_PATH}. */
   public void putPlans(Context context) {
     AgentConfig agent = access.authorizeAgent(context);
-    health.requireEnrollment();
+    health.requireEnrollment(agent);
     plans.putPlans(context, agent);
   }
 

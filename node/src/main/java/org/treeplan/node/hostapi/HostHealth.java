@@ -71,19 +71,27 @@ final class HostHealth {
         warnings);
   }
 
-  Status describeStatus(List<String> agentIds, ZonedDateTime now) {
+  Status describeStatus(List<AgentConfig> visibleAgents, ZonedDateTime now) {
     return new Status(
-        agentIds,
+        visibleAgents.stream().map(AgentConfig::id).toList(),
         host.isConnected(),
-        formatRefusal(host.findRefusal()),
+        formatRefusal(
+            visibleAgents.size() == 1 ? findRefusal(visibleAgents.get(0)) : host.findRefusal()),
         now.toOffsetDateTime(),
         now.getZone(),
         listWarnings());
   }
 
-  /** Responds 403 if the host's key is revoked, because no run would read its plans. */
-  void requireEnrollment() {
-    if (host.findRefusal().equals(Optional.of(HostRefusal.REVOKED))) {
+  private Optional<HostRefusal> findRefusal(AgentConfig agent) {
+    return host.isRemoved(agent.number()) ? Optional.of(HostRefusal.REVOKED) : host.findRefusal();
+  }
+
+  /**
+   * Responds 403 if {@code agent} is removed or its host revoked, because no run would read its
+   * plans.
+   */
+  void requireEnrollment(AgentConfig agent) {
+    if (findRefusal(agent).equals(Optional.of(HostRefusal.REVOKED))) {
       throw new RefusedException(
           RefusedException.Reason.FORBIDDEN, HostRefusal.REVOKED.getMessage());
     }

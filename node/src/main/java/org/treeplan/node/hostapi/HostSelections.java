@@ -51,13 +51,15 @@ public record HostSelections(
   }
 
   /**
-   * {@code planIndex} is null unless the agent is counted at one of its plans. {@code watts} and
-   * {@code lookaheadWatts} are its parts of the round's total.
+   * {@code planIndex} is null unless the agent is counted at one of its plans. {@code shiftIndex}
+   * is, for an estimate, the plan whose shift it has. {@code watts} and {@code lookaheadWatts} are
+   * its parts of the round's total.
    */
   public record AgentEntry(
       String agentId,
       String countedAs,
       @Nullable Integer planIndex,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer shiftIndex,
       int[] watts,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) int[] lookaheadWatts) {
     public AgentEntry {
@@ -65,7 +67,7 @@ public record HostSelections(
     }
 
     public AgentEntry(String agentId, String countedAs, @Nullable Integer planIndex, int[] watts) {
-      this(agentId, countedAs, planIndex, watts, new int[0]);
+      this(agentId, countedAs, planIndex, null, watts, new int[0]);
     }
 
     static AgentEntry of(String agentId, Selection selection, RunRequest request) {
@@ -77,6 +79,7 @@ public record HostSelections(
           agentId,
           formatKind(selection.kind()),
           selection.kind() == Selection.Kind.PLAN ? selection.planIndex() : null,
+          selection.kind() == Selection.Kind.ESTIMATE ? selection.planIndex() : null,
           watts,
           lookaheadWatts);
     }

@@ -35,6 +35,9 @@ import org.treeplan.protocol.runtime.SoftwareReport;
 
 /** Lists the homes of a run, as JSON or CSV. */
 record AgentRoutes(Ledger ledger, InstantSource clock) {
+  private static final String ESTIMATE_REASON =
+      "its late or revised plans are counted by an estimate";
+
   /** The query parameters. {@code search} is in lower case. */
   private record AgentQuery(
       Set<AgentStatus> statuses,
@@ -134,10 +137,17 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
             : OffsetDateTime.ofInstant(Instant.ofEpochSecond(lastSeenSeconds), zone),
         row.version().isEmpty() ? null : row.version(),
         hasDetails ? row.missedDays() : null,
-        hasDetails ? describeReason(run.getCondition(agent), run.isJoined(agent)) : null);
+        hasDetails ? describeReason(run, agent) : null);
   }
 
-  private static String describeReason(AgentCondition condition, boolean isJoined) {
+  private static String describeReason(RunAttendance run, int agent) {
+    AgentCondition condition = run.getCondition(agent);
+    boolean isJoined = run.isJoined(agent);
+    if (isJoined
+        && run.getStatus(agent) == AgentStatus.WAITING
+        && condition != AgentCondition.TOO_FEW_ENROLLED) {
+      return (condition.isInContact() ? "" : "contact lost; ") + ESTIMATE_REASON;
+    }
     return switch (condition) {
       case UNREPORTED -> isJoined ? "" : "no answer in this run";
       case UNREACHABLE ->
@@ -146,7 +156,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
               : "contact lost before it joined";
       case HAS_PLANS -> isJoined ? "" : "its plans are not in a committed round";
       case NO_PLANS -> isJoined ? "" : "no plans submitted for this date";
-      case HAS_REVISION -> "its revised plans are not in a committed round";
+      case HAS_REVISION -> ESTIMATE_REASON;
       case LOST_PLANS -> "its host has lost the plans with which it joined";
       case REFUSING -> "the run's settings are below its privacy floors";
       case TOO_FEW_ENROLLED -> "the enrolled homes are fewer than twice min_movers";

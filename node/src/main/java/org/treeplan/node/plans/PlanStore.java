@@ -168,9 +168,7 @@ public final class PlanStore implements PlanSource {
 
   /** Returns whether the agent's latest version has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
-    // An aligned version is newer than the submission that it stands for.
-    return findLatest(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
-        && !getVersions(agent, date).get(0).hasSameContent(plans);
+    return findLatest(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent();
   }
 
   /** Returns the newest version that has {@code plans}. */

@@ -486,6 +486,7 @@ components:
               agent_id: {type: string}
               counted_as: {$ref: "#/components/schemas/CountedAs"}
               plan_index: {type: integer, nullable: true}
+              shift_index: {type: integer, description: Only for an estimate. The plan whose shift it has; moved_count counts it unless that is the default plan.}
               watts: {type: array, items: {type: integer}, description: Adds up to the round's total_watts.}
               lookahead_watts: {type: array, items: {type: integer}, description: Adds up to the round's; absent if that is empty.}
         unresolved_agent_ids:

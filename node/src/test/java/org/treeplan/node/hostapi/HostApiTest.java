@@ -87,6 +87,7 @@ class HostApiTest {
 
   static final class ScriptedHost implements HostQueries {
     volatile int wrongSecretAgent = -1;
+    volatile int removedAgent = -1;
     volatile List<Selection> selections = List.of();
     volatile Admission admission = Admission.AT_START;
     volatile boolean hasQuorum = true;
@@ -118,6 +119,11 @@ class HostApiTest {
     @Override
     public CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet plans) {
       return CompletableFuture.completedFuture(hasQuorum ? admission : Admission.UNKNOWN);
+    }
+
+    @Override
+    public boolean isRemoved(int agent) {
+      return agent == removedAgent;
     }
 
     @Override
@@ -564,6 +570,16 @@ class HostApiTest {
     assertThat(getJson(SELECTION_PATH, "a-token", 503).path("detail").asText())
         .contains("not the enrolled one");
     getJson("/v1/agents/b/selection/" + DATE, "b-token", 404);
+  }
+
+  @Test
+  void refusesThePlansOfARemovedAgentOnASharedHost() throws Exception {
+    host.removedAgent = 0;
+
+    putPlans(PLANS_PATH, 1, "first", 403);
+
+    assertThat(getJson("/v1/status", "a-token", 200).path("refusal").asText()).isEqualTo("revoked");
+    assertThat(getJson("/v1/status", "b-token", 200).hasNonNull("refusal")).isFalse();
   }
 
   @Test

@@ -1,11 +1,7 @@
 package org.treeplan.protocol.attendance;
 
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
@@ -15,13 +11,16 @@ import org.treeplan.protocol.topology.RosterIndex;
  * Who takes part in a run at one point of the log. Agents are named by roster index. Immutable, so
  * it is read without the ledger's lock. It exposes no token.
  */
+@SuppressWarnings("EnumOrdinal")
 public final class RunAttendance {
   private final RosterIndex roster;
   private final AttendanceTable table;
   private final BitSet joinedAgents = new BitSet();
+  private final BitSet shiftedProfiles = new BitSet();
   private final BitSet offsetAgents = new BitSet();
   private final long finalizedAtMillis;
-  private final Map<AgentCondition, int[]> counts = new EnumMap<>(AgentCondition.class);
+  private final int[][] conditionCounts = new int[AgentCondition.values().length][2];
+  private final int[] statusCounts = new int[AgentStatus.values().length];
 
   /** {@code finalizedAtMillis} is 0 for an unfinished run. */
   public RunAttendance(
@@ -29,14 +28,15 @@ public final class RunAttendance {
     this.roster = new RosterIndex(roster, Integer.MAX_VALUE);
     this.table = table;
     this.finalizedAtMillis = finalizedAtMillis;
-    Arrays.stream(AgentCondition.values()).forEach(condition -> counts.put(condition, new int[2]));
     for (int agent = 0; agent < getSize(); agent++) {
       joinedAgents.set(agent, tokens.isJoined(agent));
+      shiftedProfiles.set(agent, isJoined(agent) && !tokens.get(agent).isAnchored());
       offsetAgents.set(
           agent,
           getStatus(agent) == AgentStatus.WAITING
               && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED);
-      getCounts(getCondition(agent))[isJoined(agent) ? 1 : 0]++;
+      statusCounts[getStatus(agent).ordinal()]++;
+      conditionCounts[getCondition(agent).ordinal()][isJoined(agent) ? 1 : 0]++;
     }
   }
 
@@ -63,8 +63,19 @@ public final class RunAttendance {
     return table.getCondition(agent);
   }
 
+  /** A committed token outranks the coordinator's report, which can be older. */
   public AgentStatus getStatus(int agent) {
-    return AgentStatus.of(getCondition(agent), isJoined(agent));
+    AgentStatus counted = shiftedProfiles.get(agent) ? AgentStatus.WAITING : AgentStatus.SELECTED;
+    return switch (getCondition(agent)) {
+      case UNREPORTED -> isJoined(agent) ? counted : AgentStatus.OFFLINE;
+      case UNREACHABLE -> shiftedProfiles.get(agent) ? counted : AgentStatus.OFFLINE;
+      case HAS_PLANS -> isJoined(agent) ? counted : AgentStatus.WAITING;
+      case NO_PLANS -> isJoined(agent) ? counted : AgentStatus.NO_PLANS;
+      case LOST_PLANS -> AgentStatus.NO_PLANS;
+      case TOO_FEW_ENROLLED, HAS_REVISION -> AgentStatus.WAITING;
+      case FAULTY -> AgentStatus.FAULTY;
+      case REFUSING, WRONG_WIRE_VERSION -> AgentStatus.INCOMPATIBLE;
+    };
   }
 
   /** Returns the software version of the agent's host, or an empty string. */
@@ -75,12 +86,13 @@ public final class RunAttendance {
   /** Returns the epoch second of the last contact in this run or an earlier one, or 0. */
   public long getLastSeenSeconds(int agent, long nowMillis) {
     return getStatus(agent) == AgentStatus.OFFLINE
+            || getCondition(agent) == AgentCondition.UNREACHABLE
         ? table.getLastSeenSeconds(agent)
         : (finalizedAtMillis > 0 ? finalizedAtMillis : nowMillis) / 1000;
   }
 
   public int countAgents(AgentCondition condition, boolean isJoined) {
-    return getCounts(condition)[isJoined ? 1 : 0];
+    return conditionCounts[condition.ordinal()][isJoined ? 1 : 0];
   }
 
   public int countAgents(AgentCondition condition) {
@@ -88,12 +100,7 @@ public final class RunAttendance {
   }
 
   public int countAgents(AgentStatus status) {
-    int count = 0;
-    for (AgentCondition condition : AgentCondition.values()) {
-      count += AgentStatus.of(condition, false) == status ? countAgents(condition, false) : 0;
-      count += AgentStatus.of(condition, true) == status ? countAgents(condition, true) : 0;
-    }
-    return count;
+    return statusCounts[status.ordinal()];
   }
 
   /** Counts, by zone of {@code grid}, the agents whose latest plans the tokens do not name. */
@@ -125,10 +132,5 @@ public final class RunAttendance {
 
   int findIndex(int agentNumber) {
     return roster.findIndex(agentNumber);
-  }
-
-  /** Returns the counts of agents that have not joined and that have. */
-  private int[] getCounts(AgentCondition condition) {
-    return Objects.requireNonNull(counts.get(condition));
   }
 }

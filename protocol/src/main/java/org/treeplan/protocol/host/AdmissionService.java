@@ -1,12 +1,11 @@
 package org.treeplan.protocol.host;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -41,8 +40,8 @@ final class AdmissionService {
   }
 
   /**
-   * The member must already know of {@code submitted}. Any join that it has not sent by the time of
-   * the reply then has these plans.
+   * The member must already know of {@code submitted}. Any reply that it has not sent by the time
+   * of the answer then names these plans.
    */
   CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet submitted) {
     return ledger
@@ -58,46 +57,27 @@ final class AdmissionService {
 
   private Admission classifyPlans(Reply.Join join, int agent, String date, PlanSet submitted) {
     AgentIdentity identity = Objects.requireNonNull(identities.get(agent));
-    Function<PlanSet, Long> computeDigest = set -> identity.computeDigest(join.firstRun(), set);
-    Optional<Long> digest = Optional.of(computeDigest.apply(submitted));
-    boolean isLatest =
-        plans
-            .findLatestVersion(agent, date, join.openedAtMillis())
-            .map(computeDigest)
-            .equals(digest);
-    // A counted version that is newer than the latest submission is its aligned form.
-    boolean isCounted =
-        join.digest().equals(digest)
-            || (isLatest
-                && join.digest()
-                    .equals(
-                        plans.getVersions(agent, date).stream().findFirst().map(computeDigest)));
-    Set<Long> storedDigests =
-        plans.getVersions(agent, date).stream().map(computeDigest).collect(Collectors.toSet());
+    List<PlanSet> versions = plans.getVersions(agent, date);
+    Predicate<PlanSet> isCounted =
+        set -> join.digest().equals(Optional.of(identity.computeDigest(join.firstRun(), set)));
     Optional<HostedRun> run = Optional.ofNullable(runs.get(join.run()));
     // A revision is a delta from the counted plan, so it needs that plan.
     boolean canRevise =
         join.isOpen()
-            && join.digest().map(storedDigests::contains).orElse(true)
+            && (join.digest().isEmpty() || versions.stream().anyMatch(isCounted))
             && run.filter(hosted -> hosted.isRefusedBy(identity, submitted)).isEmpty();
-    if (!canRevise) {
-      return isCounted ? Admission.COUNTED : Admission.NEXT_RUN;
-    }
-    Set<Long> offeredDigests = run.map(hosted -> hosted.getOfferedDigests(agent)).orElse(Set.of());
-
-    if (!isLatest) {
-      return isCounted || offeredDigests.contains(digest.get())
+    if (isCounted.test(submitted)) {
+      // An uncommitted reply can name any other stored version.
+      return canRevise && !versions.stream().allMatch(submitted::hasSameContent)
           ? Admission.IF_COST_ALLOWS
-          : Admission.NEXT_RUN;
+          : Admission.COUNTED;
     }
-    if (!Set.of(digest.get()).containsAll(offeredDigests)) {
-      return Admission.IF_COST_ALLOWS;
-    }
-    if (isCounted) {
-      // An uncommitted join from before a restart can have any of the stored plan sets.
-      return storedDigests.size() == 1 || run.filter(HostedRun::knowsAllOffers).isPresent()
-          ? Admission.COUNTED
-          : Admission.IF_COST_ALLOWS;
+    if (!canRevise
+        || plans
+            .findLatestVersion(agent, date, join.openedAtMillis())
+            .filter(submitted::hasSameContent)
+            .isEmpty()) {
+      return Admission.NEXT_RUN;
     }
     return join.hasStarted() || run.filter(HostedRun::hasStarted).isPresent()
         ? Admission.IF_COST_ALLOWS

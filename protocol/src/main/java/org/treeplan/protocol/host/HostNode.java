@@ -157,10 +157,12 @@ public final class HostNode implements HostQueries {
   @Override
   public void notifyPlans(int agent, String date) {
     scheduler.execute(
-        () ->
-            runs.values().stream()
-                .filter(run -> run.getSpec().request().date().equals(date))
-                .forEach(run -> run.notifyPlans(agent)));
+        () -> {
+          selections.invalidateRound(date);
+          runs.values().stream()
+              .filter(run -> run.getSpec().request().date().equals(date))
+              .forEach(run -> run.notifyPlans(agent));
+        });
   }
 
   @Override
@@ -194,6 +196,11 @@ public final class HostNode implements HostQueries {
   }
 
   @Override
+  public boolean isRemoved(int agent) {
+    return secretCheck.isRemoved(agent);
+  }
+
+  @Override
   public boolean isConnected() {
     return uplink.isAttached();
   }
@@ -209,11 +216,13 @@ public final class HostNode implements HostQueries {
   }
 
   private CompletableFuture<Selections> querySelections(Query.RoundSelector selector) {
-    CompletableFuture<Selections> result = new CompletableFuture<>();
-    findRefusal()
-        .ifPresentOrElse(
-            refusal -> result.completeExceptionally(createException(refusal)),
-            () -> scheduler.execute(() -> selections.querySelections(selector, result)));
+    CompletableFuture<Selections> result =
+        findRefusal()
+            .map(refusal -> CompletableFuture.<Selections>failedFuture(createException(refusal)))
+            .orElseGet(
+                () ->
+                    callOnScheduler(() -> selections.queryRound(selector))
+                        .thenApply(SelectionService.Resolved::selections));
     // The refusal may arrive while the query waits for the ledger.
     return result.exceptionallyCompose(
         failure ->
@@ -243,6 +252,7 @@ public final class HostNode implements HostQueries {
     uplink.setQueueingNanos(queueingNanos);
     ledger.setQueueingNanos(queueingNanos, uplink::isAttached);
     gatewayWatcher.ifPresent(watcher -> watcher.compareHash(list.gatewayListHash()));
+    secretCheck.compareRevocationCount(list.revocationCount());
     Set<Long> unfinished = new HashSet<>();
     for (Message.RunSummary summary : list.runs()) {
       if (!summary.isClosed()) {

@@ -35,6 +35,9 @@ public interface HostQueries {
   /** Returns why the gateways refuse this host, until one accepts it again. */
   Optional<HostRefusal> findRefusal();
 
+  /** Returns whether the operator is known to have removed {@code agent} from a shared host. */
+  boolean isRemoved(int agent);
+
   /** Returns the newest run of the ISO {@code date} that the host knows to be open. */
   Optional<OpenRun> findOpenRun(String date);
 

@@ -3,11 +3,7 @@ package org.treeplan.protocol.host;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -48,13 +44,9 @@ final class HostedRun {
   /** The agents, indexed alike, that have not answered a poll since their start or new plans. */
   private final BitSet unpolledAgents = new BitSet();
 
-  /** By roster index: the plan sets that the run counts or may yet count. */
-  private final Map<Integer, Set<Long>> offeredDigests = new HashMap<>();
-
   private CancellableScheduler pollRequests;
   private boolean isRequestImminent;
   private boolean hasStarted;
-  private boolean wasPolledBeforeStart;
 
   HostedRun(
       RunContext run,
@@ -98,19 +90,9 @@ final class HostedRun {
     return run.spec();
   }
 
-  /** Returns whether this host has been polled for joins, or after them. */
+  /** Returns whether this host has been polled for round 0, or after it. */
   boolean hasStarted() {
     return hasStarted;
-  }
-
-  /** Returns false if joins from before a restart may be missing in {@link #getOfferedDigests}. */
-  boolean knowsAllOffers() {
-    return wasPolledBeforeStart;
-  }
-
-  Set<Long> getOfferedDigests(int agentNumber) {
-    return offeredDigests.getOrDefault(
-        run.rosterPolicy().roster().findIndex(agentNumber), Set.of());
   }
 
   boolean isRefusedBy(AgentIdentity identity, PlanSet plans) {
@@ -128,7 +110,7 @@ final class HostedRun {
       return;
     }
     hasStarted |= poll.hasRounds() || poll.kind() == IterationKind.JOIN;
-    wasPolledBeforeStart |= !hasStarted;
+
     Consumer<Message.MemberAnswer> send = this::sendAnswer;
     for (CohortPoll cohort : message.cohorts()) {
       MemberPoll memberPoll = MemberPoll.create(run.spec().request(), poll, cohort);
@@ -170,11 +152,6 @@ final class HostedRun {
 
   private void sendAnswer(Message.MemberAnswer answer) {
     unpolledAgents.clear(answer.member().agent() - firstIndex);
-    if (hasStarted && answer.reply().isPresent()) {
-      offeredDigests
-          .computeIfAbsent(answer.member().agent(), unused -> new HashSet<>(2))
-          .add(answer.reply().orElseThrow().token().digest());
-    }
     uplink.send(answer);
   }
 

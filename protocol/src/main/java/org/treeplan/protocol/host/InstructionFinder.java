@@ -99,13 +99,11 @@ public record InstructionFinder(
 
   private Instruction followSelection(KnownRound round, PlanSet plans, Selection committed) {
     int index = createChooser(round, plans, true).chooseNearest(committed);
-    // A join during the day is counted at other values in the frozen slots.
+    // An opt-out gives the default plan another index.
     boolean isCommitted =
-        index == committed.planIndex()
-            && committed
-                .plans()
-                .filter(set -> new HorizonPlans(set, round.request()).equalsInUnfrozenSlots(plans))
-                .isPresent();
+        (index == committed.planIndex() || index == plans.getDefaultIndex())
+            && HorizonPlans.agreeInUnfrozenSlots(
+                round.request(), plans.getWatts(index), committed.watts());
     Source other = plans.getPlanCount() == 1 ? Source.DEFAULT : Source.NEAREST;
     return createInstruction(
         isCommitted ? Source.SELECTION : other, plans, index, committed.kind());

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -39,9 +40,6 @@ final class RoundSynchronizer {
 
     /** The last round, until it is stored as final. */
     @Nullable KnownRound closed;
-
-    /** An amendment inherits the backups of its base only when it becomes final. */
-    boolean awaitsBackups;
 
     boolean isComplete;
   }
@@ -127,9 +125,8 @@ final class RoundSynchronizer {
   }
 
   private static boolean isDue(Message.RunSummary run, RunState state) {
-    return state.isComplete
-        ? state.awaitsBackups && run.phase() == RunPhase.FINAL
-        : run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound;
+    return !state.isComplete
+        && (run.isClosed() || run.settledRound().orElse(-1) > state.fetchedRound);
   }
 
   private void fetchRound(Message.RunSummary run) {
@@ -138,19 +135,8 @@ final class RoundSynchronizer {
 
     var unused =
         selections
-            .fetchTokens(run.id())
-            .thenCompose(
-                tokens -> {
-                  if (tokens.isLast()) {
-                    return storeLastRound(tokens, state);
-                  }
-                  state.fetchedRound = tokens.round();
-                  if (tokens.round() >= state.storedRound) {
-                    state.storedRound = tokens.round();
-                    storeRound(createRound(tokens, List.of()));
-                  }
-                  return CompletableFuture.completedFuture(new Reply.Done());
-                })
+            .fetchRound(new Query.RoundSelector(run.id(), false, Optional.empty()))
+            .thenCompose(round -> storeFetchedRound(round, state))
             .whenComplete(
                 (reply, failure) -> {
                   if (failure != null) {
@@ -170,23 +156,26 @@ final class RoundSynchronizer {
         && refused.getReason() == RefusedException.Reason.UNAVAILABLE)) {
       LOG.warn("Cannot synchronize the selections of run {}", run.id(), failure);
       state.isComplete = true;
-      state.awaitsBackups = false;
     }
   }
 
-  private CompletableFuture<Reply.Done> storeLastRound(Reply.Tokens tokens, RunState state) {
+  private CompletableFuture<Reply.Done> storeFetchedRound(
+      SelectionService.Resolved resolved, RunState state) {
+    Reply.Tokens tokens = resolved.tokens();
+    KnownRound round = createRound(tokens, selections.listRestoredPlans(resolved));
+    state.fetchedRound = tokens.round();
+    if (tokens.round() >= state.storedRound) {
+      state.storedRound = tokens.round();
+      storeRound(round);
+    }
+    if (!tokens.isLast()) {
+      return CompletableFuture.completedFuture(new Reply.Done());
+    }
+    state.polled = null;
+    state.closed = round.isFinal() ? null : round;
+    storeFinalRounds();
     return selections
-        .restorePlans(tokens)
-        .thenCompose(
-            restored -> {
-              KnownRound round = createRound(tokens, restored);
-              state.polled = null;
-              state.closed = round.isFinal() ? null : round;
-              state.awaitsBackups = !round.isFinal() && selections.lacksBackups(tokens);
-              storeRound(round);
-              storeFinalRounds();
-              return selections.storeBackups(tokens);
-            })
+        .storeBackups(resolved)
         .thenApply(
             done -> {
               LOG.info("Backed up the selections of run {}", tokens.runId());

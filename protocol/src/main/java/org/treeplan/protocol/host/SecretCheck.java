@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,8 +19,9 @@ import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 
 /**
- * Compares each agent's secret with the public key that the ledger has enrolled for it. Until the
- * ledger answers, it uses the keys that an earlier process has stored.
+ * Compares each agent's secret with the public key that the ledger has enrolled for it, and learns
+ * which agents are removed. Until the ledger answers, it uses the keys that an earlier process has
+ * stored.
  */
 final class SecretCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SecretCheck.class);
@@ -32,6 +34,8 @@ final class SecretCheck {
   private final Map<Integer, Long> ownKeyPrefixes = new ConcurrentHashMap<>();
   private final List<Runnable> waitingActions = new ArrayList<>();
   private volatile EnrolledKeys enrolledKeys;
+  private final Set<Integer> removedAgents = ConcurrentHashMap.newKeySet();
+  private int revocationCount;
   private boolean isDone;
 
   SecretCheck(
@@ -54,6 +58,9 @@ final class SecretCheck {
             .whenComplete(
                 (agents, failure) -> {
                   if (failure == null) {
+                    agents.stream()
+                        .filter(Reply.PublicAgent::isRemoved)
+                        .forEach(agent -> removedAgents.add(agent.number()));
                     compareKeys(
                         new EnrolledKeys(
                             numbers,
@@ -64,6 +71,19 @@ final class SecretCheck {
                     environment.scheduler().schedule(RETRY_NANOS, this::start);
                   }
                 });
+  }
+
+  /** A host whose only agent is removed has a revoked key, so it need not ask. */
+  void compareRevocationCount(int count) {
+    if (count > revocationCount && identities.size() > 1) {
+      revocationCount = count;
+      start();
+    }
+  }
+
+  /** Thread-safe. */
+  boolean isRemoved(int agentNumber) {
+    return removedAgents.contains(agentNumber);
   }
 
   void whenDone(Runnable action) {

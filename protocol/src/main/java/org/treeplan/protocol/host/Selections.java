@@ -11,8 +11,7 @@ import org.treeplan.protocol.run.RunRequest;
 public record Selections(
     String runId, RunRequest request, int round, boolean isFinal, List<Selection> selections) {
   public Optional<Selection> findSelection(int agent) {
-    Selection key =
-        new Selection(agent, Selection.Kind.UNRESOLVED, -1, new int[0], Optional.empty());
+    Selection key = Selection.createUnresolved(agent);
     int index =
         Collections.binarySearch(selections, key, Comparator.comparingInt(Selection::agent));
     return index < 0 ? Optional.empty() : Optional.of(selections.get(index));

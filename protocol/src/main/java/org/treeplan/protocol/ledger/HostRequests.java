@@ -131,7 +131,9 @@ final class HostRequests {
                     .map(
                         agent ->
                             new Reply.PublicAgent(
-                                agent.number(), agent.publicKey(), agent.dailyWattHours()))
+                                agent.number(),
+                                agent.publicKey(),
+                                state.readRegistry(registry -> registry.isRemoved(agent.number()))))
                     .toList());
           }
           if (query instanceof Query.GetGateways) {

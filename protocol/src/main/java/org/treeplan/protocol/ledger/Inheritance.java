@@ -109,7 +109,7 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
         earlier.replaceAll(
             step -> new EarlierTokens(step.tokens().withoutShifts(), step.frozenSlotCount()));
       }
-      if (request.getFrozenSlotCount() > 0 || !earlier.isEmpty()) {
+      if (request.getFrozenSlotCount() > 0 || !earlier.isEmpty() || age == chain.size() - 1) {
         TokenTable tokens = selectTokens(parent, parent.getTokens(), agents);
         earlier.add(
             new EarlierTokens(

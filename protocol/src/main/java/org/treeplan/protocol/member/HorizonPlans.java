@@ -94,15 +94,14 @@ public final class HorizonPlans {
                 createCandidates().selectPlans(indexes, request.getFrozenSlotCount()))]);
   }
 
-  /** Returns whether {@code other} differs from the stored plans at most in frozen slots. */
-  public boolean equalsInUnfrozenSlots(PlanSet other) {
-    return stored.equalsInSlots(
-        other,
-        request.getFrozenSlotCount(),
-        freezesNextDay() ? request.getDaySlotCount() : stored.getSlotCount());
+  /** Returns whether two whole plans differ at most in the slots that {@code request} freezes. */
+  public static boolean agreeInUnfrozenSlots(RunRequest request, int[] first, int[] second) {
+    int start = request.getFrozenSlotCount();
+    int end = freezesNextDay(request) ? request.getDaySlotCount() : first.length;
+    return first.length == second.length && Arrays.equals(first, start, end, second, start, end);
   }
 
-  private boolean freezesNextDay() {
+  private static boolean freezesNextDay(RunRequest request) {
     return request.amendment().filter(Amendment::freezesNextDay).isPresent();
   }
 
@@ -111,7 +110,7 @@ public final class HorizonPlans {
    * watts}.
    */
   private int getFrozenEnd(int[] watts) {
-    return freezesNextDay()
+    return freezesNextDay(request)
         ? Math.min(stored.getSlotCount(), watts.length)
         : request.getDaySlotCount();
   }

@@ -21,6 +21,10 @@ public record Selection(
     this(agent, kind, planIndex, watts, plans, watts);
   }
 
+  public static Selection createUnresolved(int agent) {
+    return new Selection(agent, Kind.UNRESOLVED, -1, new int[0], Optional.empty());
+  }
+
   /** Returns the plan's {@link Burden}, unless its plan set is lost. */
   public Optional<Double> computeBurden() {
     return plans.map(set -> Burden.computeBurden(set, planIndex));

@@ -158,14 +158,7 @@ final class SelectionKey {
             Arrays.copyOf(backup, GCM_NONCE_BYTES),
             Arrays.copyOfRange(backup, GCM_NONCE_BYTES, backup.length))
         .map(plaintext -> decodeBackup(ByteBuffer.wrap(plaintext), slotCount))
-        .orElseGet(
-            () ->
-                new Selection(
-                    identity.getNumber(),
-                    Selection.Kind.UNRESOLVED,
-                    -1,
-                    new int[0],
-                    Optional.empty()));
+        .orElseGet(() -> Selection.createUnresolved(identity.getNumber()));
   }
 
   private Selection decodeBackup(ByteBuffer plaintext, int slotCount) {

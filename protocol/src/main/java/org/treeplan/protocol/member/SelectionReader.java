@@ -1,18 +1,20 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.EarlierTokens;
+import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
@@ -23,7 +25,6 @@ public final class SelectionReader {
   private final PlanSource source;
   private final RunRequest request;
   private final Map<Long, PlanSet> plansByDigest = new HashMap<>(2);
-  private @Nullable Selection backup;
 
   public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
     this.agent = identity.getNumber();
@@ -32,13 +33,9 @@ public final class SelectionReader {
     this.request = request;
   }
 
-  public Selection resolve(Token token, long dailyWattHours) {
-    return resolve(token, dailyWattHours, new int[0]);
-  }
-
   /** Returns the selection of {@code token}, as if no slot had been frozen. */
-  public Selection resolve(Token token, long dailyWattHours, int[] fallbackWatts) {
-    return resolve(token, dailyWattHours, fallbackWatts, List.of(), 0);
+  public Selection resolve(Token token, long dailyWattHours) {
+    return resolve(token, dailyWattHours, new int[0], List.of(), 0);
   }
 
   /** The agent's tokens in {@code earlier}, which is oldest first, are in {@code row}. */
@@ -49,35 +46,104 @@ public final class SelectionReader {
       return new Selection(
           agent, Selection.Kind.STANDARD_PROFILE, -1, profile.get(), Optional.empty());
     }
-    Optional<int[]> later = computeWatts(token, profile);
-    Optional<int[]> counted = later.map(int[]::clone);
-    for (int age = earlier.size() - 1; age >= 0 && later.isPresent(); age--) {
-      Optional<int[]> before = computeWatts(earlier.get(age).tokens().get(row), profile);
-      for (int slot = 0; before.isPresent() && slot < earlier.get(age).frozenSlotCount(); slot++) {
-        counted.orElseThrow()[slot] += before.get()[slot] - later.get()[slot];
-      }
-      later = before;
+    List<EarlierTokens> runs =
+        earlier.stream().dropWhile(run -> run.frozenSlotCount() == 0).toList();
+    IntFunction<Token> getStart =
+        age -> age < runs.size() ? runs.get(age).tokens().get(row) : token;
+    Optional<int[]> counted = computeWatts(getStart.apply(0), profile);
+    for (int age = 0; age < runs.size() && counted.isPresent(); age++) {
+      counted =
+          addChange(
+              counted.get(),
+              getStart.apply(age),
+              getStart.apply(age + 1),
+              runs.get(age).frozenSlotCount(),
+              profile);
     }
-    return later.isEmpty()
-        ? new Selection(agent, Selection.Kind.UNRESOLVED, -1, new int[0], Optional.empty())
-        : createSelection(token, counted.orElseThrow());
+    return counted
+        .map(watts -> createSelection(token, watts))
+        .orElseGet(() -> Selection.createUnresolved(agent));
   }
 
-  /** The counted watts can be a plan of the named set or of the anchor's; the newer set wins. */
+  /**
+   * Resolves {@code row} of an amendment's {@code round} from the backup of its base. That needs no
+   * plan set unless the agent has moved, and then only those that the move needed.
+   */
+  public Selection continueBackup(byte[] baseCiphertext, Reply.Tokens round, int row) {
+    Selection base = decryptBackup(baseCiphertext);
+    Token inherited = round.earlierTokens().get(round.earlierTokens().size() - 1).tokens().get(row);
+    Token token = round.tokens().get(row);
+    if (base.kind() == Selection.Kind.UNRESOLVED || token.withoutTag().equals(inherited)) {
+      return base;
+    }
+    Supplier<int[]> profile =
+        () -> request.computeProfile(round.dailyWattHours()[row], round.fallbackWatts());
+    return addChange(base.countedWatts(), inherited, token, request.getFrozenSlotCount(), profile)
+        .map(watts -> createSelection(token, watts))
+        .orElseGet(() -> Selection.createUnresolved(agent));
+  }
+
+  /** Returns {@code counted} after a run that changed the token, from {@code firstSlot} on. */
+  private Optional<int[]> addChange(
+      int[] counted, Token start, Token end, int firstSlot, Supplier<int[]> profile) {
+    Optional<int[]> before = computeWatts(start, profile);
+    Optional<int[]> after = computeWatts(end, profile);
+    if (before.isEmpty() || after.isEmpty()) {
+      return Optional.empty();
+    }
+    int[] watts = counted.clone();
+    for (int slot = firstSlot; slot < watts.length; slot++) {
+      watts[slot] += after.get()[slot] - before.get()[slot];
+    }
+    return Optional.of(watts);
+  }
+
+  /**
+   * A shift and an anchor of different sets can add up to a plan of either; the newer set wins.
+   * That plan must also have the counted local cost, and be the default plan only if the shift's
+   * is, or the selections would not add up to the round.
+   */
   private Selection createSelection(Token token, int[] counted) {
     PlanSet named = findPlans(token.digest()).orElseThrow();
     int namedIndex = key.decryptPlanIndex(token, named);
+    if (token.getAnchorDigest() == token.digest()) {
+      return selectPlan(named, namedIndex, counted);
+    }
     if (token.isAnchored()) {
       PlanSet anchor = findPlans(token.getAnchorDigest()).orElseThrow();
+      boolean isDefault = namedIndex == named.getDefaultIndex();
+      long localCost =
+          anchor.getLocalCost(anchor.getDefaultIndex())
+              + named.getLocalCost(namedIndex)
+              - named.getLocalCost(named.getDefaultIndex());
       List<PlanSet> versions = source.getVersions(agent, request.date());
       boolean isNamedNewer = versions.indexOf(named) < versions.indexOf(anchor);
+      int firstSlot = request.getFrozenSlotCount();
       for (PlanSet plans : isNamedNewer ? List.of(named, anchor) : List.of(anchor)) {
-        OptionalInt match = findMatch(plans, namedIndex, counted);
+        // The nearest match wins, so the index stays when a later amendment freezes more slots.
+        FixedLoad load = new FixedLoad(counted, counted.length, Optional.empty());
+        Optional<Integer> match =
+            IntStream.range(0, plans.getPlanCount())
+                .filter(
+                    index ->
+                        isDefault == (index == plans.getDefaultIndex())
+                            && plans.getLocalCost(index) == localCost)
+                .filter(
+                    index ->
+                        Arrays.equals(
+                            getCountedWatts(plans, index),
+                            firstSlot,
+                            counted.length,
+                            counted,
+                            firstSlot,
+                            counted.length))
+                .boxed()
+                .min(
+                    Comparator.<Integer>comparingLong(
+                            index -> load.computeDistanceWatts(getCountedWatts(plans, index)))
+                        .thenComparing(index -> index != namedIndex));
         if (match.isPresent()) {
-          int[] watts = plans.getWatts(match.getAsInt()).clone();
-          System.arraycopy(counted, 0, watts, 0, request.getFrozenSlotCount());
-          return new Selection(
-              agent, Selection.Kind.PLAN, match.getAsInt(), watts, Optional.of(plans), counted);
+          return selectPlan(plans, match.get(), counted);
         }
       }
     }
@@ -90,26 +156,10 @@ public final class SelectionReader {
         counted);
   }
 
-  /** The longest match wins, so the index stays when a later amendment freezes more slots. */
-  private OptionalInt findMatch(PlanSet plans, int namedIndex, int[] counted) {
-    HorizonPlans horizon = new HorizonPlans(plans, request);
-    return IntStream.rangeClosed(0, request.getFrozenSlotCount())
-        .flatMap(
-            first ->
-                IntStream.concat(
-                        IntStream.of(namedIndex, plans.getDefaultIndex()),
-                        IntStream.range(0, plans.getPlanCount()))
-                    .filter(index -> index < plans.getPlanCount())
-                    .filter(
-                        index ->
-                            Arrays.equals(
-                                horizon.getCountedWatts(index),
-                                first,
-                                counted.length,
-                                counted,
-                                first,
-                                counted.length)))
-        .findFirst();
+  private Selection selectPlan(PlanSet plans, int index, int[] counted) {
+    int[] watts = plans.getWatts(index).clone();
+    System.arraycopy(counted, 0, watts, 0, request.getFrozenSlotCount());
+    return new Selection(agent, Selection.Kind.PLAN, index, watts, Optional.of(plans), counted);
   }
 
   /** Returns the anchor plus the shift of {@code token}, unless one of their plan sets is lost. */
@@ -166,11 +216,7 @@ public final class SelectionReader {
     return Horizon.ofSeconds(day, nextDaySeconds).getSlotCount();
   }
 
-  /** An agent has only one backup per run, so the result is cached. */
   public Selection decryptBackup(byte[] ciphertext) {
-    if (backup == null) {
-      backup = key.decryptBackup(ciphertext, request.getSlotCount());
-    }
-    return backup;
+    return key.decryptBackup(ciphertext, request.getSlotCount());
   }
 }

@@ -26,7 +26,8 @@ public sealed interface Message {
   /**
    * The unfinished runs, and the final runs that are in force.
    *
-   * @param revocationCount changes when a gateway must check its hosts' keys again
+   * @param revocationCount changes when a gateway must check its hosts' keys again, and a host its
+   *     agents
    * @param gatewayListHash changes when a host must fetch the list of gateways again
    * @param hostCount the hosts that may all send a request at the same time
    */

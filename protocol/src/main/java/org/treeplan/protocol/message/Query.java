@@ -12,7 +12,7 @@ public sealed interface Query extends Request {
 
   record GetSpec(long run) implements Query {}
 
-  record GetAgents(int[] agents) implements Query {}
+  record GetAgents(int[] agents) implements Linearizable {}
 
   /** Only a standalone gateway may ask this, to check the keys of its hosts. */
   record GetHosts(int[] hosts) implements Linearizable {}

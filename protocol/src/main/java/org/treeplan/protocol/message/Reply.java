@@ -41,8 +41,8 @@ public sealed interface Reply {
 
   record Agents(List<PublicAgent> agents) implements Reply {}
 
-  /** The immutable, public part of an enrollment. */
-  record PublicAgent(int number, byte[] publicKey, long dailyWattHours) {}
+  /** The public part of an enrollment. */
+  record PublicAgent(int number, byte[] publicKey, boolean isRemoved) {}
 
   record Hosts(List<HostRecord> hosts, int firstEnrolledHost) implements Reply {}
 
@@ -54,7 +54,8 @@ public sealed interface Reply {
    * @param isLast whether no round can follow this one
    * @param backedUpRows the indexes into {@code agents} that have a backup of the last round
    * @param initialTotalWatts the total of round 0
-   * @param earlierTokens oldest first; empty unless a run of this result had frozen slots
+   * @param earlierTokens the starts of the runs since the first with frozen slots, oldest first. An
+   *     amendment has at least its own
    */
   record Tokens(
       long run,

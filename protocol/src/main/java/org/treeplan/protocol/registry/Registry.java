@@ -226,9 +226,13 @@ public final class Registry {
     return revokedKeys.contains(keyFingerprint);
   }
 
-  /** Returns the number of TLS keys that have been revoked. */
+  public boolean isRemoved(int agentNumber) {
+    return removedAgents.get(agentNumber);
+  }
+
+  /** Returns the number of revoked TLS keys and removed agents. */
   public int getRevocationCount() {
-    return revokedKeys.size();
+    return revokedKeys.size() + removedAgents.cardinality();
   }
 
   public int getAgentCount() {

@@ -79,7 +79,7 @@ class LedgerClientTest {
       assertThat(page).hasSize(expectedSize);
       List<Reply.PublicAgent> agents =
           Arrays.stream(page)
-              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], 0))
+              .mapToObj(agent -> new Reply.PublicAgent(agent, new byte[0], false))
               .toList();
       client.receive(-1, new Call.LedgerResponse(request.id(), new Reply.Agents(agents)));
     }

@@ -18,6 +18,9 @@ import org.treeplan.testkit.history.Verdict.Property;
 public final class HistoryChecker {
   private static final Set<Integer> VALID_STATUSES = Set.of(Operation.NO_RESPONSE, 200, 404, 503);
 
+  private static final Set<Kind> UNORDERED_KINDS =
+      Set.of(Kind.UNAUTHORIZED, Kind.STATUSES, Kind.COUNTS);
+
   private HistoryChecker() {}
 
   public static Verdict checkFile(Path historyFile, Exemptions exemptions) throws IOException {
@@ -42,7 +45,7 @@ public final class HistoryChecker {
       List<Operation> reads =
           operations.stream()
               .filter(read -> read.status() == 200 || read.status() == 404)
-              .filter(read -> read.call().kind() != Kind.UNAUTHORIZED)
+              .filter(read -> !UNORDERED_KINDS.contains(read.call().kind()))
               .filter(read -> read.call().kind() == Kind.RUNS || read.call().run().equals(run.id()))
               .toList();
       new OrderChecker(run, verdict).checkReads(reads, exemptions.lateRunIds().contains(run.id()));
@@ -51,6 +54,7 @@ public final class HistoryChecker {
           new CostModel(run, checkInputs(run, operations, verdict), NodeChecker.hasNodes(reads));
       new NodeChecker(run.id(), run.frozenSlotCount(), history.hosts(), verdict).checkReads(reads);
       new RoundChecker(run, costs, history.hosts(), exemptions, verdict).checkReads(reads);
+      new AttendanceChecker(run.id(), verdict).checkReads(operations);
       // An amendment inherits its standard profiles.
       if (run.amends() == null) {
         new ProfileChecker(run, history.hosts(), verdict).checkReads(reads);

@@ -24,6 +24,10 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
     ROUNDS,
     ROUND,
     SELECTIONS,
+    /** The list of a final run's homes. */
+    STATUSES,
+    /** A final run's counts of homes. */
+    COUNTS,
     /** An acknowledged change of a date's inputs. */
     INPUTS,
     /** A request for selections with a credential that does not own them. */
@@ -38,20 +42,45 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       List<RoundTotal> rounds,
       List<HostAnswer> answers,
       @Nullable Inputs inputs,
-      @Nullable NodeSums nodes) {
+      @Nullable NodeSums nodes,
+      @Nullable Attendance attendance) {
     static final Body EMPTY = new Body(List.of(), List.of(), List.of());
 
     Body(List<RunState> runs, List<RoundTotal> rounds, List<HostAnswer> answers) {
-      this(runs, rounds, answers, null, null);
+      this(runs, rounds, answers, null, null, null);
+    }
+
+    static Body of(Attendance attendance) {
+      return new Body(List.of(), List.of(), List.of(), null, null, attendance);
     }
 
     Body withNodes(@Nullable NodeSums sums) {
-      return new Body(runs, rounds, answers, inputs, sums);
+      return new Body(runs, rounds, answers, inputs, sums, attendance);
     }
   }
 
   /** One value per slot of {@code date}. */
   record Inputs(String date, List<Double> prices, List<Long> upperLimitWatts) {}
+
+  /** {@link Kind#STATUSES} has only {@code agents}, and {@link Kind#COUNTS} only the rest. */
+  record Attendance(
+      List<AgentStatus> agents,
+      Map<String, Integer> statusCounts,
+      int joinedCount,
+      int offsetCount) {}
+
+  record AgentStatus(String agentId, String status) {}
+
+  /**
+   * What a round counts for an agent. An earlier plan is one that a revision in its files lacks.
+   */
+  enum CountedLoad {
+    LATEST_PLAN,
+    EARLIER_PLAN,
+    SHIFTED_PLAN,
+    SHIFTED_PROFILE,
+    PROFILE
+  }
 
   record Settings(int minMovers) {}
 
@@ -119,6 +148,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
    * @param unresolvedCount agents that have lost their plans, and are absent from {@code sum}, and
    *     estimates that were read before the profiles of round 0
    * @param wattsHashesByAgent empty except in a host's first complete answer for a final round
+   * @param loadsByAgent like {@code wattsHashesByAgent}, without those at a latest plan
    * @param errors the first differences from the roster and the plan files
    */
   record HostAnswer(
@@ -128,6 +158,7 @@ record Operation(Call call, Instant invokedAt, Instant returnedAt, int status, B
       int unresolvedCount,
       Profiles profiles,
       Map<String, Long> wattsHashesByAgent,
+      Map<String, CountedLoad> loadsByAgent,
       List<String> errors) {}
 
   /**

@@ -1,9 +1,9 @@
 package org.treeplan.testkit.history;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.treeplan.testkit.history.Operation.CountedLoad;
 import org.treeplan.testkit.history.Operation.RunState;
 import org.treeplan.testkit.history.PlanCatalog.Plan;
 
@@ -15,40 +15,49 @@ import org.treeplan.testkit.history.PlanCatalog.Plan;
  */
 record PlanMatcher(RunState run, boolean hasPrices, int[] daySlots) {
   /** Plan {@code index} of one of the agent's plan sets. */
-  record Match(int index, long localCost) {}
+  record Match(int index, long localCost, CountedLoad load) {}
 
   /** Finds a version whose plan {@code index} equals {@code watts}. */
   Optional<Match> findPlan(List<List<Plan>> versions, int index, long[] watts) {
     return versions.stream()
         .filter(plans -> index >= 0 && index < plans.size())
         .filter(plans -> isEqual(watts, extendPlan(plans, index)))
-        .map(plans -> new Match(index, plans.get(index).localCost()))
+        .map(
+            plans ->
+                new Match(
+                    index,
+                    plans.get(index).localCost(),
+                    plans.equals(versions.get(versions.size() - 1))
+                        ? CountedLoad.LATEST_PLAN
+                        : CountedLoad.EARLIER_PLAN))
         .findFirst();
   }
 
   /**
-   * Finds a plan whose difference from its default plan equals that of {@code watts} from an
-   * anchor: {@code profileWatts}, or the default plan of another version.
+   * Finds a version whose plan {@code index} differs from its default plan like {@code watts} from
+   * an anchor: {@code profileWatts}, or the default plan of another version.
    */
   Optional<Match> findShift(
-      List<List<Plan>> versions, Optional<long[]> profileWatts, long[] watts) {
+      List<List<Plan>> versions, int index, Optional<long[]> profileWatts, long[] watts) {
     for (List<Plan> plans : versions) {
-      List<long[]> anchors = new ArrayList<>(profileWatts.stream().toList());
-      versions.stream()
-          .filter(other -> !other.equals(plans))
-          .forEach(other -> anchors.add(extendPlan(other, 0)));
+      if (index < 0 || index >= plans.size()) {
+        continue;
+      }
+      long[] selected = extendPlan(plans, index);
       long[] defaultWatts = extendPlan(plans, 0);
-      for (int index = 0; index < plans.size(); index++) {
-        long[] selected = extendPlan(plans, index);
-        for (long[] anchor : anchors) {
-          if (isEqual(
-              watts,
-              IntStream.range(0, daySlots.length)
-                  .mapToLong(slot -> anchor[slot] + selected[slot] - defaultWatts[slot])
-                  .toArray())) {
-            return Optional.of(new Match(index, plans.get(index).localCost()));
-          }
-        }
+      long[] anchor =
+          IntStream.range(0, watts.length)
+              .mapToLong(slot -> watts[slot] - selected[slot] + defaultWatts[slot])
+              .toArray();
+      long shiftCost = plans.get(index).localCost() - plans.get(0).localCost();
+      if (profileWatts.filter(profile -> isEqual(anchor, profile)).isPresent()) {
+        return Optional.of(new Match(index, shiftCost, CountedLoad.SHIFTED_PROFILE));
+      }
+      Optional<Match> other =
+          findPlan(versions.stream().filter(version -> !version.equals(plans)).toList(), 0, anchor);
+      if (other.isPresent()) {
+        return Optional.of(
+            new Match(index, other.get().localCost() + shiftCost, CountedLoad.SHIFTED_PLAN));
       }
     }
     return Optional.empty();

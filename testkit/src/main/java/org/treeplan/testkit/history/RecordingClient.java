@@ -90,7 +90,7 @@ final class RecordingClient implements Closeable {
             readClock(),
             readClock(),
             200,
-            new Body(List.of(), List.of(), List.of(), inputs, null)));
+            new Body(List.of(), List.of(), List.of(), inputs, null, null)));
   }
 
   @Override
@@ -103,6 +103,8 @@ final class RecordingClient implements Closeable {
     return switch (call.kind()) {
       case RUNS -> "/v1/runs";
       case INPUTS -> throw new IllegalArgumentException("kind INPUTS is not a query");
+      case COUNTS -> runPath;
+      case STATUSES -> runPath + "/agents";
       case ROUNDS -> runPath + "/rounds";
       case ROUND -> runPath + "/rounds/" + Objects.toString(call.round(), "latest");
       case SELECTIONS, UNAUTHORIZED ->
@@ -158,6 +160,7 @@ final class RecordingClient implements Closeable {
               List.of(
                   reducer.reduceResponse(
                       call.server(), json.readValue(body, SelectionReducer.Response.class))));
+      case STATUSES, COUNTS -> Body.of(json.readValue(body, Operation.Attendance.class));
       case UNAUTHORIZED, INPUTS -> Body.EMPTY;
     };
   }

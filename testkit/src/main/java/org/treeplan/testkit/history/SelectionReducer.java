@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.testkit.history.Operation.CountedLoad;
 import org.treeplan.testkit.history.Operation.HostAnswer;
 import org.treeplan.testkit.history.Operation.Profiles;
 import org.treeplan.testkit.history.Operation.RunState;
@@ -33,11 +34,13 @@ final class SelectionReducer {
       List<String> unresolvedAgentIds) {}
 
   /**
-   * {@code planIndex} is null unless it is counted as a plan. {@code watts} includes the lookahead.
+   * {@code planIndex} is null unless it is counted as a plan, and {@code shiftIndex} unless as an
+   * estimate. {@code watts} includes the lookahead.
    */
-  record Entry(String agentId, @Nullable Integer planIndex, boolean isEstimate, long[] watts) {
+  record Entry(
+      String agentId, @Nullable Integer planIndex, @Nullable Integer shiftIndex, long[] watts) {
     Entry(String agentId, @Nullable Integer planIndex, long[] watts) {
-      this(agentId, planIndex, false, watts);
+      this(agentId, planIndex, null, watts);
     }
 
     @JsonCreator
@@ -45,12 +48,13 @@ final class SelectionReducer {
         @JsonProperty("agent_id") String agentId,
         @JsonProperty("counted_as") String countedAs,
         @JsonProperty("plan_index") @Nullable Integer planIndex,
+        @JsonProperty("shift_index") @Nullable Integer shiftIndex,
         @JsonProperty("watts") long[] watts,
         @JsonProperty("lookahead_watts") long @Nullable [] lookaheadWatts) {
       return new Entry(
           agentId,
           planIndex,
-          "estimate".equals(countedAs),
+          "estimate".equals(countedAs) ? Objects.requireNonNullElse(shiftIndex, -1) : null,
           lookaheadWatts == null
               ? watts
               : LongStream.concat(Arrays.stream(watts), Arrays.stream(lookaheadWatts)).toArray());
@@ -97,6 +101,7 @@ final class SelectionReducer {
     int unverifiedCount = 0;
     int estimateCount = 0;
     Map<String, Long> wattsHashes = new HashMap<>();
+    Map<String, CountedLoad> loads = new HashMap<>();
     long localCost = 0;
     long hash = 0;
     List<Entry> profiles = new ArrayList<>();
@@ -109,19 +114,25 @@ final class SelectionReducer {
       long wattsHash = PlanCatalog.hashValues(entry.watts);
       wattsHashes.put(entry.agentId, wattsHash);
       Integer index = entry.planIndex;
+      Integer shiftIndex = entry.shiftIndex;
       List<String> profileKey = List.of(first.id(), entry.agentId);
-      if (index == null && !entry.isEstimate) {
+      if (index == null && shiftIndex == null) {
         profiles.add(entry);
+        loads.put(entry.agentId, CountedLoad.PROFILE);
         profileWatts.putIfAbsent(profileKey, entry.watts);
       } else {
         List<List<Plan>> versions = catalog.getVersions(run.date(), entry.agentId);
         Optional<PlanMatcher.Match> match =
             index == null
                 ? matcher.findShift(
-                    versions, Optional.ofNullable(profileWatts.get(profileKey)), entry.watts)
+                    versions,
+                    Objects.requireNonNull(shiftIndex),
+                    Optional.ofNullable(profileWatts.get(profileKey)),
+                    entry.watts)
                 : matcher.findPlan(versions, index, entry.watts);
         estimateCount += index == null ? 1 : 0;
         if (match.isPresent()) {
+          loads.put(entry.agentId, match.get().load());
           localCost += match.get().localCost();
           movedCount += match.get().index() == 0 ? 0 : 1;
         } else if (index != null) {
@@ -146,6 +157,11 @@ final class SelectionReducer {
     }
     int incompleteCount = response.unresolvedAgentIds.size() + unverifiedCount;
     Profiles reducedProfiles = reduceProfiles(host, run, profiles, watts.length, errors);
+    loads.values().removeIf(CountedLoad.LATEST_PLAN::equals);
+    boolean isItemized =
+        response.isFinal
+            && incompleteCount == 0
+            && itemizedRunsAndHosts.add(List.of(run.id(), host));
     return new HostAnswer(
         response.round,
         response.isFinal,
@@ -160,11 +176,8 @@ final class SelectionReducer {
             Arrays.stream(slotHashes).boxed().toList()),
         incompleteCount,
         reducedProfiles,
-        response.isFinal
-                && incompleteCount == 0
-                && itemizedRunsAndHosts.add(List.of(run.id(), host))
-            ? wattsHashes
-            : Map.of(),
+        isItemized ? wattsHashes : Map.of(),
+        isItemized ? loads : Map.of(),
         errors.stream().limit(MAX_ERROR_COUNT).toList());
   }
 

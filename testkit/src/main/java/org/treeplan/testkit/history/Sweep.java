@@ -44,6 +44,10 @@ final class Sweep {
         fetchBody(replica, Kind.ROUNDS, run.id(), null)
             .rounds()
             .forEach(round -> latestRounds.merge(run.id(), round.round(), Math::max));
+        if (run.finalizedAt() != null) {
+          fetchBody(replica, Kind.STATUSES, run.id(), null);
+          fetchBody(replica, Kind.COUNTS, run.id(), null);
+        }
       }
     }
     List<Callable<Void>> tasks = new ArrayList<>();

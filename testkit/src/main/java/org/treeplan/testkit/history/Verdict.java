@@ -35,6 +35,8 @@ public final class Verdict {
     FINALITY,
     /** The final round counts every agent that had plans and a connection at one of its plans. */
     PARTICIPATION,
+    /** A final run's statuses and counts of homes agree with the homes' own answers. */
+    ATTENDANCE,
     ACCESS_CONTROL,
     /** Node totals and their differences cover at least 1,000 agents. */
     GROUP_SIZE,

@@ -62,6 +62,12 @@ public final class PlanDisk implements PlanSource, RoundStore {
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());
   }
 
+  /** Keeps only the newest plan sets, as an empty disk does to which they are submitted again. */
+  public void dropEarlierVersions() {
+    dropVersions(0);
+    versions.replaceAll((key, stored) -> stored.stream().limit(1).toList());
+  }
+
   /** Returns whether this disk has ever lost data. */
   public boolean isDamaged() {
     return damaged;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -213,10 +214,17 @@ class HistoryCheckerTest {
 
   /** The shift of agent b's second plan is +100 W and -100 W. */
   @ParameterizedTest
-  @CsvSource({"2740, -100, true", "2640, 0, true", "2741, -100, false", "2100, 400, false"})
-  void requiresAnEstimateToBeTheProfilePlusAShift(long first, long second, boolean isValid) {
+  @CsvSource({
+    "1, 2740, -100, true",
+    "0, 2640, 0, true",
+    "1, 2640, 0, false",
+    "1, 2741, -100, false",
+    "1, 2100, 400, false"
+  })
+  void requiresAnEstimateToBeTheProfilePlusItsShift(
+      int shiftIndex, long first, long second, boolean isValid) {
     checkBaseline(A_DEFAULT, new Entry("b", null, new long[] {2640, 0}));
-    readSelections(1, A_DEFAULT, new Entry("b", null, true, new long[] {first, second}));
+    readSelections(1, A_DEFAULT, new Entry("b", null, shiftIndex, new long[] {first, second}));
     assertThat(checkHistory(Set.of()))
         .isEqualTo(isValid ? Set.of() : Set.of(Property.VALID_SELECTION));
   }
@@ -234,7 +242,7 @@ class HistoryCheckerTest {
     readRun(0, null);
     readSelections(0, A_DEFAULT, B_DEFAULT);
 
-    Body body = createAnswer(1, A_DEFAULT, new Entry("b", null, true, new long[] {first, second}));
+    Body body = createAnswer(1, A_DEFAULT, new Entry("b", null, 1, new long[] {first, second}));
 
     assertThat(body.answers().get(0).errors()).hasSize(errorCount);
   }
@@ -246,6 +254,52 @@ class HistoryCheckerTest {
 
     assertViolation(Property.PARTICIPATION);
     assertThat(checkHistory(new Exemptions(Set.of(), (run, host) -> 1))).isEmpty();
+  }
+
+  /** Agent b is at its plan, at its standard profile, or at that profile plus a shift of zero. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, , selected, 0, 0, true",
+    "0, , offline, 0, 0, true",
+    "0, , waiting, 1, 1, false",
+    "0, , selected, 1, 0, false",
+    "0, , selected, 0, 1, false",
+    ", , no_plans, 0, 0, true",
+    ", , selected, 0, 0, false",
+    ", 0, waiting, 1, 1, true",
+    ", 0, waiting, 1, 0, false",
+    ", 0, selected, 0, 0, false",
+    ", 0, offline, 0, 0, false"
+  })
+  void comparesStatusesAndCountsWithTheSelections(
+      @Nullable Integer planIndex,
+      @Nullable Integer shiftIndex,
+      String status,
+      int waitingCount,
+      int offsetCount,
+      boolean isValid) {
+    long[] profile = {2640, 0};
+    checkBaseline(A_DEFAULT, new Entry("b", null, profile));
+    var entry =
+        new Entry("b", planIndex, shiftIndex, planIndex == null ? profile : B_DEFAULT.watts());
+    var response =
+        new SelectionReducer.Response(RUN, 1, true, List.of(A_DEFAULT, entry), List.of());
+    addOperation(
+        Kind.SELECTIONS,
+        1,
+        200,
+        new Body(List.of(), List.of(), List.of(reducer.reduceResponse("host", response))));
+    Map<String, Integer> counts = new HashMap<>(Map.of("selected", 1));
+    counts.merge(status, 1, Integer::sum);
+    counts.put("waiting", waitingCount);
+    var agents =
+        List.of(new Operation.AgentStatus("a", "selected"), new Operation.AgentStatus("b", status));
+    int joinedCount = planIndex == null && shiftIndex == null ? 1 : 2;
+    Body body = Body.of(new Operation.Attendance(agents, counts, joinedCount, offsetCount));
+    addOperation(Kind.STATUSES, null, 200, body);
+    addOperation(Kind.COUNTS, null, 200, body);
+
+    assertThat(checkHistory(Set.of())).isEqualTo(isValid ? Set.of() : Set.of(Property.ATTENDANCE));
   }
 
   @Test
@@ -301,7 +355,7 @@ class HistoryCheckerTest {
   void detectsARunThatIgnoresItsInputs() {
     var inputs = new Operation.Inputs("2030-01-01", List.of(1.0, 2.0), List.of());
     addOperation(
-        "", Kind.INPUTS, null, 200, new Body(List.of(), List.of(), List.of(), inputs, null));
+        "", Kind.INPUTS, null, 200, new Body(List.of(), List.of(), List.of(), inputs, null, null));
     assertViolation(Property.DAILY_INPUTS);
   }
 

@@ -186,6 +186,30 @@ class AmendmentTest {
   }
 
   @Test
+  void resolvesAMoveOfAHomeThatHasLostAnEarlierPlanSet() {
+    RunTruth first = executeFirstRun(AGENT_COUNT);
+    SimulatedHost host = simulation.getHosts().get(0);
+    cluster.submitPlans(first.getRequest(), host.streamAgents(), 1);
+    RunTruth second = executeRun(createAmendment(createCap(first, 38)));
+    host.killFor(SECOND);
+    host.getDisk().dropEarlierVersions();
+    simulation.getEvents().runFor(5 * SECOND);
+
+    RunTruth third = executeRun(createAmendment(createCap(second, 42)));
+
+    assertThat(AmendmentChecker.streamChangedAgents(third))
+        .anyMatch(agent -> simulation.getShape().getHost(agent) == 0);
+    for (int lossCount = 0; lossCount < 2; lossCount++) {
+      assertThat(cluster.getQueries().fetchSelections(third, List.of(host)))
+          .flatExtracting(Selections::selections)
+          .noneMatch(selection -> selection.kind() == Selection.Kind.UNRESOLVED);
+      host.killFor(SECOND);
+      host.getDisk().dropVersions(1);
+      simulation.getEvents().runFor(5 * SECOND);
+    }
+  }
+
+  @Test
   void refusesAnAmendmentWhileAnotherIsUnfinished() {
     executeFirstRun(AGENT_COUNT);
     simulation.getHosts().forEach(host -> host.killFor(60 * SECOND));

@@ -20,6 +20,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Amendment;
 
 class InstructionTest {
@@ -87,7 +88,8 @@ class InstructionTest {
   @Test
   void onlyAHomeWithoutACommittedPlanGetsARecommendation() {
     run.simulation.getPopulation().setMinMoversFloor(0, 1000);
-    run.openRun().runForSeconds(50);
+    // A lone revision is approved only together with the moves of other homes.
+    run.openRun().waitUntil(() -> !run.getTruth().getRounds().isEmpty());
     submitLargePlans(1);
     run.waitUntil(run.getTruth()::isFinal);
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
@@ -97,6 +99,42 @@ class InstructionTest {
     assertThat(getInstruction(1).countedAs()).isEqualTo(Selection.Kind.ESTIMATE);
     assertThat(getInstruction(0).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
     assertThat(getInstruction(1).plan().watts()[0]).isIn(89_000, 90_000);
+  }
+
+  @Test
+  void anOptOutAtTheCommittedDefaultPlanIsASelection() {
+    run.openRun().waitUntil(run.getTruth()::isFinal);
+    int agent =
+        IntStream.range(0, TestRun.AGENT_COUNT)
+            .filter(other -> getInstruction(other).plan().planIndex() == 0)
+            .findFirst()
+            .orElseThrow();
+
+    run.simulation.submitPlans(
+        agent,
+        run.request.date(),
+        new PlanSet(new int[][] {run.getCountedWatts(agent)}, new long[1], 0));
+
+    assertFollowsCountedPlan(agent);
+  }
+
+  @Test
+  void aSharedHostLearnsOfARemovedAgent() {
+    run = new TestRun(1, 4, false).openRun();
+    run.runForSeconds(5);
+
+    var unused =
+        run.simulation
+            .getLog()
+            .findLeader()
+            .orElseThrow()
+            .getLedger()
+            .execute(new Command.Administer(new RegistryCommand.RemoveAgent(AGENT)));
+    run.runForSeconds(10);
+
+    assertThat(
+            IntStream.range(0, TestRun.AGENT_COUNT).filter(run.getHost(AGENT).getNode()::isRemoved))
+        .containsExactly(AGENT);
   }
 
   @Test

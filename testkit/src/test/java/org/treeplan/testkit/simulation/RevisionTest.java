@@ -25,6 +25,8 @@ class RevisionTest {
   @Test
   void aRunWithAFixedStartCountsARevisionFromJustBeforeIt() {
     run.runForSeconds(18);
+    // The plan store deletes a replaced version that no reply has named.
+    run.getHost(AGENT).getDisk().dropVersions(1);
 
     assertThat(revisePlans(1)).isEqualTo(Admission.AT_START);
     run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
