@@ -33,6 +33,7 @@ public final class BatchPolicy {
   private int openedCount;
   private int failedCount;
   private int subtractionCount;
+  private boolean fitsAgain;
   private long exposedRetryMillis = Long.MAX_VALUE;
 
   public BatchPolicy(RunSpec spec) {
@@ -58,6 +59,7 @@ public final class BatchPolicy {
   public void recordAttempt(boolean wasOpened) {
     if (wasOpened) {
       openedCount++;
+      fitsAgain = false;
       failedCount = 0;
       lastBatchMillis = nowMillis;
       // The member counts of this iteration still have the offsets that it has opened.
@@ -75,6 +77,11 @@ public final class BatchPolicy {
   public void recordSubtraction() {
     exposedRetryMillis =
         nowMillis - (FIRST_BACKOFF_MILLIS << Math.min(2 * ++subtractionCount, Integer.SIZE));
+  }
+
+  /** Records that a subtracted batch would fit now. The same members reveal nothing new. */
+  public void recordFit() {
+    fitsAgain = true;
   }
 
   /** Returns whether the next iteration should open a batch. */
@@ -112,6 +119,7 @@ public final class BatchPolicy {
             && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
     return memberCounts.batchSize() > 0
         && (isScheduled
+            || fitsAgain
             || isUnscheduled
             || (memberCounts.hasExposedBatch() && nowMillis <= exposedRetryMillis));
   }

@@ -217,7 +217,9 @@ final class Attendance {
           absentAgents.clear(agent);
           returnedCount++;
         }
-      } else if (isJoined && kind == IterationKind.MOVE && !isFaulty(agent)) {
+      } else if ((isJoined || run.offsets.hasOffer(agent))
+          && kind == IterationKind.MOVE
+          && !isFaulty(agent)) {
         absentAgents.set(agent);
         settledAgents.set(agent, isReachable && settledAgents.get(agent));
       }

@@ -2,41 +2,46 @@ package org.treeplan.protocol.coordinator;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 import org.treeplan.protocol.token.TokenTable;
 
 /** Adds the tokens to the root's rounds and commits them, one at a time, while iterations go on. */
 final class Committer {
-  private record Queued(long id, RoundProposal round, WorkingTokens.Snapshot working) {}
+  private record Queued(long id, RoundNotice notice, WorkingTokens tokens) {}
+
+  /** Asks the root for the round of a notice. */
+  interface RoundSource {
+    void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound);
+  }
 
   private final CoordinatedRun run;
   private final Scheduler scheduler;
   private final int epoch;
   private final AttendanceRecorder recorder;
+  private final RoundSource root;
   private final Consumer<RefusedException> onRefused;
 
   /** The tokens and the id of the last round that was sent, which is the base of the next. */
-  private WorkingTokens.Snapshot base = new WorkingTokens.Snapshot(TokenTable.create(0), List.of());
+  private WorkingTokens base;
 
   private long baseId;
+  private boolean hasRounds;
 
-  /**
-   * Of the last round that was sent or queued. Blinding values are random, so it names the tokens.
-   */
-  private long lastBlinding;
+  /** Of the last round that was sent or queued. */
+  private WorkingTokens lastTokens;
 
-  private long deferredBlinding;
-  private Optional<WorkingTokens.Snapshot> deferredTokens = Optional.empty();
+  private WorkingTokens deferredTokens;
+  private long[] recordedSketches = {};
   private @Nullable Queued queued;
   private @Nullable Runnable onIdle;
   private boolean isInFlight;
@@ -46,18 +51,25 @@ final class Committer {
       Scheduler scheduler,
       int epoch,
       AttendanceRecorder recorder,
+      RoundSource root,
       Consumer<RefusedException> onRefused) {
     this.run = run;
     this.scheduler = scheduler;
     this.epoch = epoch;
     this.recorder = recorder;
+    this.root = root;
     this.onRefused = onRefused;
+    base = new WorkingTokens(run, TokenTable.create(0));
+    lastTokens = base;
+    deferredTokens = base;
   }
 
-  void setBase(RunHead head, WorkingTokens tokens) {
-    base = tokens.createSnapshot();
+  void setBase(RunHead head) {
+    base = new WorkingTokens(run, head.tokens());
+    lastTokens = base;
+    deferredTokens = base;
     baseId = head.roundId();
-    lastBlinding = head.baseline().round().blinding();
+    hasRounds = head.baseline().state() != RunState.JOINING;
   }
 
   void setHorizon(boolean includesLookahead, Runnable onRecorded) {
@@ -73,25 +85,22 @@ final class Committer {
         });
   }
 
-  void commitJoins(RoundProposal joins, WorkingTokens tokens) {
-    execute(
-        new Command.CommitJoins(
-            run.spec.key(), epoch, createContent(joins, tokens.createSnapshot())));
-  }
-
   /** Queues a round, which replaces one that is still queued. */
-  void commitRound(long id, RoundProposal round, WorkingTokens tokens) {
-    queued = new Queued(id, round, findTokens(round.blinding()).orElseGet(tokens::createSnapshot));
-    lastBlinding = round.blinding();
+  void commitRound(long id, RoundNotice notice, WorkingTokens working) {
+    WorkingTokens shifts =
+        switch (notice.shifts()) {
+          case WORKING -> working;
+          case DEFERRED -> deferredTokens;
+          case LAST_ROUND -> lastTokens;
+        };
+    lastTokens = shifts.withBatchesOf(working, notice.batchCount());
+    queued = new Queued(id, notice, lastTokens);
     sendQueued();
   }
 
-  /** Keeps {@code tokens} for a later round with {@code blinding}, unless that is 0. */
-  void deferRound(long blinding, WorkingTokens tokens) {
-    if (blinding != deferredBlinding) {
-      deferredBlinding = blinding;
-      deferredTokens = blinding == 0 ? Optional.empty() : Optional.of(tokens.createSnapshot());
-    }
+  /** Keeps the shifts of {@code working} for a later round. */
+  void deferRound(WorkingTokens working) {
+    deferredTokens = working.copy();
   }
 
   void closeRun() {
@@ -115,44 +124,53 @@ final class Committer {
     sendQueued();
   }
 
-  private Optional<WorkingTokens.Snapshot> findTokens(long blinding) {
-    if (blinding == lastBlinding) {
-      return Optional.of(queued == null ? base : queued.working());
-    }
-    return deferredTokens.filter(tokens -> blinding == deferredBlinding);
-  }
-
   private void sendQueued() {
     Queued next = queued;
     Runnable action = onIdle;
     if (!isInFlight && next != null) {
       queued = null;
-      RoundProposal round = next.round();
-      execute(
-          new Command.CommitRound(
-              run.spec.key(),
-              epoch,
-              next.id(),
-              baseId,
-              createContent(round, next.working()),
-              round.iterationCount(),
-              round.certificate(),
-              round.checkpoint(),
-              round.stopReport()));
-      baseId = next.id();
-      base = next.working();
+      recordSketches(
+          next.notice().sketches(),
+          () -> root.requestRound(next.notice(), round -> sendRound(next, round)));
     } else if (!isInFlight && action != null) {
       onIdle = null;
       action.run();
     }
   }
 
-  private Command.RoundContent createContent(RoundProposal round, WorkingTokens.Snapshot working) {
-    TokenTable tokens = working.tokens();
-    TokenTable baseTokens = base.tokens();
-    long[] offsets = ZoneTotals.of(working.offsetTotals()).words();
-    long[] baseOffsets = ZoneTotals.of(base.offsetTotals()).words();
-    Arrays.setAll(offsets, index -> offsets[index] - baseOffsets[index]);
+  private void recordSketches(long[] sketches, Runnable onRecorded) {
+    isInFlight = true;
+    // The guard always has the sketches of 0.
+    if (Arrays.equals(sketches, Arrays.copyOf(recordedSketches, sketches.length))) {
+      onRecorded.run();
+    } else {
+      recordedSketches = sketches;
+      execute(new Command.RecordSketches(run.spec.key(), epoch, sketches), onRecorded);
+    }
+  }
+
+  private void sendRound(Queued next, RoundProposal round) {
+    Command.RoundContent content = createContent(round, next.tokens());
+    execute(
+        hasRounds
+            ? new Command.CommitRound(
+                run.spec.key(),
+                epoch,
+                next.id(),
+                baseId,
+                content,
+                round.iterationCount(),
+                round.certificate(),
+                round.checkpoint(),
+                round.stopReport())
+            : new Command.CommitJoins(run.spec.key(), epoch, content));
+    baseId = next.id();
+    base = next.tokens();
+  }
+
+  private Command.RoundContent createContent(RoundProposal round, WorkingTokens next) {
+    TokenTable tokens = next.getTable();
+    TokenTable baseTokens = base.getTable();
     long addedLimitWatts =
         IntStream.range(0, tokens.getSize())
             .filter(agent -> !baseTokens.isJoined(agent) && tokens.isJoined(agent))
@@ -165,20 +183,21 @@ final class Committer {
         addedLimitWatts,
         round.zoneTotals(),
         round.zoneBlindings(),
-        Arrays.stream(offsets).allMatch(word -> word == 0)
-            ? ZoneTotals.NONE
-            : new ZoneTotals(offsets));
+        next.sumBatchesSince(base));
   }
 
   private void execute(Command command) {
     isInFlight = true;
-    run.callLedger(
-        scheduler,
-        ledger -> ledger.execute(command),
-        reply -> {
+    execute(
+        command,
+        () -> {
           isInFlight = false;
           sendQueued();
-        },
-        onRefused);
+        });
+  }
+
+  private void execute(Command command, Runnable onExecuted) {
+    run.callLedger(
+        scheduler, ledger -> ledger.execute(command), reply -> onExecuted.run(), onRefused);
   }
 }

@@ -54,6 +54,11 @@ final class DecisionCall {
         });
   }
 
+  /** The answer may wait for a decision, so it gets the relaxed term. */
+  void start(RoleTask.Reveal task, Consumer<RoleResult> onResult) {
+    sendTask(task, run.lease.getDecisionTerm(false, 0), onResult);
+  }
+
   private void sendTask(RoleTask task, RootLease.Term term, Consumer<RoleResult> onResult) {
     CancellableScheduler resends = new CancellableScheduler(scheduler);
     long sentNanos = scheduler.getNanoTime();

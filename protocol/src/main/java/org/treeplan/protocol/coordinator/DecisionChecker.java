@@ -7,6 +7,7 @@ import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.timing.Timeouts;
@@ -17,6 +18,10 @@ final class DecisionChecker {
 
   private DecisionChecker() {}
 
+  static boolean isValid(RunSpec spec, RoundProposal round) {
+    return round.checkpoint().length <= MAX_CHECKPOINT_BYTES && hasKnownNodes(spec, round);
+  }
+
   /** {@code task} is what the root has answered, and {@code hasRounds} whether round 0 exists. */
   static boolean isValid(
       RunSpec spec, RoleTask.Decide task, boolean hasRounds, RoleResult.Decision decision) {
@@ -24,7 +29,7 @@ final class DecisionChecker {
         .round()
         .filter(
             round ->
-                round.checkpoint().length > MAX_CHECKPOINT_BYTES || !hasKnownNodes(spec, round))
+                round.sketches().length > spec.getGrid().getZoneCount() * SelectionSketch.WIDTH)
         .isPresent()) {
       return false;
     }

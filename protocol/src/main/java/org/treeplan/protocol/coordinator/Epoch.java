@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.CancellableScheduler;
@@ -69,10 +71,17 @@ final class Epoch {
     root = elected.root();
     scheduler = new CancellableScheduler(run.scheduler);
     calls = new RoleCalls(run, scheduler, grant);
-    committer = new Committer(run, scheduler, grant.grant().epoch(), recorder, this::handleRefusal);
+    committer =
+        new Committer(
+            run,
+            scheduler,
+            grant.grant().epoch(),
+            recorder,
+            this::requestRound,
+            this::handleRefusal);
     batchGate =
         new BatchGate(run, committer, this::changeHorizon, elected.head().hasUnrecordedRelease());
-    tokens = new WorkingTokens(run, elected.head().tokens());
+    tokens = new WorkingTokens(run, TokenTable.create(0));
     lastId = (long) grant.grant().epoch() << Integer.SIZE;
   }
 
@@ -80,7 +89,7 @@ final class Epoch {
   void load(RunHead head) {
     tokens = new WorkingTokens(run, head.tokens());
     hasRounds = head.baseline().state() != RunState.JOINING;
-    committer.setBase(head, tokens);
+    committer.setBase(head);
     iteration = null;
     run.attendance.unsettleAll();
     askRoot(
@@ -149,9 +158,7 @@ final class Epoch {
     if (approved.size() < decision.approvedPools().length
         || !DecisionChecker.isValid(run.spec, task, hasRounds, decision)
         || !hasValidBatches(decision, approved)) {
-      run.environment.drops().recordDrop(DropReason.MALFORMED);
-      run.attendance.excludeFaulty(root.agent(), "its decision as the root is invalid");
-      end("it is faulty");
+      excludeRoot();
       return;
     }
     if (isBatch(approved)) {
@@ -167,9 +174,10 @@ final class Epoch {
       approved.forEach(tokens::addMoves);
     }
     decision.round().ifPresent(this::commitRound);
-    IntStream.range(0, decision.subtractedBatchCount())
-        .forEach(unused -> tokens.subtractLastBatch());
-    committer.deferRound(decision.deferredBlinding(), tokens);
+    tokens.subtractBatchesAfter(decision.batchCount());
+    if (decision.defersRound()) {
+      committer.deferRound(tokens);
+    }
     health.recordDecision(task.memberCounts(), decision.status());
     switch (decision.action()) {
       case ITERATE -> {
@@ -207,18 +215,37 @@ final class Epoch {
                                             .findChecksum(pool)
                                             .orElse(0L))
                                 .sum())
-        && decision.subtractedBatchCount() >= 0
-        && decision.subtractedBatchCount() <= tokens.getBatchCount() + (addsOffsets ? 1 : 0);
+        && IntStream.of(
+                decision.batchCount(), decision.round().map(RoundNotice::batchCount).orElse(0))
+            .allMatch(
+                count -> count >= 0 && count <= tokens.getBatchCount() + (addsOffsets ? 1 : 0));
   }
 
-  private void commitRound(RoundProposal round) {
+  private void commitRound(RoundNotice notice) {
     uncommittedNanos = 0;
     lastIterationNanos = 0;
-    if (hasRounds) {
-      committer.commitRound(++lastId, round, tokens);
-    } else {
-      committer.commitJoins(round, tokens);
-    }
+    committer.commitRound(++lastId, notice, tokens);
+  }
+
+  private void requestRound(RoundNotice notice, Consumer<RoundProposal> onRound) {
+    new DecisionCall(run, scheduler, calls, root, this::end)
+        .start(
+            new RoleTask.Reveal(notice.number()),
+            result -> {
+              if (!(result instanceof RoleResult.RevealedRound revealed)) {
+                end("it has restarted, or reports damaged input");
+              } else if (DecisionChecker.isValid(run.spec, revealed.round())) {
+                onRound.accept(revealed.round());
+              } else {
+                excludeRoot();
+              }
+            });
+  }
+
+  private void excludeRoot() {
+    run.environment.drops().recordDrop(DropReason.MALFORMED);
+    run.attendance.excludeFaulty(root.agent(), "its decision as the root is invalid");
+    end("it is faulty");
   }
 
   private void reload() {

@@ -1,41 +1,33 @@
 package org.treeplan.protocol.coordinator;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
- * The tokens that belong to the root's working total. Total and tokens change only together, by
- * whole approved pools.
+ * The tokens that belong to a total at the root. Total and tokens change only together, by whole
+ * approved pools.
  */
 final class WorkingTokens {
-  /** The tokens and, per zone, the offsets that have been added since the loaded round. */
-  record Snapshot(TokenTable tokens, List<long[]> offsetTotals) {}
+  /** The offset of one agent in a batch, and the anchor that it replaces. */
+  private record AddedOffset(int agent, Token offset, long previousAnchor, long checksumChange) {}
 
-  private record AddedOffset(int agent, long previousAnchor, long checksumChange) {}
-
-  private record AddedBatch(List<AddedOffset> offsets, List<long[]> previousTotals) {}
+  private record AddedBatch(List<AddedOffset> offsets, Map<Integer, long[]> sumsByZone) {}
 
   private final CoordinatedRun run;
   private final TokenTable tokens;
-  private final Deque<AddedBatch> batches = new ArrayDeque<>();
-  private List<long[]> offsetTotals;
+  private final List<AddedBatch> batches = new ArrayList<>();
 
   WorkingTokens(CoordinatedRun run, TokenTable committed) {
     this.run = run;
     tokens = committed.copy();
-    offsetTotals =
-        Collections.nCopies(
-            run.zones.getZoneCount(),
-            new long[Aggregate.getWidth(run.spec.request().getSlotCount())]);
   }
 
   /** Returns the table, which the caller must not modify. */
@@ -43,12 +35,36 @@ final class WorkingTokens {
     return tokens;
   }
 
-  Snapshot createSnapshot() {
-    return new Snapshot(tokens.copy(), offsetTotals);
-  }
-
   int getBatchCount() {
     return batches.size();
+  }
+
+  WorkingTokens copy() {
+    return withBatchesOf(this, getBatchCount());
+  }
+
+  /** Returns a copy that also has the first {@code batchCount} batches of {@code later}. */
+  WorkingTokens withBatchesOf(WorkingTokens later, int batchCount) {
+    WorkingTokens copy = new WorkingTokens(run, tokens);
+    copy.batches.addAll(batches);
+    later.batches.stream().limit(batchCount).skip(batches.size()).forEach(copy::applyBatch);
+    return copy;
+  }
+
+  /** Returns, for every zone, the sum of the batches that {@code earlier} lacks. */
+  ZoneTotals sumBatchesSince(WorkingTokens earlier) {
+    if (getBatchCount() <= earlier.getBatchCount()) {
+      return ZoneTotals.NONE;
+    }
+    int width = Aggregate.getWidth(run.spec.request().getSlotCount());
+    List<long[]> totals =
+        Stream.generate(() -> new long[width]).limit(run.zones.getZoneCount()).toList();
+    batches.stream()
+        .skip(earlier.getBatchCount())
+        .forEach(
+            batch ->
+                batch.sumsByZone().forEach((zone, sum) -> Aggregate.add(totals.get(zone), sum)));
+    return ZoneTotals.of(totals);
   }
 
   void addMoves(Pool pool) {
@@ -71,30 +87,36 @@ final class WorkingTokens {
       for (Batch batch : pool.batches()) {
         for (int row = 0; row < batch.sum().agents().length; row++) {
           added.add(
-              addOffset(
+              createOffset(
                   batch.sum().agents()[row], batch.sum().tokens().get(row), !sumsByZone.isEmpty()));
         }
       }
     }
-    batches.push(new AddedBatch(added, offsetTotals));
-    List<long[]> totals = new ArrayList<>(offsetTotals);
-    sumsByZone.forEach(
-        (zone, sum) -> totals.set(zone, Aggregate.sum(List.of(totals.get(zone), sum))));
-    offsetTotals = totals;
+    applyBatch(new AddedBatch(added, sumsByZone));
+    added.forEach(offset -> run.offsets.recordOffset(offset.agent(), true));
   }
 
-  void subtractLastBatch() {
-    AddedBatch batch = batches.pop();
-    for (AddedOffset offset : batch.offsets()) {
-      tokens.set(
-          offset.agent(),
-          tokens.get(offset.agent()).withAnchor(offset.previousAnchor(), -offset.checksumChange()));
-      run.offsets.recordOffset(offset.agent(), false);
+  void subtractBatchesAfter(int batchCount) {
+    while (batches.size() > batchCount) {
+      for (AddedOffset added : batches.remove(batches.size() - 1).offsets()) {
+        tokens.set(
+            added.agent(),
+            tokens.get(added.agent()).withAnchor(added.previousAnchor(), -added.checksumChange()));
+        run.offsets.recordOffset(added.agent(), false);
+      }
     }
-    offsetTotals = batch.previousTotals();
   }
 
-  private AddedOffset addOffset(int agent, Token offset, boolean keepsFrozenSlots) {
+  private void applyBatch(AddedBatch batch) {
+    batches.add(batch);
+    for (AddedOffset added : batch.offsets()) {
+      Token shift =
+          tokens.isJoined(added.agent()) ? tokens.get(added.agent()) : added.offset().withoutTag();
+      tokens.set(added.agent(), shift.withAnchor(added.offset().digest(), added.checksumChange()));
+    }
+  }
+
+  private AddedOffset createOffset(int agent, Token offset, boolean keepsFrozenSlots) {
     Token base = tokens.get(agent);
     long checksumChange = offset.getBlindedChecksum();
     int frozenCount = run.spec.request().getFrozenSlotCount();
@@ -106,10 +128,6 @@ final class WorkingTokens {
               0,
               frozenCount);
     }
-    tokens.set(
-        agent,
-        (base.isJoined() ? base : offset.withoutTag()).withAnchor(offset.digest(), checksumChange));
-    run.offsets.recordOffset(agent, true);
-    return new AddedOffset(agent, base.getAnchorDigest(), checksumChange);
+    return new AddedOffset(agent, offset, base.getAnchorDigest(), checksumChange);
   }
 }

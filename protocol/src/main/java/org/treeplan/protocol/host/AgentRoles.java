@@ -69,6 +69,9 @@ final class AgentRoles {
           createResponse.apply(new RoleResult.Acceptance(context.getRandom().nextLong())));
     } else if (!isAuthorized(request)) {
       respond.accept(createResponse.apply(new RoleResult.Declined()));
+    } else if (request.task() instanceof RoleTask.Reveal task) {
+      respond.accept(
+          createResponse.apply(root == null ? new RoleResult.Declined() : root.revealRound(task)));
     } else if (request.task() instanceof RoleTask.Decide task) {
       decideOnce(request.id(), task, faultyAgents::add, createResponse).ifPresent(respond);
     } else {

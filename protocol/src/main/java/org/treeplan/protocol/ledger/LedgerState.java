@@ -365,6 +365,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       run.setHorizon(horizon.includesLookahead());
     } else if (command instanceof Command.ReleaseBatches release) {
       run.releaseBatches(release.batches());
+    } else if (command instanceof Command.RecordSketches sketches) {
+      run.recordSketches(sketches.sketches());
     } else if (command instanceof Command.OpenJoins) {
       run.recordJoinOpening();
     } else if (command instanceof Command.CommitJoins commit) {

@@ -20,6 +20,7 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
@@ -55,6 +56,7 @@ final class RunRecord {
       TokenTable tokens,
       Claim claim,
       byte[] checkpoint,
+      PublicationGuard guard,
       long startedAtMillis,
       long finalizedAtMillis,
       boolean isAbandoned,
@@ -90,6 +92,7 @@ final class RunRecord {
   private Optional<Inheritance> inheritance = Optional.empty();
   private Anchors anchors = Anchors.NONE;
   private Claim claim = new Claim(0, -1, 0);
+  private PublicationGuard guard = PublicationGuard.EMPTY;
   private byte[] checkpoint = {};
   private long startedAtMillis;
   private long finalizedAtMillis;
@@ -118,6 +121,7 @@ final class RunRecord {
     anchors = snapshot.anchors();
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
+    guard = snapshot.guard();
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
     homeSeedShare = snapshot.homeSeedShare();
@@ -146,6 +150,7 @@ final class RunRecord {
     claim = new Claim(base.claim.epoch(), -1, 0);
     limitWatts = base.limitWatts;
     checkpoint = base.checkpoint;
+    guard = base.guard;
   }
 
   /** Converts {@code baseTotals} from the roster and the zones of {@code base} to this run's. */
@@ -175,8 +180,13 @@ final class RunRecord {
     anchors = new Anchors(anchors.released(), ZoneTotals.NONE, Optional.empty());
   }
 
+  void recordSketches(long[] sketches) {
+    guard = guard.addSketches(sketches);
+  }
+
   void discardCheckpoint() {
     checkpoint = new byte[0];
+    guard = PublicationGuard.EMPTY;
   }
 
   /** Returns the tokens of the result that this unfinished run continues. */
@@ -191,6 +201,7 @@ final class RunRecord {
         limitWatts == 0 ? tokens.withoutTags() : tokens.compactAnchors(),
         claim,
         checkpoint,
+        guard,
         startedAtMillis,
         finalizedAtMillis,
         state == RunState.ABANDONED,
@@ -490,7 +501,8 @@ final class RunRecord {
                 checkpoint,
                 spec.runGrid().packTotals(totals),
                 spec.getGrid().isEmpty() ? new long[0] : blindings,
-                latest.flatMap(Round::stopReport))),
+                latest.flatMap(Round::stopReport)),
+            guard),
         rounds.getLatestId(),
         tokens,
         homeSeedShare,

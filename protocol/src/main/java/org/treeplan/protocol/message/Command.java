@@ -73,6 +73,9 @@ public sealed interface Command extends Request {
   /** Precedes the release of the masks of one batch per zone, whose agents are agent numbers. */
   record ReleaseBatches(long run, int epoch, List<OfferTable> batches) implements Fenced {}
 
+  /** Precedes the root's disclosure of a total; see {@link RoundNotice}. */
+  record RecordSketches(long run, int epoch, long[] sketches) implements Fenced {}
+
   /** {@link ReleaseBatches} without the members, in a log of ledger format 4. */
   record OpenJoins(long run, int epoch) implements Fenced {}
 

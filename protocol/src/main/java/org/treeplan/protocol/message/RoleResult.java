@@ -50,23 +50,24 @@ public sealed interface RoleResult {
    *
    * @param approvedPools the pools whose tokens replace the working ones
    * @param round to be committed; before round 0 its total is the sum of the default plans
-   * @param deferredBlinding of a round that the root may propose later, or 0. When it changes, that
-   *     round has the working tokens
+   * @param defersRound whether a later round may have the shifts of the working tokens
    * @param order present with {@link Action#ITERATE}
    * @param addedOffsets the approved sums, if they are a batch after round 0
-   * @param subtractedBatchCount the latest batches that the root has subtracted again, after {@code
-   *     round}
+   * @param batchCount the batches since the last baseline that the root has not subtracted again
    */
   record Decision(
       int[] approvedPools,
-      Optional<RoundProposal> round,
-      long deferredBlinding,
+      Optional<RoundNotice> round,
+      boolean defersRound,
       Action action,
       Optional<Order> order,
       SearchStatus status,
       List<SealedContent.Proposal> addedOffsets,
-      int subtractedBatchCount)
+      int batchCount)
       implements RoleResult {}
+
+  /** The answer to {@link RoleTask.Reveal}. */
+  record RevealedRound(RoundProposal round) implements RoleResult {}
 
   /** The root's part of the {@link TreeHealth}. */
   record SearchStatus(int iterationCount, boolean isIdle) {}

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunState;
 
 /** What the coordinator asks of a holder, a collector or the root. */
@@ -117,6 +118,9 @@ public sealed interface RoleTask {
     }
   }
 
+  /** To the root: asks for the round of a {@link RoundNotice}, whose sketches are durable. */
+  record Reveal(int number) implements RoleTask {}
+
   /** The latest committed round, the inherited result, or the total of the standard profiles. */
-  record Baseline(RunState state, RoundProposal round) {}
+  record Baseline(RunState state, RoundProposal round, PublicationGuard guard) {}
 }

@@ -1,108 +1,65 @@
 package org.treeplan.protocol.privacy;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.treeplan.core.plan.Aggregate;
+import java.util.stream.Stream;
 
 /**
- * Keeps the root from publishing a zone's total that differs from an earlier one in only a few
- * homes. Every opened sum has {@code minMovers} movers, but later sums can undo their moves.
- * Immutable.
+ * The {@link SelectionSketch}es of the totals that the operator has seen on one date. It keeps the
+ * root from revealing a zone's total that differs from one of them in only a few homes. Every
+ * opened sum has {@code minMovers} movers, but later sums can undo their moves. Immutable.
  */
 public record PublicationGuard(List<Zone> zones) {
-  /** The published sketches of all zones together, which limits a checkpoint to 16 KB. */
-  private static final int MAX_SKETCH_COUNT = 256;
+  public static final PublicationGuard EMPTY = new PublicationGuard(List.of());
+
+  /** The sketches of all zones together, which limits a guard to 72 KB. */
+  private static final int MAX_SKETCH_COUNT = 1024;
+
+  /** Distinct sketches, concatenated from the latest to the oldest. */
+  public record Zone(long[] sketches) {}
 
   /**
-   * The {@link SelectionSketch}es of one zone.
-   *
-   * @param published concatenated, from the latest to the oldest
-   * @param unpublishedCount the iterations that have changed {@code working} since the latest
+   * Returns whether a total with {@code sketch} may be revealed. The sums of one iteration are
+   * disjoint, so it needs no proof against {@code previousSketch}, that before its last change.
    */
-  public record Zone(long[] published, long[] working, int unpublishedCount) {
-    public Zone {
-      if (working.length != SelectionSketch.WIDTH) {
-        throw new IllegalArgumentException(
-            "working has " + working.length + " words, expected " + SelectionSketch.WIDTH);
-      }
-    }
-
-    /** The sums of one iteration are disjoint, so they need no proof against the latest total. */
-    private boolean canPublish(int minDistance) {
-      return unpublishedCount == 0
-          || IntStream.range(unpublishedCount == 1 ? 1 : 0, published.length / working.length)
-              .allMatch(age -> isolatesNobody(age, minDistance));
-    }
-
-    /** Equal shifts, as after all homes have withdrawn theirs, differ in no home. */
-    private boolean isolatesNobody(int age, int minDistance) {
-      long[] difference = new long[working.length];
-      Arrays.setAll(difference, index -> working[index] - published[age * working.length + index]);
-      return Arrays.stream(difference).allMatch(word -> word == 0)
-          || SelectionSketch.computeMinDistance(difference) >= minDistance;
-    }
-
-    private Zone addIteration(List<long[]> changes) {
-      return changes.isEmpty()
-          ? this
-          : new Zone(
-              published,
-              Aggregate.sum(List.of(working, Aggregate.sum(changes))),
-              unpublishedCount + 1);
-    }
-
-    private Zone addPublication(long maxSketchCount) {
-      return unpublishedCount == 0
-          ? this
-          : new Zone(
-              LongStream.concat(Arrays.stream(working), Arrays.stream(published))
-                  .limit(maxSketchCount * working.length)
-                  .toArray(),
-              working,
-              0);
-    }
-  }
-
-  /** No home returns to an inherited plan, so a total that {@code isInherited} needs no guard. */
-  public static PublicationGuard create(int zoneCount, boolean isInherited) {
-    long[] working = new long[SelectionSketch.WIDTH];
-    return new PublicationGuard(
-        Collections.nCopies(zoneCount, new Zone(isInherited ? new long[0] : working, working, 0)));
-  }
-
-  /** Returns the guard of a fresh run, whose totals start as those of the date's round 0 did. */
-  public PublicationGuard withoutShifts() {
-    return new PublicationGuard(
-        zones.stream()
-            .map(
-                zone ->
-                    new Zone(zone.published(), new long[SelectionSketch.WIDTH], 1)
-                        .addPublication(MAX_SKETCH_COUNT))
-            .toList());
-  }
-
-  public boolean canPublish(OpeningPolicy policy) {
+  public boolean permitsSketch(
+      OpeningPolicy policy, int zone, long[] sketch, long[] previousSketch) {
     int minDistance = Math.min(policy.minMovers(), SelectionSketch.MAX_DISTANCE);
-    return !policy.isPrivate() || zones.stream().allMatch(zone -> zone.canPublish(minDistance));
+    // The total without shifts is round 0.
+    List<long[]> known =
+        Stream.concat(streamSketches(zone), Stream.of(new long[SelectionSketch.WIDTH])).toList();
+    return !policy.isPrivate()
+        || known.stream().anyMatch(other -> Arrays.equals(other, sketch))
+        || known.stream()
+            .filter(other -> !Arrays.equals(other, previousSketch))
+            .allMatch(other -> SelectionSketch.computeMinDistance(sketch, other) >= minDistance);
   }
 
-  /** Returns the guard after an iteration, given the sketches of its approved sums. */
-  public PublicationGuard addIteration(Map<Integer, List<long[]>> changesByZone) {
+  /** Returns the guard after a total is revealed, given the concatenated sketches of its zones. */
+  public PublicationGuard addSketches(long[] sketches) {
+    List<long[]> added = splitSketches(sketches).toList();
     return new PublicationGuard(
-        IntStream.range(0, zones.size())
+        IntStream.range(0, added.size())
             .mapToObj(
-                zone -> zones.get(zone).addIteration(changesByZone.getOrDefault(zone, List.of())))
+                zone ->
+                    Stream.concat(
+                            Stream.of(added.get(zone)),
+                            streamSketches(zone)
+                                .filter(old -> !Arrays.equals(old, added.get(zone))))
+                        .limit(Math.max(1, MAX_SKETCH_COUNT / added.size()))
+                        .flatMapToLong(Arrays::stream)
+                        .toArray())
+            .map(Zone::new)
             .toList());
   }
 
-  /** Returns the guard after the working totals are published. */
-  public PublicationGuard addPublication() {
-    int maxSketchCount = Math.max(1, MAX_SKETCH_COUNT / zones.size());
-    return new PublicationGuard(
-        zones.stream().map(zone -> zone.addPublication(maxSketchCount)).toList());
+  private Stream<long[]> streamSketches(int zone) {
+    return zone < zones.size() ? splitSketches(zones.get(zone).sketches()) : Stream.empty();
+  }
+
+  private static Stream<long[]> splitSketches(long[] sketches) {
+    return IntStream.range(0, sketches.length / SelectionSketch.WIDTH)
+        .mapToObj(index -> SelectionSketch.copySketch(sketches, index));
   }
 }

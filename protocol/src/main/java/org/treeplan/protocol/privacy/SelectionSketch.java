@@ -23,10 +23,16 @@ public final class SelectionSketch {
     return Math.floorMod(loadHash, (WIDTH - 1) * Long.SIZE);
   }
 
+  /** Returns the sketch at {@code index} of the concatenated {@code sketches}. */
+  public static long[] copySketch(long[] sketches, int index) {
+    return Arrays.copyOfRange(sketches, index * WIDTH, (index + 1) * WIDTH);
+  }
+
   /** Returns a lower bound on the number of homes whose loads differ between two sketches. */
-  public static int computeMinDistance(long[] difference) {
+  public static int computeMinDistance(long[] first, long[] second) {
     int termCount = 0;
-    for (long word : Arrays.copyOf(difference, WIDTH - 1)) {
+    for (int index = 0; index < WIDTH - 1; index++) {
+      long word = first[index] - second[index];
       termCount += Long.bitCount(word ^ (3 * word));
     }
     return (termCount + 1) / 2;

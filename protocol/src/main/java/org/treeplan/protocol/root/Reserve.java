@@ -1,22 +1,20 @@
 package org.treeplan.protocol.root;
 
 import java.util.Optional;
-import org.treeplan.protocol.message.RoundProposal;
 
 /**
  * Lets the committed round lag behind the search. No round may be worse than the last, so an
  * optimal one would exclude every later plan that raises the optimum (journal/0154-reserve.md).
  */
-final class Reserve {
-
-  private Optional<RoundProposal> deferredRound = Optional.empty();
+final class Reserve<T> {
+  private Optional<T> deferredRound = Optional.empty();
   private double deferredSaving;
 
   /**
    * Returns an earlier round, once {@code round} has undercut it by {@code share} of the saving.
    */
-  Optional<RoundProposal> deferRound(RoundProposal round, double saving, double share) {
-    Optional<RoundProposal> earlier = deferredRound;
+  Optional<T> deferRound(T round, double saving, double share) {
+    Optional<T> earlier = deferredRound;
     if (earlier.isPresent() && saving - deferredSaving <= share * saving) {
       return Optional.empty();
     }
@@ -25,9 +23,9 @@ final class Reserve {
     return earlier;
   }
 
-  /** Returns the blinding of the round that may be returned next, or 0. */
-  long getDeferredBlinding() {
-    return deferredRound.map(RoundProposal::blinding).orElse(0L);
+  /** Returns the round that may be returned next. */
+  Optional<T> findDeferredRound() {
+    return deferredRound;
   }
 
   void discardRound() {

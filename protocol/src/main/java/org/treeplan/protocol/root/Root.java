@@ -13,7 +13,7 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
-import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
@@ -74,6 +74,7 @@ public final class Root {
   private final BatchPolicy batches;
   private final ReservePolicy reserve;
   private final IterationClock clock = new IterationClock();
+  private final WithheldRounds withheld = new WithheldRounds();
   private State state = State.LOADING;
   private Search search;
   private boolean hasRounds;
@@ -103,6 +104,13 @@ public final class Root {
     return search.getLoop().approveProposals(offered);
   }
 
+  public RoleResult revealRound(RoleTask.Reveal task) {
+    return withheld
+        .revealRound(task.number())
+        .<RoleResult>map(RoleResult.RevealedRound::new)
+        .orElseGet(RoleResult.Declined::new);
+  }
+
   /** Takes the outcome of the previous decision, with the root's own approval of its sums. */
   public RoleResult.Decision decide(RoleTask.Decide task, Optional<Collector.Outcome> outcome) {
     if (!expectsTask(task)) {
@@ -113,13 +121,15 @@ public final class Root {
         outcome.map(sums -> sums.report().proposals()).orElse(List.of());
     clock.recordDecision(task.millisUntilFinal(), state == State.SEARCHING);
     List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
-    Optional<RoundProposal> round = applyOutcome(task, outcome, approved);
+    Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
     State next;
-    int subtractedBatchCount = 0;
+
     if (hasRounds) {
-      subtractedBatchCount = search.subtractUnfitBatches();
-      if (subtractedBatchCount > 0) {
+      if (search.subtractUnfitBatches()) {
         batches.recordSubtraction();
+      }
+      if (search.fitsSubtractedBatches()) {
+        batches.recordFit();
       }
       next = selectSearchState(task);
 
@@ -136,7 +146,7 @@ public final class Root {
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
         round,
-        search.getDeferredBlinding(),
+        search.hasNewDeferredRound(),
         switch (state) {
           case LOADING -> RoleResult.Action.RELOAD;
           case FINISHED -> RoleResult.Action.FINALIZE;
@@ -147,10 +157,10 @@ public final class Root {
             search.getIterationCount(),
             (state == State.IDLE && !search.isDeferred()) || state == State.FINISHED),
         offsets,
-        subtractedBatchCount);
+        search.getBatchCount());
   }
 
-  private Optional<RoundProposal> applyOutcome(
+  private Optional<RoundNotice> applyOutcome(
       RoleTask.Decide task,
       Optional<Collector.Outcome> outcome,
       List<SealedContent.Proposal> approved) {
@@ -172,7 +182,7 @@ public final class Root {
       case JOINING -> {
         return approved.isEmpty()
             ? Optional.empty()
-            : Optional.of(search.createJoinRound(approved));
+            : Optional.of(search.proposeJoins(approved, withheld));
       }
       case ADMITTING -> {
         batches.recordAttempt(!approved.isEmpty());
@@ -185,7 +195,7 @@ public final class Root {
     if (task.memberCounts().returnedCount() > 0) {
       search.getLoop().recordReturn();
     }
-    return hasRounds ? search.proposeRound(reserve.updateShare()) : Optional.empty();
+    return hasRounds ? search.proposeRound(reserve.updateShare(), withheld) : Optional.empty();
   }
 
   private State selectSearchState(RoleTask.Decide task) {

@@ -1,60 +1,40 @@
 package org.treeplan.protocol.root;
 
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.SearchLoop;
+import org.treeplan.core.search.SearchState;
 import org.treeplan.core.search.StopReport;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
-import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.PublicationGuard;
-import org.treeplan.protocol.run.RunSpec;
 
 /**
- * Chooses the working totals that become rounds: those that are no worse than the last round, that
- * differ enough from all earlier ones, and that the {@link Reserve} does not hold back.
+ * Chooses the totals that become rounds: those that are no worse than the last round, that differ
+ * enough from all revealed ones, and that the {@link Reserve} does not hold back.
  */
 final class RoundSelector {
-  private final RunSpec spec;
-  private final OpeningPolicy openingPolicy;
-  private final Reserve reserve = new Reserve();
-  private RoundProposal lastRound;
+  /** Totals, and the state from which a new root continues at them. */
+  private record Candidate(WorkingTotals totals, SearchState state) {}
+
+  private final SearchLoop loop;
+  private final Reserve<Candidate> reserve = new Reserve<>();
+  private Candidate last;
   private PublicationGuard guard;
-
-  /** Also counts the reserve's round as published. */
-  private PublicationGuard reserveGuard;
-
-  private PublicationGuard lastGuard;
-
-  /** The batches of this root that the last round and the deferred round have. */
-  private int lastBatchCount;
-
-  private int deferredBatchCount;
   private boolean isDeferred;
+  private boolean hasNewDeferredRound;
 
   /**
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
    */
-  RoundSelector(RunSpec spec, RoundProposal committed, SearchLoop loop, PublicationGuard guard) {
-    this.spec = spec;
-    this.guard = guard;
-    openingPolicy = spec.request().tree().toOpeningPolicy();
-    lastRound = createRound(new WorkingTotals(spec, committed), loop, guard);
-    lastGuard = guard;
-    reserveGuard = guard;
+  RoundSelector(WorkingTotals committed, SearchLoop loop, PublicationGuard guard) {
+    this.loop = loop;
+    this.guard = guard.addSketches(committed.concatSketches());
+    last = new Candidate(committed, loop.getState());
   }
 
   WorkingTotals getLastTotals() {
-    return new WorkingTotals(spec, lastRound);
-  }
-
-  int getLastBatchCount() {
-    return lastBatchCount;
-  }
-
-  boolean hasUncommittedMoves(WorkingTotals working) {
-    return !working.hasTotalsOf(lastRound);
+    return last.totals();
   }
 
   /** Returns whether the working total could be committed, but the reserve holds it back. */
@@ -62,99 +42,81 @@ final class RoundSelector {
     return isDeferred;
   }
 
-  long getDeferredBlinding() {
-    return reserve.getDeferredBlinding();
+  /** Returns whether the reserve has kept the totals of the last call of {@link #offerTotals}. */
+  boolean hasNewDeferredRound() {
+    return hasNewDeferredRound;
   }
 
   void discardDeferredRound() {
     reserve.discardRound();
-    reserveGuard = guard;
   }
 
-  void recordSketches(Map<Integer, List<long[]>> sketchesByZone) {
-    guard = guard.addIteration(sketchesByZone);
-    reserveGuard = reserveGuard.addIteration(sketchesByZone);
+  boolean canPublish(WorkingTotals totals) {
+    return totals.isPermittedBy(guard);
   }
 
-  /** Returns whether {@code working}, or an earlier working total, has become the last round. */
-  boolean offerTotals(
-      WorkingTotals working,
-      int batchCount,
-      SearchLoop loop,
-      boolean mayRaiseCost,
-      double reserveShare) {
+  boolean hasNewBatches(WorkingTotals working) {
+    return working.batches().size() > last.totals().batches().size();
+  }
+
+  /**
+   * Returns whether {@code working} has new batches, and they would not raise the last round's
+   * cost.
+   */
+  boolean fitsLastRound(WorkingTotals working) {
+    return hasNewBatches(working) && isNoWorse(last.totals().withBatchesOf(working));
+  }
+
+  /** Returns the shifts of the new last round, if there is one. */
+  Optional<RoundNotice.Shifts> offerTotals(
+      WorkingTotals working, boolean mayRaiseCost, double reserveShare) {
     boolean isEligible =
-        (batchCount > lastBatchCount || hasUncommittedMoves(working))
-            && (mayRaiseCost
-                || (canCommit(working) && loop.permitsRound(working.copyUnfrozenSlots())))
-            && guard.canPublish(openingPolicy);
-    double saving = loop.computeSaving(working.copyUnfrozenSlots());
+        (hasNewBatches(working) || !working.hasTotalsOf(last.totals()))
+            && (mayRaiseCost ? canPublish(working) : canCommit(working));
     isDeferred = isEligible && reserveShare > 0;
+    hasNewDeferredRound = false;
+    Candidate latest = new Candidate(working, loop.getState());
     if (isDeferred) {
-      return reserveGuard.canPublish(openingPolicy)
-          && deferTotals(working, batchCount, loop, saving, reserveShare);
+      Optional<Candidate> earlier =
+          reserve.deferRound(latest, loop.computeSaving(working.copyUnfrozenSlots()), reserveShare);
+      hasNewDeferredRound = reserve.findDeferredRound().equals(Optional.of(latest));
+      // The reserve compares savings, but the violation of node limits ranks before them.
+      return earlier
+          .filter(candidate -> canCommit(candidate.totals()))
+          .map(candidate -> selectRound(candidate, RoundNotice.Shifts.DEFERRED));
+    } else if (isEligible) {
+      return Optional.of(selectRound(latest, RoundNotice.Shifts.WORKING));
     }
-    if (isEligible) {
-      reserve.discardRound();
-      guard = guard.addPublication();
-      reserveGuard = guard;
-      lastRound = createRound(working, loop, guard);
-      lastBatchCount = batchCount;
-      lastGuard = guard;
-    }
-    return isEligible;
+    return Optional.of(last.totals().withBatchesOf(working))
+        .filter(totals -> reserveShare == 0 && fitsLastRound(working))
+        .map(
+            totals ->
+                selectRound(new Candidate(totals, latest.state()), RoundNotice.Shifts.LAST_ROUND));
   }
 
   RoundProposal createProposal(
-      int iterationCount,
-      Optional<Certificate> certificate,
-      Optional<StopReport> report,
-      SearchLoop loop) {
-    return getLastTotals()
-        .createRound(
-            iterationCount,
-            certificate,
-            report.isPresent()
-                ? RootCheckpoint.CODEC.encode(new RootCheckpoint(loop.getState(), lastGuard))
-                : lastRound.checkpoint(),
-            report);
+      int iterationCount, Optional<Certificate> certificate, Optional<StopReport> report) {
+    RootCheckpoint checkpoint =
+        new RootCheckpoint(
+            report.isPresent() ? loop.getState() : last.state(), last.totals().concatSketches());
+    return last.totals()
+        .createRound(iterationCount, certificate, RootCheckpoint.CODEC.encode(checkpoint), report);
   }
 
-  boolean canPublish() {
-    return guard.canPublish(openingPolicy);
-  }
-
-  private boolean deferTotals(
-      WorkingTotals working, int batchCount, SearchLoop loop, double saving, double share) {
-    int earlierBatchCount = deferredBatchCount;
-    PublicationGuard nextGuard = reserveGuard.addPublication();
-    RoundProposal round = createRound(working, loop, nextGuard);
-    Optional<RoundProposal> earlier = reserve.deferRound(round, saving, share);
-    if (earlier.isPresent()) {
-      guard = reserveGuard;
+  private RoundNotice.Shifts selectRound(Candidate candidate, RoundNotice.Shifts shifts) {
+    if (shifts != RoundNotice.Shifts.DEFERRED) {
+      reserve.discardRound();
     }
-    if (reserve.getDeferredBlinding() == round.blinding()) {
-      reserveGuard = nextGuard;
-      deferredBatchCount = batchCount;
-    }
-    // The reserve compares savings, but the violation of node limits ranks before them.
-    Optional<RoundProposal> selected =
-        earlier.filter(candidate -> canCommit(new WorkingTotals(spec, candidate)));
-    lastRound = selected.orElse(lastRound);
-    lastBatchCount = selected.isPresent() ? earlierBatchCount : lastBatchCount;
-    return selected.isPresent();
+    last = candidate;
+    guard = guard.addSketches(candidate.totals().concatSketches());
+    return shifts;
   }
 
-  private boolean canCommit(WorkingTotals candidate) {
-    return candidate.computeCost().compareTo(getLastTotals().computeCost()) <= 0;
+  private boolean isNoWorse(WorkingTotals totals) {
+    return totals.computeCost().compareTo(last.totals().computeCost()) <= 0;
   }
 
-  private static RoundProposal createRound(
-      WorkingTotals working, SearchLoop loop, PublicationGuard guard) {
-    return working.createRound(
-        0,
-        Optional.empty(),
-        RootCheckpoint.CODEC.encode(new RootCheckpoint(loop.getState(), guard)),
-        Optional.empty());
+  private boolean canCommit(WorkingTotals totals) {
+    return isNoWorse(totals) && loop.permitsRound(totals.copyUnfrozenSlots()) && canPublish(totals);
   }
 }

@@ -1,9 +1,6 @@
 package org.treeplan.protocol.root;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -19,12 +16,13 @@ import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
-import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
+import org.treeplan.protocol.schema.MalformedDataException;
 import org.treeplan.protocol.topology.ZoneCohorts;
 import org.treeplan.protocol.tree.Collector;
 
@@ -35,15 +33,17 @@ final class Search {
   private final RunSpec spec;
   private final RunRequest request;
   private final ZoneCohorts cohorts;
-  private final WorkingTotals totals;
+
   private final RoundSelector rounds;
   private final SearchLoop loop;
+  private WorkingTotals totals;
+
+  /** The totals with the latest batch, which may have been subtracted since. */
+  private WorkingTotals batchTotals;
+
   private Optional<StopReport> proposedReport;
 
   private int iterationCount;
-
-  /** The batches in the working total that no round has, oldest first. */
-  private final List<List<SealedContent.Proposal>> uncommittedBatches = new ArrayList<>();
 
   private Optional<Certificate> proposedBound;
 
@@ -55,42 +55,46 @@ final class Search {
     RoundProposal committed = baseline.round();
     request = spec.request();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), request.tree());
-    totals = new WorkingTotals(spec, committed);
     isInherited = baseline.state() == RunState.INHERITING;
     iterationCount = stopped.map(Search::getIterationCount).orElse(committed.iterationCount());
     proposedBound = committed.certificate();
     proposedReport = committed.stopReport();
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
+    totals =
+        WorkingTotals.createFromRound(
+            spec,
+            committed,
+            checkpoint
+                .filter(unused -> !(isInherited && request.dropsShifts()))
+                .map(RootCheckpoint::sketches)
+                .orElse(new long[0]));
     loop =
         stopped
             .map(search -> search.loop)
             .orElseGet(
                 () ->
-                    createLoop(
+                    restoreLoop(
                         checkpoint.filter(unused -> !isInherited).map(RootCheckpoint::search)));
     loop.revertTotals(totals.copyUnfrozenSlots());
 
-    int zoneCount = spec.getGrid().getZoneCount();
-    rounds =
-        new RoundSelector(
-            spec,
-            committed,
-            loop,
-            checkpoint
-                .map(RootCheckpoint::guard)
-                .filter(saved -> saved.zones().size() == zoneCount)
-                .map(saved -> isInherited && request.dropsShifts() ? saved.withoutShifts() : saved)
-                .orElse(PublicationGuard.create(zoneCount, isInherited && !request.dropsShifts())));
+    batchTotals = totals;
+    rounds = new RoundSelector(totals, loop, baseline.guard());
   }
 
-  RoundProposal createJoinRound(List<SealedContent.Proposal> joins) {
-    WorkingTotals joined = new WorkingTotals(spec);
-    joins.forEach(proposal -> joined.addDelta(getZone(proposal), proposal.words()));
-    return joined.createRound(0, Optional.empty(), new byte[0], Optional.empty());
+  RoundNotice proposeJoins(List<SealedContent.Proposal> joins, WithheldRounds withheld) {
+    WorkingTotals joined = WorkingTotals.createZero(spec).addSums(sumByZone(joins));
+    return withheld.addRound(
+        joined.createRound(0, Optional.empty(), new byte[0], Optional.empty()),
+        RoundNotice.Shifts.WORKING,
+        joined);
   }
 
   int getIterationCount() {
     return iterationCount;
+  }
+
+  int getBatchCount() {
+    return totals.batches().size();
   }
 
   boolean isConverged() {
@@ -106,12 +110,12 @@ final class Search {
     return rounds.isDeferred();
   }
 
-  long getDeferredBlinding() {
-    return rounds.getDeferredBlinding();
+  boolean hasNewDeferredRound() {
+    return rounds.hasNewDeferredRound();
   }
 
   boolean hasUncommittedMoves() {
-    return rounds.hasUncommittedMoves(totals);
+    return !totals.hasTotalsOf(rounds.getLastTotals());
   }
 
   SearchLoop getLoop() {
@@ -135,38 +139,36 @@ final class Search {
     loop.resume();
   }
 
-  /** Offsets are no shifts, so the guard does not count them. */
   void addBatch(List<SealedContent.Proposal> offsets) {
     if (!offsets.isEmpty()) {
-      uncommittedBatches.add(offsets);
-      offsets.forEach(sum -> totals.addDelta(getZone(sum), sum.words()));
+      totals = totals.addBatch(sumByZone(offsets));
+      batchTotals = totals;
       loop.replaceTotals(totals.copyUnfrozenSlots());
     }
   }
 
   /**
    * Subtracts the batches with which the search has stopped above the committed cost, and searches
-   * on. Returns their number.
+   * on. Returns whether there were any.
    */
-  int subtractUnfitBatches() {
-    int count = isConverged() && !isDeferred() ? uncommittedBatches.size() : 0;
-    if (count > 0) {
-      uncommittedBatches.stream()
-          .flatMap(List::stream)
-          .forEach(
-              sum ->
-                  totals.addDelta(
-                      getZone(sum), Arrays.stream(sum.words()).map(word -> -word).toArray()));
-      uncommittedBatches.clear();
+  boolean subtractUnfitBatches() {
+    boolean isUnfit = isConverged() && !isDeferred() && rounds.hasNewBatches(totals);
+    if (isUnfit) {
+      totals = totals.withBatchesOf(rounds.getLastTotals());
       rounds.discardDeferredRound();
       loop.replaceTotals(totals.copyUnfrozenSlots());
     }
-    return count;
+    return isUnfit;
+  }
+
+  /** Returns whether a later round has made room for the subtracted batches. */
+  boolean fitsSubtractedBatches() {
+    return !rounds.hasNewBatches(totals) && rounds.fitsLastRound(batchTotals);
   }
 
   void applyMoves(Collector.Outcome sums, MemberCounts memberCounts) {
     SealedContent.Report report = sums.report();
-    addProposals(report.proposals());
+    totals = totals.addSums(sumByZone(report.proposals()));
     iterationCount++;
     loop.recordOutcome(
         new IterationOutcome(
@@ -177,7 +179,7 @@ final class Search {
             ReplyLayout.getStatistics(report.statistics()),
             memberCounts.activeCount(),
             memberCounts.lateReplyCount() > 0,
-            rounds.canPublish()));
+            rounds.canPublish(totals)));
     LOG.debug(
         "Iteration {} has a peak of {} W; the last round has {} W",
         iterationCount,
@@ -189,61 +191,65 @@ final class Search {
    * Returns the next round, if its total, its bound or its stop report has changed. An amendment's
    * first batch may raise the cost, once the search has converged.
    */
-  Optional<RoundProposal> proposeRound(double reserveShare) {
-    boolean mayRaiseCost = isInherited() && !uncommittedBatches.isEmpty() && isConverged();
-    int committedCount = rounds.getLastBatchCount();
-    boolean advances =
-        rounds.offerTotals(
-            totals, committedCount + uncommittedBatches.size(), loop, mayRaiseCost, reserveShare);
-    uncommittedBatches.subList(0, rounds.getLastBatchCount() - committedCount).clear();
+  Optional<RoundNotice> proposeRound(double reserveShare, WithheldRounds withheld) {
+    boolean mayRaiseCost = isInherited() && rounds.hasNewBatches(totals) && isConverged();
+    Optional<RoundNotice.Shifts> shifts = rounds.offerTotals(totals, mayRaiseCost, reserveShare);
+    boolean advances = shifts.isPresent();
     long peakWatts = Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots());
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
         loop.getCertificate()
-            .filter(proof -> uncommittedBatches.isEmpty() && proof.lowerBoundWatts() <= peakWatts);
+            .filter(proof -> !rounds.hasNewBatches(totals) && proof.lowerBoundWatts() <= peakWatts);
     if (!advances) {
       // The last round keeps its bound, which states its coverage, until there is a newer one.
       certificate = certificate.or(() -> proposedBound);
     }
     Optional<StopReport> report =
-        loop.getStopReport().filter(unused -> !isDeferred() && uncommittedBatches.isEmpty());
+        loop.getStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
     if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }
     isInherited = false;
     proposedBound = certificate;
     proposedReport = report;
-    return Optional.of(rounds.createProposal(iterationCount, certificate, report, loop));
+    return Optional.of(
+        withheld.addRound(
+            rounds.createProposal(iterationCount, certificate, report),
+            shifts.orElse(RoundNotice.Shifts.LAST_ROUND),
+            rounds.getLastTotals()));
   }
 
-  private void addProposals(List<SealedContent.Proposal> proposals) {
-    proposals.forEach(proposal -> totals.addDelta(getZone(proposal), proposal.words()));
-    Map<Integer, List<long[]>> sketchesByZone =
+  private WorkingTotals.Sums sumByZone(List<SealedContent.Proposal> proposals) {
+    return new WorkingTotals.Sums(
         proposals.stream()
             .collect(
-                Collectors.groupingBy(
-                    this::getZone,
-                    Collectors.mapping(
-                        proposal -> ReplyLayout.getSketch(proposal.words()), Collectors.toList())));
-    rounds.recordSketches(sketchesByZone);
-  }
-
-  private int getZone(SealedContent.Proposal proposal) {
-    return cohorts.getZone(proposal.pools()[0]);
+                Collectors.toMap(
+                    proposal -> cohorts.getZone(proposal.pools()[0]),
+                    SealedContent.Proposal::words,
+                    (first, second) -> Aggregate.sum(List.of(first, second)))));
   }
 
   /** The checkpoint may be from another version, or from a faulty root. The search needs none. */
   private Optional<RootCheckpoint> readCheckpoint(RoundProposal committed) {
-    if (committed.checkpoint().length > 0) {
-      try {
-        RootCheckpoint checkpoint = RootCheckpoint.CODEC.decode(committed.checkpoint());
-        createLoop(Optional.of(checkpoint.search()).filter(unused -> !isInherited)).getSignal();
-        return Optional.of(checkpoint);
-      } catch (RuntimeException e) {
-        LOG.info("Run {} continues without its search checkpoint: {}", spec.id(), e.toString());
-      }
+    try {
+      return Optional.of(committed.checkpoint())
+          .filter(bytes -> bytes.length > 0)
+          .map(RootCheckpoint.CODEC::decode);
+    } catch (MalformedDataException e) {
+      LOG.info("Run {} continues without its checkpoint: {}", spec.id(), e.toString());
+      return Optional.empty();
     }
-    return Optional.empty();
+  }
+
+  private SearchLoop restoreLoop(Optional<SearchState> saved) {
+    try {
+      SearchLoop restored = createLoop(saved);
+      restored.getSignal();
+      return restored;
+    } catch (RuntimeException e) {
+      LOG.info("Run {} continues without its search state: {}", spec.id(), e.toString());
+      return createLoop(Optional.empty());
+    }
   }
 
   private SearchLoop createLoop(Optional<SearchState> saved) {

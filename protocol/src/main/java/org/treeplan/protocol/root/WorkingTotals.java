@@ -1,8 +1,12 @@
 package org.treeplan.protocol.root;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.cost.Cost;
 import org.treeplan.core.optimize.Certificate;
@@ -10,38 +14,85 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.OpeningPolicy;
+import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.run.RunSpec;
 
-/** The total of each zone at the root, and the sum of the blinding values in the zone's tokens. */
-final class WorkingTotals {
-  private final RunSpec spec;
-  private final List<long[]> totals;
-  private final long[] blindings;
-
-  /** Creates totals of 0. */
-  WorkingTotals(RunSpec spec) {
-    this.spec = spec;
-    blindings = new long[spec.getGrid().getZoneCount()];
-    int width = Aggregate.getWidth(spec.request().getSlotCount());
-    totals = Stream.generate(() -> new long[width]).limit(blindings.length).toList();
+/**
+ * The total of each zone at the root. Offsets commute with shifts, so the batches can be exchanged
+ * at any time. Immutable.
+ *
+ * @param batches those that have been added since the baseline, oldest first
+ */
+record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
+  /**
+   * One zone's sums.
+   *
+   * @param blinding the sum of the blinding values in the zone's tokens
+   * @param previousSketch that before the last iteration that has changed {@code sketch}
+   */
+  record Zone(long[] total, long blinding, long[] sketch, long[] previousSketch) {
+    private Zone addDelta(long[] words) {
+      long[] nextSketch = Aggregate.sum(List.of(sketch, ReplyLayout.getSketch(words)));
+      return new Zone(
+          Aggregate.sum(List.of(total, ReplyLayout.getAggregate(words))),
+          blinding + ReplyLayout.getBlindingChange(words),
+          nextSketch,
+          Arrays.equals(nextSketch, sketch) ? previousSketch : sketch);
+    }
   }
 
-  WorkingTotals(RunSpec spec, RoundProposal round) {
-    this.spec = spec;
-    totals = round.listZoneTotals();
-    blindings =
-        spec.getGrid().isEmpty() ? new long[] {round.blinding()} : round.zoneBlindings().clone();
+  /** The approved sums of one iteration, as delta sections in the {@link ReplyLayout}. */
+  record Sums(Map<Integer, long[]> wordsByZone) {}
+
+  /** {@code sketches} are taken as 0 unless there is one for each zone. */
+  static WorkingTotals createFromRound(RunSpec spec, RoundProposal round, long[] sketches) {
+    List<long[]> totals = round.listZoneTotals();
+    long[] blindings =
+        spec.getGrid().isEmpty() ? new long[] {round.blinding()} : round.zoneBlindings();
+    int wordCount = totals.size() * SelectionSketch.WIDTH;
+    long[] words = sketches.length == wordCount ? sketches : new long[wordCount];
+    List<Zone> zones = new ArrayList<>();
+    for (int zone = 0; zone < totals.size(); zone++) {
+      long[] sketch = SelectionSketch.copySketch(words, zone);
+      zones.add(new Zone(totals.get(zone), blindings[zone], sketch, sketch));
+    }
+    return new WorkingTotals(spec, zones, List.of());
   }
 
-  /** Adds a delta section in the {@link ReplyLayout}. */
-  void addDelta(int zone, long[] words) {
-    Aggregate.add(totals.get(zone), ReplyLayout.getAggregate(words));
-    blindings[zone] += ReplyLayout.getBlindingChange(words);
+  static WorkingTotals createZero(RunSpec spec) {
+    long[] sketch = new long[SelectionSketch.WIDTH];
+    Zone zero =
+        new Zone(new long[Aggregate.getWidth(spec.request().getSlotCount())], 0, sketch, sketch);
+    return new WorkingTotals(
+        spec, Collections.nCopies(spec.getGrid().getZoneCount(), zero), List.of());
+  }
+
+  WorkingTotals addSums(Sums sums) {
+    return addSums(sums, 1, batches);
+  }
+
+  WorkingTotals addBatch(Sums offsets) {
+    return addSums(offsets, 1, Stream.concat(batches.stream(), Stream.of(offsets)).toList());
+  }
+
+  /** Returns these shifts with the batches of {@code other}. One list is a prefix of the other. */
+  WorkingTotals withBatchesOf(WorkingTotals other) {
+    int count = batches.size();
+    if (count == other.batches.size()) {
+      return this;
+    }
+    WorkingTotals next =
+        count < other.batches.size()
+            ? addBatch(other.batches.get(count))
+            : addSums(batches.get(count - 1), -1, batches.subList(0, count - 1));
+    return next.withBatchesOf(other);
   }
 
   /** Returns each zone's total as the search sees it. */
   List<long[]> copyUnfrozenSlots() {
-    return totals.stream()
+    return listTotals().stream()
         .map(total -> spec.request().search().objective().dropFrozenSlots(total).clone())
         .toList();
   }
@@ -50,13 +101,27 @@ final class WorkingTotals {
     return Aggregate.sum(copyUnfrozenSlots());
   }
 
-  boolean hasTotalsOf(RoundProposal round) {
-    return Arrays.deepEquals(totals.toArray(), round.listZoneTotals().toArray());
+  boolean hasTotalsOf(WorkingTotals other) {
+    return Arrays.deepEquals(listTotals().toArray(), other.listTotals().toArray());
   }
 
   Cost computeCost() {
+    List<long[]> totals = listTotals();
     return spec.getGrid()
         .computeCost(spec.request().search().objective(), Aggregate.sum(totals), totals);
+  }
+
+  long[] concatSketches() {
+    return zones.stream().flatMapToLong(zone -> Arrays.stream(zone.sketch())).toArray();
+  }
+
+  boolean isPermittedBy(PublicationGuard guard) {
+    OpeningPolicy policy = spec.request().tree().toOpeningPolicy();
+    return IntStream.range(0, zones.size())
+        .allMatch(
+            zone ->
+                guard.permitsSketch(
+                    policy, zone, zones.get(zone).sketch(), zones.get(zone).previousSketch()));
   }
 
   RoundProposal createRound(
@@ -64,14 +129,31 @@ final class WorkingTotals {
       Optional<Certificate> certificate,
       byte[] checkpoint,
       Optional<StopReport> stopReport) {
+    long[] blindings = zones.stream().mapToLong(Zone::blinding).toArray();
     return new RoundProposal(
-        Aggregate.sum(totals),
+        Aggregate.sum(listTotals()),
         Arrays.stream(blindings).sum(),
         iterationCount,
         certificate,
         checkpoint,
-        spec.runGrid().packTotals(totals),
-        spec.getGrid().isEmpty() ? new long[0] : blindings.clone(),
+        spec.runGrid().packTotals(listTotals()),
+        spec.getGrid().isEmpty() ? new long[0] : blindings,
         stopReport);
+  }
+
+  private List<long[]> listTotals() {
+    return zones.stream().map(Zone::total).toList();
+  }
+
+  private WorkingTotals addSums(Sums sums, int sign, List<Sums> nextBatches) {
+    List<Zone> next = new ArrayList<>(zones);
+    sums.wordsByZone()
+        .forEach(
+            (zone, words) ->
+                next.set(
+                    zone,
+                    next.get(zone)
+                        .addDelta(Arrays.stream(words).map(word -> sign * word).toArray())));
+    return new WorkingTotals(spec, next, nextBatches);
   }
 }

@@ -2,8 +2,8 @@ package org.treeplan.protocol.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -11,13 +11,13 @@ import org.treeplan.protocol.message.ReplyLayout;
 class PublicationGuardTest {
   private static final OpeningPolicy POLICY = new OpeningPolicy(32);
 
-  private PublicationGuard guard = PublicationGuard.create(2, false);
+  private static final long[] ROUND_ZERO = new long[SelectionSketch.WIDTH];
 
   @Test
   void distanceNeverExceedsTheChangedHomeCount() {
     for (int plan = 1; plan < 200; plan++) {
       for (int homeCount = 0; homeCount < 80; homeCount++) {
-        assertThat(SelectionSketch.computeMinDistance(sketchMoves(homeCount, 0, plan).get(0)))
+        assertThat(SelectionSketch.computeMinDistance(sketchMoves(homeCount, 0, plan), ROUND_ZERO))
             .isLessThanOrEqualTo(homeCount);
       }
     }
@@ -25,37 +25,39 @@ class PublicationGuardTest {
 
   @Test
   void publishesOneSumOfExactlyMinMovers() {
-    guard = guard.addIteration(Map.of(1, sketchMoves(32, 0, 1)));
-
-    assertThat(guard.canPublish(POLICY)).isTrue();
+    assertThat(PublicationGuard.EMPTY.permitsSketch(POLICY, 0, sketchMoves(32, 0, 1), ROUND_ZERO))
+        .isTrue();
   }
 
   @Test
   void withholdsMovesThatCancelUntilMoreHomesDiffer() {
-    guard = guard.addIteration(Map.of(1, sketchMoves(100, 0, 1)));
-    guard = guard.addIteration(Map.of(1, sketchMoves(69, 1, 0)));
-    assertThat(guard.canPublish(POLICY)).isFalse();
-
-    guard = guard.addIteration(Map.of(1, sketchMoves(32, 0, 2)));
-    assertThat(guard.canPublish(POLICY)).isTrue();
+    long[] cancelled = sketchMoves(31, 0, 1);
+    assertThat(PublicationGuard.EMPTY.permitsSketch(POLICY, 0, cancelled, sketchMoves(100, 0, 1)))
+        .isFalse();
+    assertThat(PublicationGuard.EMPTY.permitsSketch(POLICY, 0, sketchMoves(63, 0, 1), cancelled))
+        .isTrue();
   }
 
   @Test
-  void withholdsATotalCloseToAnEarlierRound() {
-    guard = guard.addIteration(Map.of(1, sketchMoves(100, 0, 1)));
-    guard = guard.addPublication();
+  void withholdsATotalCloseToARevealedOneOfItsZone() {
+    long[] sketches =
+        LongStream.concat(Arrays.stream(ROUND_ZERO), Arrays.stream(sketchMoves(100, 0, 1)))
+            .toArray();
+    PublicationGuard guard = PublicationGuard.EMPTY.addSketches(sketches);
 
-    guard = guard.addIteration(Map.of(1, sketchMoves(96, 1, 0)));
-
-    assertThat(guard.canPublish(POLICY)).isFalse();
+    assertThat(guard.permitsSketch(POLICY, 0, sketchMoves(99, 0, 1), ROUND_ZERO)).isTrue();
+    assertThat(guard.permitsSketch(POLICY, 1, sketchMoves(99, 0, 1), ROUND_ZERO)).isFalse();
+    assertThat(guard.permitsSketch(POLICY, 1, sketchMoves(100, 0, 1), ROUND_ZERO)).isTrue();
+    assertThat(guard.permitsSketch(POLICY, 1, sketchMoves(4, 0, 1), sketchMoves(100, 0, 1)))
+        .isFalse();
   }
 
-  private static List<long[]> sketchMoves(int homeCount, int fromPlan, int toPlan) {
+  private static long[] sketchMoves(int homeCount, int fromPlan, int toPlan) {
     long[] words = new long[ReplyLayout.getWidth(1)];
     for (int home = 0; home < homeCount; home++) {
       ReplyLayout.addToSketch(words, SplitMix.mix(home, fromPlan), -1);
       ReplyLayout.addToSketch(words, SplitMix.mix(home, toPlan), 1);
     }
-    return List.of(ReplyLayout.getSketch(ReplyLayout.getDeltaSection(words)));
+    return ReplyLayout.getSketch(ReplyLayout.getDeltaSection(words));
   }
 }

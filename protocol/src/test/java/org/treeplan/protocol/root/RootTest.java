@@ -17,6 +17,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TestSpecs;
 import org.treeplan.protocol.tree.Collector;
@@ -58,7 +59,9 @@ class RootTest {
 
     assertThat(decision.action()).isEqualTo(RoleResult.Action.RELOAD);
     assertThat(decision.approvedPools()).containsExactly(0, 1);
-    assertThat(decision.round().orElseThrow().total()).isEqualTo(total);
+    RoleResult revealed =
+        root.revealRound(new RoleTask.Reveal(decision.round().orElseThrow().number()));
+    assertThat(((RoleResult.RevealedRound) revealed).round().total()).isEqualTo(total);
     assertThat(root.expectsTask(createTask(JOINED, 0))).isFalse();
     assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.MOVE);
   }
@@ -141,7 +144,8 @@ class RootTest {
   private static RoleTask.Baseline createBaseline(boolean isRound) {
     return new RoleTask.Baseline(
         isRound ? RunState.OPTIMIZING : RunState.JOINING,
-        new RoundProposal(createTotal(), 0, 0, Optional.empty(), new byte[0]));
+        new RoundProposal(createTotal(), 0, 0, Optional.empty(), new byte[0]),
+        PublicationGuard.EMPTY);
   }
 
   private static long[] createTotal() {

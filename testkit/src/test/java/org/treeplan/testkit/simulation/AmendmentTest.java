@@ -309,9 +309,13 @@ class AmendmentTest {
     executeNextDay();
     simulation.submitPlans(0, request.date(), plans);
 
+    // The cap excludes the default plan, so the late home must move.
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
+    upperWatts[36] = 0;
     RunTruth second =
         executeRun(
-            createAmendment(PEAK)
+            createAmendment(PEAK.withLimits(new Limits(new long[0], upperWatts)))
                 .withLookahead(FROZEN_SLOT_COUNT, PEAK)
                 .withFrozenSlotCount(FROZEN_SLOT_COUNT));
     simulation.getEvents().runFor(5 * SECOND);

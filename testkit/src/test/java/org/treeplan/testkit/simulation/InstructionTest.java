@@ -17,7 +17,9 @@ import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.host.Selections;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -70,19 +72,36 @@ class InstructionTest {
   @CsvSource({"240, 2", "240, 4", "240, 6", "4, 2", "4, 4", "4, 6"})
   void homesFollowACommittedRoundIfAllReplicasAreDownPastTheCutoff(int hostCount, int roundCount) {
     run = new TestRun(1, hostCount, false);
+    int[] polledRounds = new int[TestRun.AGENT_COUNT];
+    run.simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) -> {
+              recordPolledRounds(message, polledRounds);
+              return false;
+            },
+            PERMANENT_NANOS);
     run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > roundCount);
+    run.runForSeconds(1);
+    int[] minRounds = polledRounds.clone();
     run.runForSeconds(1);
 
     run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
     run.runForSeconds(150);
 
     IntStream.range(0, TestRun.AGENT_COUNT).forEach(this::assertFollowsCommittedRound);
-    // No poll may have followed the last commit, and a slow home misses polls.
-    int minRound = run.getTruth().getLatestRound().number() - 1;
-    assertThat(
-            IntStream.range(0, TestRun.AGENT_COUNT)
-                .filter(agent -> getRoundNumber(agent) >= minRound))
-        .hasSizeGreaterThan(TestRun.AGENT_COUNT * 9 / 10);
+    assertThat(IntStream.range(0, TestRun.AGENT_COUNT))
+        .allMatch(agent -> minRounds[agent] > 0 && getRoundNumber(agent) >= minRounds[agent]);
+  }
+
+  private static void recordPolledRounds(Message message, int[] roundsByAgent) {
+    if (message instanceof Message.HostPoll poll) {
+      for (CohortPoll cohort : poll.cohorts()) {
+        for (int agent : cohort.agents()) {
+          roundsByAgent[agent] = cohort.committed().map(CommittedTokens::round).orElse(0);
+        }
+      }
+    }
   }
 
   @Test

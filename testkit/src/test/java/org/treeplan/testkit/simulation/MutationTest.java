@@ -35,11 +35,10 @@ class MutationTest {
             rewriteCalls(
                 call -> {
                   if (!(call instanceof Call.RoleResponse response)
-                      || !(response.result() instanceof RoleResult.Decision decision)
-                      || decision.round().isEmpty()) {
+                      || !(response.result() instanceof RoleResult.RevealedRound revealed)) {
                     return call;
                   }
-                  RoundProposal round = decision.round().get();
+                  RoundProposal round = revealed.round();
                   long[] total = round.total().clone();
                   total[0]--;
                   RoundProposal wrong =
@@ -53,15 +52,7 @@ class MutationTest {
                       response.run(),
                       response.id(),
                       response.sender(),
-                      new RoleResult.Decision(
-                          decision.approvedPools(),
-                          Optional.of(wrong),
-                          decision.deferredBlinding(),
-                          decision.action(),
-                          decision.order(),
-                          decision.status(),
-                          decision.addedOffsets(),
-                          decision.subtractedBatchCount()),
+                      new RoleResult.RevealedRound(wrong),
                       response.faultyAgents());
                 }));
   }

@@ -207,7 +207,7 @@ public final class DeviceFaultInjector implements Observer {
               .toList());
     }
     Call.RoleResponse response = DeviceOutputs.findResponse((Message) value).orElseThrow();
-    long[] total = ((RoleResult.Decision) response.result()).round().orElseThrow().total();
+    long[] total = ((RoleResult.RevealedRound) response.result()).round().total();
     RunTruth run = cluster.getRounds().getRun(response.run());
     long[] delta = Aggregate.getWatts(total);
     if (!run.getRounds().isEmpty()) {

@@ -76,7 +76,7 @@ final class DeviceOutputs implements Observer {
                     response ->
                         collectRequests.contains(new RequestId(response.run(), response.id())))
                 .isPresent();
-    Optional<RoleResult.Decision> decision = findResult(message, RoleResult.Decision.class);
+    boolean isRound = findResult(message, RoleResult.RevealedRound.class).isPresent();
     return switch (output) {
       case JOIN, JOIN_TOKEN -> message instanceof Message.MemberAnswer answer && hasOffset(answer);
       case MOVE, MOVE_TOKEN ->
@@ -89,14 +89,14 @@ final class DeviceOutputs implements Observer {
           (isSealed && !isReport) || matches(DeviceFault.Output.HOLDER_CHECK, message);
       case COLLECTOR_REPORT, COLLECTOR_CIPHERTEXT, COLLECTOR_ANY_FIELD -> isReport;
       case ROOT_JOINS, ROOT_ROUND ->
-          decision.flatMap(RoleResult.Decision::round).isPresent()
+          isRound
               && cluster
                       .getRounds()
                       .getRun(findResponse(message).orElseThrow().run())
                       .getRounds()
                       .isEmpty()
                   == (output == DeviceFault.Output.ROOT_JOINS);
-      case ROOT_ANY_FIELD -> decision.isPresent();
+      case ROOT_ANY_FIELD -> isRound || findResult(message, RoleResult.Decision.class).isPresent();
     };
   }
 

@@ -1,0 +1,19 @@
+package org.treeplan.protocol.message;
+
+/**
+ * Announces a round whose totals the root withholds until the ledger has its {@code sketches}. A
+ * later root thus also keeps its distance from a total that was revealed but never committed.
+ *
+ * @param number names the round in {@link RoleTask.Reveal}
+ * @param batchCount the round has this many of the batches since the last baseline
+ * @param sketches of all zones, concatenated; empty if there is nothing to record
+ */
+public record RoundNotice(int number, Shifts shifts, int batchCount, long[] sketches) {
+  /** The tokens whose shifts a round has. */
+  public enum Shifts {
+    WORKING,
+    /** The working tokens after the last earlier decision that deferred a round. */
+    DEFERRED,
+    LAST_ROUND
+  }
+}
