@@ -106,7 +106,18 @@ public final class Main {
                         && type != CommandLine.HelpCommand.class
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    System.exit(buildCommandLine(invoked.isEmpty() ? SUBCOMMANDS : invoked).execute(arguments));
+    int exitCode = buildCommandLine(invoked.isEmpty() ? SUBCOMMANDS : invoked).execute(arguments);
+    stopHttpClients();
+    System.exit(exitCode);
+  }
+
+  /**
+   * An exiting JVM waits 0.3 s for a thread in a native call. Java 17 cannot close an HTTP client.
+   */
+  private static void stopHttpClients() {
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().endsWith("-SelectorManager"))
+        .forEach(Thread::interrupt);
   }
 
   /** Returns the command tree with its error handlers. */

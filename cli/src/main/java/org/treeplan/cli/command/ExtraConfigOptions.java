@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.treeplan.cli.local.ParentWatchdog;
 import org.treeplan.node.process.ProcessSettings;
 import picocli.CommandLine.Option;
 
@@ -17,6 +18,7 @@ final class ExtraConfigOptions {
   private List<Path> configDirectories = new ArrayList<>();
 
   List<ProcessSettings> listSettings(ProcessOptions first) {
+    ParentWatchdog.waitForConfiguration(first.getConfigDirectory());
     return Stream.concat(
             Stream.of(first.toSettings()), configDirectories.stream().map(first::toSettings))
         .toList();

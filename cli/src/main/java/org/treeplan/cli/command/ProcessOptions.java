@@ -33,6 +33,10 @@ final class ProcessOptions {
       description = "Serve /v1/faults. For tests and benchmarks only.")
   private boolean enablesFaultInjection;
 
+  Path getConfigDirectory() {
+    return directories.getConfigDirectory();
+  }
+
   ProcessSettings toSettings() {
     return new ProcessSettings(
         directories.getConfigDirectory(),

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ import org.treeplan.node.tls.Credentials;
 /** Ledger replicas and hosts as child processes on loopback, with TLS and their own directories. */
 public final class LocalCluster extends ClusterClient {
 
-  private record StartedProcess(long pid, List<String> command, Path logFile) {}
+  private record StartedNode(
+      ProcessDirectory directory, long pid, List<String> command, Path logFile) {}
 
   private final ClusterSpec spec;
   private final ProcessGroup processes;
@@ -38,48 +40,47 @@ public final class LocalCluster extends ClusterClient {
 
   private static ClusterManifest startProcesses(
       ClusterSpec spec, LocalDeployment deployment, ProcessGroup processes) throws IOException {
-    ClientConfig operator = ClientConfig.read(deployment.getOperatorDirectory());
     ProcessCommands commands = new ProcessCommands(spec);
-    List<ProcessEntry> entries = new ArrayList<>();
     ProcessLayout layout = spec.layout();
-    for (List<ProcessDirectory> directories :
-        groupDirectories(
-            deployment::getReplicaDirectory, spec.replicaCount(), layout.replicaProcessCount())) {
-      StartedProcess process =
-          startProcess(processes, directories.get(0), commands.createReplicaCommand(directories));
-      for (ProcessDirectory directory : directories) {
-        Endpoint address = operator.replicas().get(entries.size());
-        entries.add(createEntry(process, directory, Role.LEDGER, address, null, null));
-      }
+    var replicas =
+        startNodes(
+            deployment,
+            processes,
+            deployment::getReplicaDirectory,
+            spec.replicaCount(),
+            layout.replicaProcessCount(),
+            commands::createReplicaCommand);
+    var gateways =
+        startNodes(
+            deployment,
+            processes,
+            deployment::getGatewayDirectory,
+            layout.gatewayCount(),
+            layout.gatewayProcessCount(),
+            commands::createGatewayCommand);
+    var hosts =
+        startNodes(
+            deployment,
+            processes,
+            deployment::getHostDirectory,
+            spec.hostCount(),
+            layout.hostProcessCount(),
+            commands::createHostCommand);
+    deployment.provisionIfAbsent(spec);
+    ClientConfig operator = ClientConfig.read(deployment.getOperatorDirectory());
+    List<ProcessEntry> entries = new ArrayList<>();
+    for (StartedNode node : replicas) {
+      entries.add(
+          createEntry(node, Role.LEDGER, operator.replicas().get(entries.size()), null, null));
     }
-    for (List<ProcessDirectory> directories :
-        groupDirectories(
-            deployment::getGatewayDirectory, layout.gatewayCount(), layout.gatewayProcessCount())) {
-      StartedProcess process =
-          startProcess(processes, directories.get(0), commands.createGatewayCommand(directories));
-      for (ProcessDirectory directory : directories) {
-        GatewayConfig gateway = GatewayConfig.read(directory.getConfigDirectory());
-        entries.add(
-            createEntry(
-                process, directory, Role.GATEWAY, gateway.apiAddress(), gateway.apiToken(), null));
-      }
+    for (StartedNode node : gateways) {
+      GatewayConfig gateway = GatewayConfig.read(node.directory().getConfigDirectory());
+      entries.add(createEntry(node, Role.GATEWAY, gateway.apiAddress(), gateway.apiToken(), null));
     }
-    for (List<ProcessDirectory> directories :
-        groupDirectories(
-            deployment::getHostDirectory, spec.hostCount(), layout.hostProcessCount())) {
-      StartedProcess process =
-          startProcess(processes, directories.get(0), commands.createHostCommand(directories));
-      for (ProcessDirectory directory : directories) {
-        HostConfig host = HostConfig.read(directory.getConfigDirectory());
-        entries.add(
-            createEntry(
-                process,
-                directory,
-                Role.HOST,
-                host.apiAddress(),
-                host.apiToken(),
-                host.agents().stream().map(AgentConfig::id).toList()));
-      }
+    for (StartedNode node : hosts) {
+      HostConfig host = HostConfig.read(node.directory().getConfigDirectory());
+      List<String> agentIds = host.agents().stream().map(AgentConfig::id).toList();
+      entries.add(createEntry(node, Role.HOST, host.apiAddress(), host.apiToken(), agentIds));
     }
     Path authorityFile = deployment.getOperatorDirectory().resolve(Credentials.AUTHORITY_FILE);
     return new ClusterManifest(
@@ -133,34 +134,42 @@ public final class LocalCluster extends ClusterClient {
     processes.requireAllAlive();
   }
 
-  private static List<List<ProcessDirectory>> groupDirectories(
-      IntFunction<ProcessDirectory> directories, int nodeCount, int processCount) {
-    return IntStream.range(0, processCount)
-        .mapToObj(index -> HostShare.of(nodeCount, processCount, index))
-        .map(share -> IntStream.range(share.start(), share.end()).mapToObj(directories).toList())
-        .toList();
-  }
-
-  private static StartedProcess startProcess(
-      ProcessGroup processes, ProcessDirectory directory, List<String> command) throws IOException {
-    Path logFile = directory.root().resolve("output.log");
-    return new StartedProcess(processes.startProcess(command, logFile), command, logFile);
+  /** Divides {@code nodeCount} nodes among {@code processCount} new processes. */
+  private static List<StartedNode> startNodes(
+      LocalDeployment deployment,
+      ProcessGroup processes,
+      IntFunction<ProcessDirectory> getDirectory,
+      int nodeCount,
+      int processCount,
+      Function<List<ProcessDirectory>, List<String>> createCommand)
+      throws IOException {
+    List<StartedNode> nodes = new ArrayList<>();
+    for (int index = 0; index < processCount; index++) {
+      HostShare share = HostShare.of(nodeCount, processCount, index);
+      var directories = IntStream.range(share.start(), share.end()).mapToObj(getDirectory).toList();
+      List<String> command = createCommand.apply(directories);
+      Path logFile = directories.get(0).root().resolve(LocalDeployment.LOG_FILE_NAME);
+      long pid =
+          processes.startProcess(command, logFile, deployment.reserveLogFile(directories.get(0)));
+      directories.forEach(
+          directory -> nodes.add(new StartedNode(directory, pid, command, logFile)));
+    }
+    return nodes;
   }
 
   private static ProcessEntry createEntry(
-      StartedProcess process,
-      ProcessDirectory directory,
+      StartedNode node,
       Role role,
       Endpoint apiAddress,
       @Nullable String token,
       @Nullable List<String> agentIds) {
     return new ProcessEntry(
-        directory.root().getFileName().toString(),
+        node.directory().root().getFileName().toString(),
         role,
-        process.pid(),
-        process.command(),
-        directory.getDataDirectory().toString(),
-        process.logFile().toString(),
+        node.pid(),
+        node.command(),
+        node.directory().getDataDirectory().toString(),
+        node.logFile().toString(),
         apiAddress.toHttpsUrl(),
         token,
         agentIds);

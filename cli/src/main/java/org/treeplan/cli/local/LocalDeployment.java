@@ -22,12 +22,17 @@ import org.treeplan.node.storage.DurableFiles;
 
 /** The credentials, configuration and reserved ports of a local cluster. */
 final class LocalDeployment implements Closeable {
-  private final Path directory;
-  private final PortBlock ports;
+  static final String LOG_FILE_NAME = "output.log";
 
-  /** Provisions {@code directory} atomically, or reuses it if it exists. */
+  private final Path directory;
+  private final Path stagingDirectory;
+  private final PortBlock ports;
+  private final List<String> stagedLogNames = new ArrayList<>();
+
+  /** Reserves new ports, or those of {@code directory} if it exists. */
   LocalDeployment(Path directory, ClusterSpec spec) throws IOException {
     this.directory = directory;
+    stagingDirectory = directory.resolveSibling(".provisioning");
     if (Files.exists(directory)) {
       ClusterConfig cluster =
           LedgerConfig.read(getReplicaDirectory(0).getConfigDirectory()).cluster();
@@ -35,9 +40,33 @@ final class LocalDeployment implements Closeable {
       ports = PortBlock.reserveBlock(cluster.listApiAddresses().get(0).port());
     } else {
       ports = PortBlock.reserveAnyBlock();
-      Path stagingDirectory = directory.resolveSibling(".provisioning");
       DurableFiles.deleteRecursively(stagingDirectory);
+      DurableFiles.createDirectories(stagingDirectory);
+    }
+  }
+
+  /**
+   * Returns the current path of a process's log, which {@link #provisionIfAbsent} moves into {@code
+   * node}.
+   */
+  Path reserveLogFile(ProcessDirectory node) {
+    if (Files.exists(directory)) {
+      return node.root().resolve(LOG_FILE_NAME);
+    }
+    String name = node.root().getFileName().toString();
+    stagedLogNames.add(name);
+    return stagingDirectory.resolve(name + ".log");
+  }
+
+  /** Creates the directory atomically. */
+  void provisionIfAbsent(ClusterSpec spec) throws IOException {
+    if (!Files.exists(directory)) {
       provisionCluster(stagingDirectory, spec);
+      for (String name : stagedLogNames) {
+        Files.move(
+            stagingDirectory.resolve(name + ".log"),
+            stagingDirectory.resolve(name).resolve(LOG_FILE_NAME));
+      }
       DurableFiles.moveAtomically(stagingDirectory, directory);
     }
   }

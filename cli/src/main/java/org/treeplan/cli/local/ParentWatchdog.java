@@ -2,6 +2,10 @@ package org.treeplan.cli.local;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import org.treeplan.node.process.LibraryPreloader;
 
 /**
  * Terminates a child process when its launcher dies, even by SIGKILL: the launcher holds the only
@@ -11,6 +15,9 @@ import java.io.OutputStream;
 public final class ParentWatchdog {
   static final String ENVIRONMENT_VARIABLE = "TREEPLAN_EXIT_ON_STDIN_EOF";
 
+  static final String EARLY_START_PROPERTY = "treeplan.early.start";
+  private static final long POLL_INTERVAL_NANOS = 5_000_000;
+
   private ParentWatchdog() {}
 
   public static void startIfEnabled() {
@@ -18,6 +25,19 @@ public final class ParentWatchdog {
       Thread thread = new Thread(ParentWatchdog::haltOnEndOfInput, "parent-watchdog");
       thread.setDaemon(true);
       thread.start();
+    }
+  }
+
+  /**
+   * A launcher starts its children before it has written {@code configDirectory}. They load their
+   * libraries meanwhile.
+   */
+  public static void waitForConfiguration(Path configDirectory) {
+    if (System.getenv(ENVIRONMENT_VARIABLE) != null && Boolean.getBoolean(EARLY_START_PROPERTY)) {
+      LibraryPreloader.loadLibraries();
+      while (!Files.exists(configDirectory)) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
     }
   }
 

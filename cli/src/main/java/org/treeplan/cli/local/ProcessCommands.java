@@ -105,6 +105,7 @@ final class ProcessCommands {
 
                 // The default causes two full collections while the classes load.
                 "-XX:MetaspaceSize=256m",
+                "-D" + ParentWatchdog.EARLY_START_PROPERTY + "=true",
                 "-XX:+ExitOnOutOfMemoryError"));
     // Either size from the user replaces both, because a JVM does not start if -Xms exceeds -Xmx.
     if (spec.jvmOptions().stream().noneMatch(option -> option.matches("-Xm[sx].*"))) {

@@ -21,14 +21,20 @@ public final class ProcessGroup implements Closeable {
   private boolean isClosed;
 
   /** Starts {@code command}, appends its output to {@code logFile} and returns its pid. */
-  public synchronized long startProcess(List<String> command, Path logFile) throws IOException {
+  public long startProcess(List<String> command, Path logFile) throws IOException {
+    return startProcess(command, logFile, logFile);
+  }
+
+  /** Appends the output to {@code initialFile}, which the caller will move to {@code logFile}. */
+  synchronized long startProcess(List<String> command, Path logFile, Path initialFile)
+      throws IOException {
     if (isClosed) {
       throw new IOException("the cluster was stopped");
     }
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+            .redirectOutput(Redirect.appendTo(initialFile.toFile()));
     builder.environment().put(ParentWatchdog.ENVIRONMENT_VARIABLE, "1");
     Process process = builder.start();
     processesByLogFile.put(logFile, process);

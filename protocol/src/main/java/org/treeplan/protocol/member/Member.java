@@ -124,11 +124,11 @@ public final class Member {
 
   private boolean hasLongPlans(MemberPoll poll, MemberStatus status) {
     RunRequest request = poll.request();
-    boolean isLong =
-        plans.getLatest().source().getStored().getSlotCount() > request.getDaySlotCount();
-    return poll.poll().hasRounds()
-        ? request.includesLookahead() && (isLong || status == MemberStatus.REVISED)
-        : isLong;
+    if (poll.poll().hasRounds()
+        && (!request.includesLookahead() || status == MemberStatus.REVISED)) {
+      return request.includesLookahead();
+    }
+    return plans.getLatest().source().getStored().getSlotCount() > request.getDaySlotCount();
   }
 
   private MaskedReply createMove(MemberPoll poll, Token base, MemberStatus status) {

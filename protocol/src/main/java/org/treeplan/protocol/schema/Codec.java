@@ -17,6 +17,7 @@ import java.util.Arrays;
  * int, long                sint32 or sfixed32, sint64 or sfixed64
  * String                   string
  * byte[], BitSet, byte     bytes
+ * MaskedReply              bytes; see ReplyEncoding
  * int[], long[]            repeated sfixed32, repeated sfixed64
  * float[], double[]        repeated float, repeated double
  * List, Optional           repeated, optional

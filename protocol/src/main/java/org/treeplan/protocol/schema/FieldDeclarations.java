@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.treeplan.protocol.message.MaskedReply;
 
 /**
  * The labels and types of {@code .proto} fields, such as "repeated sint32", that Java types map to.
@@ -46,6 +47,9 @@ final class FieldDeclarations {
         declarations.add(label + element);
       }
       return List.copyOf(declarations);
+    }
+    if (type.equals(MaskedReply.class)) {
+      return List.of("bytes");
     }
     if (type instanceof Class<?> plain && (plain.isEnum() || isMessage(plain))) {
       return List.of(plain.isEnum() ? "enum" : "message");

@@ -26,11 +26,6 @@ abstract class MessageEncoding extends ValueEncoding {
     return value;
   }
 
-  @Override
-  final boolean isDefault(Object value) {
-    return false;
-  }
-
   static void skipField(CodedInputStream input, int tag) throws IOException {
     if (!input.skipField(tag)) {
       throw new MalformedDataException("end-group tag " + tag + " has no start-group tag");

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.treeplan.protocol.message.MaskedReply;
 
 /**
  * Matches Java types with the definitions of a {@link Schema} by name. A mismatch throws {@link
@@ -138,7 +139,10 @@ final class SchemaBinder {
     return switch (field.getType()) {
       case TYPE_MESSAGE -> bindMessage(type, field.getTypeName());
       case TYPE_ENUM -> bindEnum(type, field.getTypeName());
-      default -> new ScalarEncoding(field.getType(), type);
+      default ->
+          type == MaskedReply.class
+              ? new ReplyEncoding()
+              : new ScalarEncoding(field.getType(), type);
     };
   }
 

@@ -15,7 +15,9 @@ abstract class ValueEncoding {
   abstract Object readValue(CodedInputStream input) throws IOException;
 
   /** Returns whether a field without presence omits {@code value}. */
-  abstract boolean isDefault(Object value);
+  boolean isDefault(Object value) {
+    return false;
+  }
 
   /** Returns the value of an absent field. */
   abstract Object createDefault();
