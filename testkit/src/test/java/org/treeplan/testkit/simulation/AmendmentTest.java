@@ -309,14 +309,15 @@ class AmendmentTest {
     executeNextDay();
     simulation.submitPlans(0, request.date(), plans);
 
-    // The cap excludes the default plan, so the late home must move.
-    long[] upperWatts = new long[SLOT_COUNT];
+    // The cap needs moves in every cohort, so the late home's reply is committed.
+    long[] upperWatts = new long[SLOT_COUNT + FROZEN_SLOT_COUNT];
     Arrays.fill(upperWatts, Objective.MAX_CURVE_VALUE);
-    upperWatts[36] = 0;
+    Arrays.fill(upperWatts, 36, 40, 75_000);
     RunTruth second =
         executeRun(
-            createAmendment(PEAK.withLimits(new Limits(new long[0], upperWatts)))
-                .withLookahead(FROZEN_SLOT_COUNT, PEAK)
+            createAmendment(PEAK)
+                .withLookahead(
+                    FROZEN_SLOT_COUNT, PEAK.withLimits(new Limits(new long[0], upperWatts)))
                 .withFrozenSlotCount(FROZEN_SLOT_COUNT));
     simulation.getEvents().runFor(5 * SECOND);
 
