@@ -21,7 +21,12 @@ function describeSource({ day, slots }) {
     recommendation: "The cooperative has not counted your plans. Your host recommends this one at the day's prices.",
     default: plans.length === 1 ? "This is your only plan." : `Your host has ${plans.length} plans. Without a result, your default plan applies.`,
   }[instruction.source];
-  return instruction.has_newer_plans ? `${source} Your newer plans are stored for a later planning.` : source;
+  const isEstimated = !isOptedOut && instruction.source === "selection" && instruction.counted_as === "estimate";
+  return [
+    source,
+    isEstimated && "Your plans arrived after planning had started, so the cooperative's total has only an estimate of your usual use.",
+    instruction.has_newer_plans && "Your newer plans are stored for a later planning.",
+  ].filter(Boolean).join(" ");
 }
 
 /** Returns each plan's price minus the default plan's, as a share of the default plan's gross price. */

@@ -31,12 +31,14 @@ async function fetchOverview() {
   const isValid = /^\d{4}-\d\d-\d\d$/.test(requestedDate) && Date.parse(requestedDate) > 0;
   const date = isValid ? addDays(requestedDate, 0) : addDays(today, 1);
   const planning = await fetchJson(`${getAgentPath(agentId)}/planning/${date}`);
-  const [day, currentDay, schedule] = await Promise.all([
+  const [day, currentDay, ...schedules] = await Promise.all([
     fetchDay(agentId, date),
     date > today ? fetchDay(agentId, today) : undefined,
-    fetchJson(`${getAgentPath(agentId)}/schedule?date=${date}`),
+    ...[date, addDays(date, 1)].map((scheduleDate) => fetchJson(`${getAgentPath(agentId)}/schedule?date=${scheduleDate}`)),
   ]);
-  const slots = schedule.slots.map((slot) => ({ ...slot, start: Date.parse(slot.start), end: Date.parse(slot.end) }));
+  const slots = schedules.flatMap((schedule) => schedule.slots)
+    .slice(0, Math.max(schedules[0].slots.length, day?.instruction.values.length ?? 0))
+    .map((slot) => ({ ...slot, start: Date.parse(slot.start), end: Date.parse(slot.end) }));
   const isOptedOut = (day ?? await fetchJson(`${getAgentPath(agentId)}/opt-out/${date}`)).opted_out;
   // The history reads every stored date from disk, so it is not polled.
   const historyKey = JSON.stringify([agentId, today, date, status.connected, day?.instruction.confirmed_at]);

@@ -83,7 +83,7 @@ function createList(sentences) {
   return sentences.map((sentence) => createElement("li", {}, sentence));
 }
 
-/** Lists the setpoints of the calendar day, and the payload's single values such as a start time. */
+/** Lists the setpoints until the day or its plan ends, and the payload's single values such as a start time. */
 function createDeviceLists(overview) {
   const names = new Set(overview.slots.flatMap((slot) => Object.keys(slot.setpoints ?? {})));
   const payload = overview.day?.instruction.payload;
@@ -109,7 +109,7 @@ function isChangedByAmendment(day) {
 function createAmendmentNotice(overview) {
   const { day, status } = overview;
   if (!day?.previous_values) return [];
-  const introduction = `The cooperative adjusted this day ${formatMoment(day.instruction.confirmed_at, status)}`;
+  const introduction = `The cooperative made an adjustment ${formatMoment(day.instruction.confirmed_at, status)}`;
   if (!isChangedByAmendment(day)) {
     // After an opt-out or new plans, both curves come from plans that the amendment did not have.
     const isComparable = !day.opted_out && day.instruction.source === "selection";

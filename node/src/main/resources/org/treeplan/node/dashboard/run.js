@@ -78,7 +78,8 @@ function describeQuality(run, rounds, display) {
     ? ["Lower bound", display.formatPower(run.lower_bound_watts)] : [display.gap.label, display.gap.text];
   if (run.lower_bound_watts === null) return [label, MISSING, "no lower bound"];
   const coveredHomes = formatCount(latest.lower_bound_agent_count, "home");
-  return [label, value, `bound covers ${coveredHomes}${describeEstimates(run.offset_count)}`];
+  const caveat = run.amends ? "; an amendment moves few homes and does not aim for it" : "";
+  return [label, value, `bound covers ${coveredHomes}${describeEstimates(run.offset_count)}${caveat}`];
 }
 
 function listTiles(run, rounds, display) {

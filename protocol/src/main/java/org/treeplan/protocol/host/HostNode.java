@@ -31,6 +31,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.GatewayRecord;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.AgentFaults;
 import org.treeplan.protocol.runtime.BackgroundExecutor;
 import org.treeplan.protocol.runtime.HostRefusal;
 import org.treeplan.protocol.runtime.LruCache;
@@ -333,7 +334,10 @@ public final class HostNode implements HostQueries {
               background,
               environment.cryptography(),
               environment.random(),
-              environment.faults(),
+              agent ->
+                  isRemoved(agent)
+                      ? AgentFaults.OFFLINE
+                      : environment.faults().getDelayNanos(agent),
               environment.drops(),
               restingAgents);
       HostedRun run =

@@ -149,6 +149,8 @@ class HouseholdPageIT {
             watts,
             "payload",
             Map.of("P_deferrable0", watts)));
+    browser.page.navigate(cluster.host.url() + "/#" + date);
+    browser.assertText("#devices", "02:00 to 05:00 after midnight: runs at 7.4 kW");
     browser.page.navigate(cluster.host.url() + "/#" + date.plusDays(1));
     browser.assertText("#devices", "02:00 to 05:00: runs at 7.4 kW");
     browser.assertText("#progress", "If it keeps its recent times, planning starts");

@@ -109,7 +109,8 @@ class InstructionTest {
     run.simulation.getPopulation().setMinMoversFloor(0, 1000);
     // A lone revision is approved only together with the moves of other homes.
     run.openRun().waitUntil(() -> !run.getTruth().getRounds().isEmpty());
-    submitLargePlans(1);
+    run.cluster.submitPlans(run.request, IntStream.of(1), 1);
+    
     run.waitUntil(run.getTruth()::isFinal);
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
 
@@ -117,8 +118,8 @@ class InstructionTest {
         .containsExactly(Source.RECOMMENDATION, Source.SELECTION, Source.NEAREST);
     assertThat(getInstruction(1).countedAs()).isEqualTo(Selection.Kind.ESTIMATE);
     assertThat(getInstruction(0).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
-    assertThat(getInstruction(1).plan().watts()[0]).isIn(89_000, 90_000);
-  }
+    assertThat(getInstruction(1).plan().plans()).isEqualTo(run.getHost(1).getDisk().findLatestVersion(1, run.request.date(), Long.MAX_VALUE));
+}
 
   @Test
   void anOptOutAtTheCommittedDefaultPlanIsASelection() {
@@ -138,7 +139,7 @@ class InstructionTest {
   }
 
   @Test
-  void aSharedHostLearnsOfARemovedAgent() {
+  void aRemovedAgentOfASharedHostAnswersNoPoll() {
     run = new TestRun(1, 4, false).openRun();
     run.runForSeconds(5);
 
@@ -154,6 +155,8 @@ class InstructionTest {
     assertThat(
             IntStream.range(0, TestRun.AGENT_COUNT).filter(run.getHost(AGENT).getNode()::isRemoved))
         .containsExactly(AGENT);
+    run.waitUntil(run.getTruth()::isFinal);
+    assertThat(run.getTruth().getLatestRound().standardProfileCount()).isOne();
   }
 
   @Test
