@@ -168,7 +168,9 @@ public final class PlanStore implements PlanSource {
 
   /** Returns whether the agent's latest version has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
-    return findLatest(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent();
+    // Plan store format 4 put an aligned copy before the latest submission, which it stands for.
+    return findLatest(agent, date).filter(latest -> !latest.hasPlans(plans)).isPresent()
+        && !getVersions(agent, date).get(0).hasSameContent(plans);
   }
 
   /** Returns the newest version that has {@code plans}. */

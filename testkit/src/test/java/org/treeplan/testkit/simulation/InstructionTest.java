@@ -110,7 +110,7 @@ class InstructionTest {
     // A lone revision is approved only together with the moves of other homes.
     run.openRun().waitUntil(() -> !run.getTruth().getRounds().isEmpty());
     run.cluster.submitPlans(run.request, IntStream.of(1), 1);
-    
+
     run.waitUntil(run.getTruth()::isFinal);
     run.cluster.submitPlans(run.request, IntStream.of(2), 1);
 
@@ -118,8 +118,10 @@ class InstructionTest {
         .containsExactly(Source.RECOMMENDATION, Source.SELECTION, Source.NEAREST);
     assertThat(getInstruction(1).countedAs()).isEqualTo(Selection.Kind.ESTIMATE);
     assertThat(getInstruction(0).countedAs()).isEqualTo(Selection.Kind.STANDARD_PROFILE);
-    assertThat(getInstruction(1).plan().plans()).isEqualTo(run.getHost(1).getDisk().findLatestVersion(1, run.request.date(), Long.MAX_VALUE));
-}
+    assertThat(getInstruction(1).plan().plans())
+        .isEqualTo(
+            run.getHost(1).getDisk().findLatestVersion(1, run.request.date(), Long.MAX_VALUE));
+  }
 
   @Test
   void anOptOutAtTheCommittedDefaultPlanIsASelection() {
