@@ -107,8 +107,9 @@ class InstructionTest {
   @Test
   void onlyAHomeWithoutACommittedPlanGetsARecommendation() {
     run.simulation.getPopulation().setMinMoversFloor(0, 1000);
-    // A lone revision is approved only together with the moves of other homes.
-    run.openRun().waitUntil(() -> !run.getTruth().getRounds().isEmpty());
+    // Agent 1 gets its first plans during the search, and agent 2 revises after it.
+    run.openRun().getHost(1).getDisk().dropVersions(1);
+    run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
     run.cluster.submitPlans(run.request, IntStream.of(1), 1);
 
     run.waitUntil(run.getTruth()::isFinal);
