@@ -47,6 +47,7 @@ import org.treeplan.protocol.registry.Invitation;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.schema.Codec;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -183,7 +184,8 @@ final class FormatFixtures {
             createContent(total, moved, joined),
             4,
             Optional.of(new Certificate(50, 1)),
-            new byte[] {1, 2}));
+            new byte[] {1, 2},
+            Optional.empty()));
     return run;
   }
 
@@ -193,7 +195,10 @@ final class FormatFixtures {
         total.clone(),
         tokens.sumBlindedChecksums() - LinearChecksum.compute(total),
         tokens.computeUpdates(base),
-        base.countJoined() == 0 ? 17_250 : 0);
+        base.countJoined() == 0 ? 17_250 : 0,
+        ZoneTotals.NONE,
+        new long[0],
+        ZoneTotals.NONE);
   }
 
   private void applyRegistryCommands() {

@@ -116,10 +116,6 @@ final class Layout {
     return seats.get(cohort).get(side);
   }
 
-  int getOpeningCount() {
-    return openingCount;
-  }
-
   void recordOpening() {
     openingCount++;
   }

@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.JoinBatch;
-import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -78,11 +77,15 @@ final class Format3Replay {
     run.require(
         computeChecksum(tokens) == command.tableChecksum(),
         "the root's token table differs from the ledger's");
-    var result =
-        new RunRecord.SearchResult(
-            command.iterationCount(), command.certificate(), Optional.empty());
-    Round round = run.advanceTo(tokens, List.of(command.total()), result, nowMillis);
-    run.getRoundLog().appendRound(round, command.id(), batchCount, command.updates());
+    var commit =
+        new RoundLog.Commit(
+            command.id(),
+            batchCount,
+            command.updates(),
+            command.iterationCount(),
+            command.certificate(),
+            Optional.empty());
+    run.appendRound(commit, List.of(command.total()), tokens, nowMillis);
   }
 
   private static boolean hasWidth(RunRecord run, long[] aggregate) {

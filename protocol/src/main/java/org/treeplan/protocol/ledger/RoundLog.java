@@ -5,8 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 
@@ -19,6 +23,20 @@ record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
    *     recorded joins apart from the rounds
    */
   record Entry(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {}
+
+  /** A validated round, apart from its totals and tokens. */
+  record Commit(
+      long id,
+      int admittedBatchCount,
+      List<TokenUpdate> updates,
+      int iterationCount,
+      Optional<Certificate> certificate,
+      Optional<StopReport> stopReport) {}
+
+  /** Returns the commit of a round 0 that no search has produced. */
+  Commit createInitialCommit(List<TokenUpdate> updates) {
+    return new Commit(0, joinBatches.size(), updates, 0, Optional.empty(), Optional.empty());
+  }
 
   RoundLog copy() {
     return new RoundLog(new ArrayList<>(entries), new ArrayList<>(joinBatches));
@@ -34,26 +52,37 @@ record RoundLog(List<Entry> entries, List<JoinBatch> joinBatches) {
   }
 
   int getAdmittedBatchCount() {
-    return findLatest().map(Entry::admittedBatchCount).orElse(joinBatches.size());
+    return findLatest().map(Entry::admittedBatchCount).orElse(0);
   }
 
   List<Round> listRounds() {
     return entries.stream().map(Entry::round).toList();
   }
 
-  void appendRound(Round round, long id, int admittedBatchCount, List<TokenUpdate> updates) {
-    entries.add(
-        new Entry(
-            round,
-            id,
-            admittedBatchCount,
-            updates.stream().map(TokenUpdate::withoutTags).toList()));
+  void appendRound(
+      RunSpec spec, Commit commit, List<long[]> totals, TokenTable tokens, long elapsedMillis) {
+    long previousMillis = findLatest().map(entry -> entry.round().elapsedMillis()).orElse(0L);
+    Round round =
+        new Round(
+            spec.id(),
+            entries.size(),
+            commit.iterationCount(),
+            false,
+            Math.max(previousMillis, elapsedMillis),
+            Aggregate.sum(totals),
+            commit.certificate(),
+            tokens.getSize(),
+            tokens.getSize() - tokens.countJoined(),
+            spec.runGrid().packTotals(totals),
+            commit.stopReport());
+    List<TokenUpdate> updates = commit.updates().stream().map(TokenUpdate::withoutTags).toList();
+    entries.add(new Entry(round, commit.id(), commit.admittedBatchCount(), updates));
   }
 
   void finalizeLatest() {
-    Entry latest = entries.remove(entries.size() - 1);
-    appendRound(
-        latest.round().toFinal(), latest.id(), latest.admittedBatchCount(), latest.updates());
+    Entry last = entries.remove(entries.size() - 1);
+    entries.add(
+        new Entry(last.round().toFinal(), last.id(), last.admittedBatchCount(), last.updates()));
   }
 
   /** Returns the tokens at the roster {@code indexes} as of round {@code roundNumber}. */

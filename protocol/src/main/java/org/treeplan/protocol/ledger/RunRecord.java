@@ -9,10 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
@@ -42,12 +40,6 @@ import org.treeplan.protocol.token.TokenUpdate;
 final class RunRecord {
   /** The current root: its epoch, its agent number and the nonce of its claim. */
   record Claim(int epoch, int agent, long nonce) {}
-
-  /** What the root reports with a round. */
-  record SearchResult(
-      int iterationCount, Optional<Certificate> certificate, Optional<StopReport> stopReport) {
-    static final SearchResult NONE = new SearchResult(0, Optional.empty(), Optional.empty());
-  }
 
   /** The stored form. The backups follow it in blocks. */
   record Snapshot(
@@ -310,8 +302,7 @@ final class RunRecord {
     anchors =
         new Anchors(anchors.released(), ZoneTotals.of(totals), Optional.empty())
             .addRound(ZoneTotals.NONE, spec.createRosterIndex(), tokens, next);
-    rounds.appendRound(
-        advanceTo(next, totals, SearchResult.NONE, nowMillis), 0, 0, joins.updates());
+    appendRound(rounds.createInitialCommit(joins.updates()), totals, next, nowMillis);
   }
 
   /** Commits round 0, unless it exists: the initial total, and any joins of ledger format 3. */
@@ -320,14 +311,12 @@ final class RunRecord {
       return;
     }
     List<long[]> totals = getLatestTotals();
-    List<TokenUpdate> updates = listUpdates(tokens);
     TokenTable next = tokens.copy();
     for (JoinBatch batch : rounds.joinBatches()) {
       Aggregate.add(totals.get(0), batch.delta());
       next.apply(batch.tokens());
     }
-    Round round = advanceTo(next, totals, SearchResult.NONE, nowMillis);
-    rounds.appendRound(round, 0, rounds.getAdmittedBatchCount(), updates);
+    appendRound(rounds.createInitialCommit(listUpdates(tokens)), totals, next, nowMillis);
   }
 
   void commitRound(Command.CommitRound command, long nowMillis) {
@@ -342,8 +331,7 @@ final class RunRecord {
     List<long[]> totals = content.listZoneTotals();
     RoundValidator.requireConsistent(
         spec, profiles.subtractProfiles(spec, next, totals), content, next, nextLimitWatts);
-    // The operator has asked for an amendment's new plans, so a round that they make worse is round
-    // 0.
+    // The operator has asked for new plans. If they raise the cost, this round becomes round 0.
     if (state != RunState.INHERITING
         || !inheritance.orElseThrow().hasNewPlansIn(next)
         || !RoundValidator.isWorse(spec, totals, getLatestTotals())) {
@@ -356,11 +344,15 @@ final class RunRecord {
     }
     anchors = anchors.addRound(content.addedOffsets(), spec.createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
-    var result =
-        new SearchResult(command.iterationCount(), command.certificate(), command.stopReport());
-    Round round = advanceTo(next, totals, result, nowMillis);
-    List<TokenUpdate> updates = round.number() == 0 ? listUpdates(next) : content.updates();
-    rounds.appendRound(round, command.id(), rounds.getAdmittedBatchCount(), updates);
+    var commit =
+        new RoundLog.Commit(
+            command.id(),
+            rounds.getAdmittedBatchCount(),
+            state == RunState.INHERITING ? listUpdates(next) : content.updates(),
+            command.iterationCount(),
+            command.certificate(),
+            command.stopReport());
+    appendRound(commit, totals, next, nowMillis);
   }
 
   /** Returns false if round {@code id} is the latest, and refuses it unless it can follow that. */
@@ -374,24 +366,11 @@ final class RunRecord {
     return id != latestId;
   }
 
-  /** Makes {@code next} the committed tokens, and returns their round for the {@link RoundLog}. */
-  Round advanceTo(TokenTable next, List<long[]> totals, SearchResult result, long nowMillis) {
+  void appendRound(RoundLog.Commit commit, List<long[]> totals, TokenTable next, long nowMillis) {
     transitionTo(RunState.OPTIMIZING);
     tokens = next;
     startedAtMillis = rounds.entries().isEmpty() ? nowMillis : startedAtMillis;
-    return new Round(
-        spec.id(),
-        rounds.entries().size(),
-        result.iterationCount(),
-        false,
-        Math.max(
-            findLatestRound().map(Round::elapsedMillis).orElse(0L), nowMillis - startedAtMillis),
-        Aggregate.sum(totals),
-        result.certificate(),
-        next.getSize(),
-        next.getSize() - next.countJoined(),
-        spec.runGrid().packTotals(totals),
-        result.stopReport());
+    rounds.appendRound(spec, commit, totals, next, nowMillis - startedAtMillis);
   }
 
   void closeRun(long nowMillis) {

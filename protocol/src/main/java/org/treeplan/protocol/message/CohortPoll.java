@@ -23,16 +23,6 @@ public record CohortPoll(
     TokenTable tokens,
     ZoneSignal zoneSignal,
     Optional<CommittedTokens> committed) {
-  /** Creates a poll before the first round. */
-  public CohortPoll(
-      int cohort,
-      List<Party> holders,
-      long[] feedback,
-      int[] agents,
-      TokenTable tokens,
-      ZoneSignal zoneSignal) {
-    this(cohort, holders, feedback, agents, tokens, zoneSignal, Optional.empty());
-  }
 
   /** Returns a value that changes whenever the members' mask keys do. */
   public long computeHolderSetId(int layout) {

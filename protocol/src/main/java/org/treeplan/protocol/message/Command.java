@@ -96,22 +96,6 @@ public sealed interface Command extends Request {
       ZoneTotals zoneTotals,
       long[] zoneBlindings,
       ZoneTotals addedOffsets) {
-    /** Creates the content of a round that adds no batch. */
-    public RoundContent(
-        long[] total,
-        long blinding,
-        List<TokenUpdate> updates,
-        long addedLimitWatts,
-        ZoneTotals zoneTotals,
-        long[] zoneBlindings) {
-      this(total, blinding, updates, addedLimitWatts, zoneTotals, zoneBlindings, ZoneTotals.NONE);
-    }
-
-    /** Creates the content of a run without enforced nodes. */
-    public RoundContent(
-        long[] total, long blinding, List<TokenUpdate> updates, long addedLimitWatts) {
-      this(total, blinding, updates, addedLimitWatts, ZoneTotals.NONE, new long[0]);
-    }
 
     public List<long[]> listZoneTotals() {
       return zoneTotals.splitTotal(total);
@@ -138,29 +122,7 @@ public sealed interface Command extends Request {
       Optional<Certificate> certificate,
       byte[] checkpoint,
       Optional<StopReport> stopReport)
-      implements Fenced {
-    /** Creates a round of a search that goes on. */
-    public CommitRound(
-        long run,
-        int epoch,
-        long id,
-        long baseId,
-        RoundContent content,
-        int iterationCount,
-        Optional<Certificate> certificate,
-        byte[] checkpoint) {
-      this(
-          run,
-          epoch,
-          id,
-          baseId,
-          content,
-          iterationCount,
-          certificate,
-          checkpoint,
-          Optional.empty());
-    }
-  }
+      implements Fenced {}
 
   /** Makes the latest round the last one, so that hosts can back it up before the final entry. */
   record CloseRun(long run, int epoch) implements Fenced {}

@@ -24,23 +24,6 @@ public record RoundProposal(
     ZoneTotals zoneTotals,
     long[] zoneBlindings,
     Optional<StopReport> stopReport) {
-  /** Creates a round of a run without enforced nodes. */
-  public RoundProposal(
-      long[] total,
-      long blinding,
-      int iterationCount,
-      Optional<Certificate> certificate,
-      byte[] checkpoint) {
-    this(
-        total,
-        blinding,
-        iterationCount,
-        certificate,
-        checkpoint,
-        ZoneTotals.NONE,
-        new long[0],
-        Optional.empty());
-  }
 
   /** Returns a copy of each zone's total. */
   public List<long[]> listZoneTotals() {

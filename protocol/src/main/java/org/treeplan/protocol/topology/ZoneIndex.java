@@ -2,7 +2,6 @@ package org.treeplan.protocol.topology;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /** The agents of each zone of a grid, by roster index. A single zone needs no table. Immutable. */
 public final class ZoneIndex {
@@ -41,11 +40,6 @@ public final class ZoneIndex {
 
   public int getSize(int zone) {
     return sizes[zone];
-  }
-
-  /** Returns the roster indexes of {@code zone} in ascending order. */
-  public IntStream streamAgents(int zone) {
-    return IntStream.range(0, sizes[zone]).map(rank -> getAgent(zone, rank));
   }
 
   /** Returns the number of lower roster indexes in the zone of {@code agent}. */

@@ -152,7 +152,8 @@ class RelayTest {
   private static CohortPoll createCohort(Token token) {
     TokenTable tokens = TokenTable.create(1);
     tokens.set(0, token);
-    return new CohortPoll(0, List.of(), new long[0], new int[] {AGENT}, tokens, ZoneSignal.NONE);
+    return new CohortPoll(
+        0, List.of(), new long[0], new int[] {AGENT}, tokens, ZoneSignal.NONE, Optional.empty());
   }
 
   private static Message.MemberAnswer createAnswer(

@@ -122,7 +122,8 @@ class HostedRunTest {
                     new long[0],
                     agents,
                     TokenTable.create(agents.length),
-                    ZoneSignal.NONE))));
+                    ZoneSignal.NONE,
+                    Optional.empty()))));
     scheduler.runFor(Duration.ZERO);
   }
 

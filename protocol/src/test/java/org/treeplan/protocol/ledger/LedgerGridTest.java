@@ -84,8 +84,7 @@ class LedgerGridTest {
     List<long[]> plans = createTotals(2000, 2000, 1000, 2000, 0, 2000);
     Command.RoundContent valid = createContent(addProfiles(plans), plans);
     assertThat(
-            commitRound(
-                new Command.RoundContent(valid.total(), valid.blinding(), valid.updates(), 0)))
+            commitRound(TestRounds.createContent(valid.total(), TokenTable.create(AGENT_COUNT), 0)))
         .asString()
         .contains("3 zones");
     valid.total()[0]--;
@@ -181,8 +180,7 @@ class LedgerGridTest {
   }
 
   private Reply commitRound(Command.RoundContent content) {
-    return apply(
-        new Command.CommitRound(spec.key(), 1, 10, 0, content, 1, Optional.empty(), new byte[0]));
+    return apply(TestRounds.createCommit(spec.key(), 1, 10, 0, content));
   }
 
   /** Returns a round with {@code totals} whose tokens match the zones' sums of {@code plans}. */
@@ -200,7 +198,8 @@ class LedgerGridTest {
         tokens.computeUpdates(TokenTable.create(AGENT_COUNT)),
         100_000,
         ZoneTotals.of(totals),
-        blindings);
+        blindings,
+        ZoneTotals.NONE);
   }
 
   /** Returns three zone totals of two slots each. */

@@ -2,12 +2,13 @@ package org.treeplan.protocol.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.treeplan.protocol.ledger.TestRounds.createContent;
+import static org.treeplan.protocol.ledger.TestRounds.createTotal;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.authority.DropCounter;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
@@ -37,7 +37,6 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.runtime.ManualScheduler;
 import org.treeplan.protocol.runtime.ReplicatedLog;
-import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -280,15 +279,8 @@ class LedgerStateTest {
     long[] worse = createTotal(101, 20);
 
     assertRefused(
-        new Command.CommitRound(
-            amendment,
-            2,
-            2L << Integer.SIZE,
-            0,
-            new Command.RoundContent(worse, -LinearChecksum.compute(worse), List.of(), 0),
-            1,
-            Optional.empty(),
-            new byte[0]),
+        TestRounds.createCommit(
+            amendment, 2, 2L << Integer.SIZE, 0, createContent(worse, TokenTable.create(0), 0)),
         "cost is worse");
     assertThat(getRunInForce()).isEqualTo(run);
     assertThat(apply(new Command.FinalizeRun(amendment, 2))).isEqualTo(DONE);
@@ -354,21 +346,13 @@ class LedgerStateTest {
   private Command.CommitRound createCommit(int epoch, long id, long baseId, long[] total) {
     joinAgents(id - 1, 2, 3);
 
-    return new Command.CommitRound(
-        run, epoch, id, baseId, createContent(total, 0), 1, Optional.empty(), new byte[0]);
+    return TestRounds.createCommit(run, epoch, id, baseId, createContent(total, tokens, 0));
   }
 
   private Command createJoins(long key) {
     joinAgents(1, 0, 40);
-    return new Command.CommitJoins(key, 1, createContent(createTotal(100, 20), LIMIT_WATTS));
-  }
-
-  private Command.RoundContent createContent(long[] total, long addedLimitWatts) {
-    return new Command.RoundContent(
-        total,
-        tokens.sumBlindedChecksums() - LinearChecksum.compute(total),
-        tokens.computeUpdates(TokenTable.create(AGENT_COUNT)),
-        addedLimitWatts);
+    return new Command.CommitJoins(
+        key, 1, createContent(createTotal(100, 20), tokens, LIMIT_WATTS));
   }
 
   private Reply serveRequest(HostRequests requests, int host, Request request) {
@@ -420,9 +404,5 @@ class LedgerStateTest {
                 tokens.set(
                     agent,
                     new Token(iteration, (byte) iteration, 7, 0).withBlindedChecksum(agent)));
-  }
-
-  private static long[] createTotal(long... watts) {
-    return Arrays.copyOf(watts, Aggregate.getWidth(watts.length));
   }
 }

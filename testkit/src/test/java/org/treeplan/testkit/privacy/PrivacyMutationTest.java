@@ -133,7 +133,8 @@ class PrivacyMutationTest {
                                     cohort.feedback(),
                                     cohort.agents(),
                                     cohort.tokens(),
-                                    cohort.zoneSignal()))
+                                    cohort.zoneSignal(),
+                                    cohort.committed()))
                         .toList())));
   }
 

@@ -228,7 +228,13 @@ final class CohortFixture {
     Poll poll = new Poll(grant, iteration, kind, 0, false, Optional.empty(), new BitSet());
     CohortPoll cohort =
         new CohortPoll(
-            0, polledHolderSet, new long[0], new int[0], TokenTable.create(0), ZoneSignal.NONE);
+            0,
+            polledHolderSet,
+            new long[0],
+            new int[0],
+            TokenTable.create(0),
+            ZoneSignal.NONE,
+            Optional.empty());
     return member
         .answerPoll(MemberPoll.create(run.spec().request(), poll, cohort), Token.STANDARD_PROFILE)
         .flatMap(Message.MemberAnswer::reply);

@@ -47,7 +47,7 @@ class MutationTest {
                           round.blinding() + LinearChecksum.compute(new long[] {1}),
                           round.iterationCount(),
                           round.certificate(),
-                          round.checkpoint());
+                          round.checkpoint(), round.zoneTotals(), round.zoneBlindings(), round.stopReport());
                   return new Call.RoleResponse(
                       response.run(),
                       response.id(),
@@ -193,7 +193,8 @@ class MutationTest {
         commit.content(),
         commit.iterationCount(),
         commit.certificate(),
-        commit.checkpoint());
+        commit.checkpoint(),
+        commit.stopReport());
   }
 
   private static Mutation rewriteCalls(Function<Call, Call> rewrite) {
