@@ -117,8 +117,11 @@ final class HouseholdCluster {
     return Map.of("plans", plans);
   }
 
+  /** Rest days are random, so the home may have any plan after this run. */
   void runUntilFinal(LocalDate date) throws Exception {
-    waitUntilFinal(openRun(date, new OpenRunBody()));
+    var request = new OpenRunBody();
+    request.burdenWeight = 0.1;
+    waitUntilFinal(openRun(date, request));
   }
 
   /** Opens a run with the options in {@code request}, and returns its id. */
@@ -128,7 +131,6 @@ final class HouseholdCluster {
     request.cutoff = request.startAt.plusMinutes(2);
     request.finalize = OpenRunBody.Finalization.CONVERGED;
     request.maxIterations = 20;
-    request.burdenWeight = 0.1;
     return new RunClient(cluster.getLedgerClient()).openRun(request);
   }
 

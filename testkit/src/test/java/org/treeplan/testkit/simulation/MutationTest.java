@@ -47,7 +47,10 @@ class MutationTest {
                           round.blinding() + LinearChecksum.compute(new long[] {1}),
                           round.iterationCount(),
                           round.certificate(),
-                          round.checkpoint(), round.zoneTotals(), round.zoneBlindings(), round.stopReport());
+                          round.checkpoint(),
+                          round.zoneTotals(),
+                          round.zoneBlindings(),
+                          round.stopReport());
                   return new Call.RoleResponse(
                       response.run(),
                       response.id(),
