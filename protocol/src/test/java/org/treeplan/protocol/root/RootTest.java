@@ -20,6 +20,7 @@ import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.run.TestSpecs;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.tree.Collector;
 
 class RootTest {
@@ -144,7 +145,15 @@ class RootTest {
   private static RoleTask.Baseline createBaseline(boolean isRound) {
     return new RoleTask.Baseline(
         isRound ? RunState.OPTIMIZING : RunState.JOINING,
-        new RoundProposal(createTotal(), 0, 0, Optional.empty(), new byte[0]),
+        new RoundProposal(
+            createTotal(),
+            0,
+            0,
+            Optional.empty(),
+            new byte[0],
+            ZoneTotals.NONE,
+            new long[0],
+            Optional.empty()),
         PublicationGuard.EMPTY);
   }
 
