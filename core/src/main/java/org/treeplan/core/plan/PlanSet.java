@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.treeplan.core.validation.Arguments;
 
@@ -140,11 +139,6 @@ public final class PlanSet {
         localCosts,
         defaultIndex,
         beta);
-  }
-
-  /** Returns a set with the results of {@code mapper}, which receives a copy of each plan. */
-  public PlanSet mapWatts(UnaryOperator<int[]> mapper) {
-    return withWatts(index -> mapper.apply(watts[index].clone()));
   }
 
   /**

@@ -32,7 +32,7 @@ final class CredentialRoutes {
 
   private static CredentialList listCredentials(Registry registry) {
     return new CredentialList(
-        registry.listCredentials().stream()
+        registry.getCredentials().listValid().stream()
             .sorted(Comparator.comparing(ApiCredential::name))
             .map(
                 credential ->
@@ -57,7 +57,7 @@ final class CredentialRoutes {
   }
 
   private static ApiCredential getCredential(Registry registry, String name) {
-    return registry.listCredentials().stream()
+    return registry.getCredentials().listValid().stream()
         .filter(credential -> credential.name().equals(name))
         .findFirst()
         .orElseThrow(

@@ -77,7 +77,7 @@ final class DeviceRoutes {
     }
     FallbackCurve.validate(
         command.fallbackWatts(),
-        registry.getPendingInvitation(command.tokenHash(), clock.millis()).dailyWattHours());
+        registry.getInvitations().getPending(command.tokenHash(), clock.millis()).dailyWattHours());
     return Optional.of(command);
   }
 
@@ -87,6 +87,7 @@ final class DeviceRoutes {
     Optional<Integer> host =
         registry.findHostByKey(command.keyFingerprint()).map(entry -> entry.host().number());
     return registry
+        .getInvitations()
         .findInvitation(command.tokenHash())
         .flatMap(invitation -> registry.findAgent(invitation.agentId()))
         .filter(

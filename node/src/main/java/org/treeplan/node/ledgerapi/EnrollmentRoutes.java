@@ -140,7 +140,7 @@ final class EnrollmentRoutes {
   }
 
   private static Optional<RegistryCommand> createCancellation(Registry registry, String agentId) {
-    List<Invitation> invitations = registry.listPendingInvitations(agentId);
+    List<Invitation> invitations = registry.getInvitations().listPending(agentId);
     if (invitations.isEmpty() && registry.findAgent(agentId).isEmpty()) {
       throw new RefusedException(
           Reason.NOT_FOUND, "agent '" + agentId + "' is neither enrolled nor invited");

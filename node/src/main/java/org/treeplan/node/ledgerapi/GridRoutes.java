@@ -51,7 +51,7 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
             body.createDefinition(
                 id ->
                     registry.findAgent(id).isPresent()
-                        || !registry.listPendingInvitations(id).isEmpty()));
+                        || !registry.getInvitations().listPending(id).isEmpty()));
   }
 
   private CompletableFuture<GridView> commitGrid(Function<Registry, GridDefinition> createGrid) {

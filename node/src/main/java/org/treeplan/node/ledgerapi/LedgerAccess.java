@@ -52,6 +52,6 @@ public final class LedgerAccess {
   }
 
   private static Optional<ApiCredential> findCredential(LedgerState state, String token) {
-    return state.readRegistry(registry -> registry.findCredential(token));
+    return state.readRegistry(registry -> registry.getCredentials().findByToken(token));
   }
 }

@@ -209,7 +209,7 @@ final class RunViews {
         health.failedCohortCount(),
         health.replyCount(),
         attendance.countAgents(AgentCondition.UNREACHABLE, true),
-        health.maskedJoinerCount(),
+        health.offsetCount(),
         health.latencyMicros(),
         health.iterationCount(),
         health.converged(),

@@ -109,7 +109,7 @@ public final class LedgerProcess {
   /** Reads local state, so that faults can be cleared without a quorum. */
   private boolean isOperatorToken(String token) {
     return state
-        .readRegistry(registry -> registry.findCredential(token))
+        .readRegistry(registry -> registry.getCredentials().findByToken(token))
         .filter(credential -> credential.role() == ApiCredential.Role.OPERATOR)
         .isPresent();
   }

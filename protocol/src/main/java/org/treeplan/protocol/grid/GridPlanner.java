@@ -78,7 +78,7 @@ public final class GridPlanner {
       Integer index = indexes.get(node.id());
       inherited.add(copyWithParent(index == null ? node : nodes.get(index), node.parentIndex()));
     }
-    RosterIndex baseRoster = new RosterIndex(base.roster(), Integer.MAX_VALUE);
+    RosterIndex baseRoster = base.createRosterIndex();
     int[] inheritedNodes = mapToAncestors(nodes, agentNodes, inherited);
     for (int agent = 0; agent < inheritedNodes.length; agent++) {
       int baseIndex = baseRoster.findIndex(policy.roster().getAgentNumber(agent));

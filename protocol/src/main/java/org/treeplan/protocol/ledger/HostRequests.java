@@ -140,9 +140,7 @@ final class HostRequests {
             return new Reply.Gateways(state.readRegistry(Registry::listGateways));
           }
           if (query instanceof Query.GetHosts hosts) {
-            if (Peers.isHost(host)) {
-              throw new RefusedException(FORBIDDEN, "only a gateway may look up hosts");
-            }
+            FORBIDDEN.require(!Peers.isHost(host), "only a gateway may look up hosts");
             return new Reply.Hosts(
                 state.readRegistry(
                     registry ->
@@ -249,8 +247,6 @@ final class HostRequests {
   }
 
   private void requireOwner(int host, int agent) {
-    if (getAgent(agent).host() != host) {
-      throw new RefusedException(FORBIDDEN, "agent " + agent + " is not on host " + host);
-    }
+    FORBIDDEN.require(getAgent(agent).host() == host, "agent %d is not on host %d", agent, host);
   }
 }

@@ -7,7 +7,7 @@ import org.treeplan.core.grid.Grid;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunSpec;
-import org.treeplan.protocol.runtime.RefusedException;
+import org.treeplan.protocol.runtime.RefusedException.Reason;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -17,7 +17,7 @@ final class RoundValidator {
 
   /** Returns the tokens after {@code content}, if that fits the run's slots and roster. */
   static TokenTable applyUpdates(RunSpec spec, TokenTable base, Command.RoundContent content) {
-    require(
+    Reason.INVALID.require(
         content.total().length == Aggregate.getWidth(spec.request().getSlotCount())
             && content.updates().stream()
                 .allMatch(
@@ -26,7 +26,7 @@ final class RoundValidator {
                             && update.iteration() >= 0
                             && update.tags().length == update.ciphertexts().length),
         "the round does not match the run's slots and roster");
-    require(
+    Reason.INVALID.require(
         content.addedOffsets().words().length == 0
             || content.addedOffsets().words().length
                 == spec.getGrid().getZoneCount() * content.total().length,
@@ -39,11 +39,11 @@ final class RoundValidator {
 
   private static void requireZoneSums(Grid grid, Command.RoundContent content) {
     int zoneCount = grid.isEmpty() ? 0 : grid.getZoneCount();
-    require(
+    Reason.INVALID.require(
         content.zoneBlindings().length == zoneCount
             && content.zoneTotals().words().length == zoneCount * content.total().length,
         "the round does not match the run's " + zoneCount + " zones");
-    require(
+    Reason.INVALID.require(
         grid.isEmpty()
             || (Arrays.equals(Aggregate.sum(content.listZoneTotals()), content.total())
                 && Arrays.stream(content.zoneBlindings()).sum() == content.blinding()),
@@ -63,12 +63,12 @@ final class RoundValidator {
     // An anchor plus a shift is a sum of three plans.
     long limitWatts =
         tokens.countTokens(token -> token.anchor() != 0) > 0 ? 3 * planLimitWatts : planLimitWatts;
-    require(
+    Reason.INVALID.require(
         Arrays.equals(
             computeBlindings(spec, joinedTotals, tokens),
             spec.getGrid().isEmpty() ? new long[] {content.blinding()} : content.zoneBlindings()),
         "the total does not match the checksums in the tokens");
-    require(
+    Reason.INVALID.require(
         Arrays.stream(Aggregate.getWatts(Aggregate.sum(joinedTotals)))
             .allMatch(watts -> watts >= -limitWatts && watts <= limitWatts),
         "the total exceeds the joined agents' power limits of " + limitWatts + " W");
@@ -85,7 +85,7 @@ final class RoundValidator {
   }
 
   static void requireNoWorse(RunSpec spec, List<long[]> totals, List<long[]> baseTotals) {
-    require(
+    Reason.INVALID.require(
         !isWorse(spec, totals, baseTotals),
         "the round's cost is worse than that of the previous round");
   }
@@ -98,11 +98,5 @@ final class RoundValidator {
   private static Cost computeCost(RunSpec spec, List<long[]> totals) {
     return spec.getGrid()
         .computeCost(spec.request().search().objective(), Aggregate.sum(totals), totals);
-  }
-
-  private static void require(boolean condition, String cause) {
-    if (!condition) {
-      throw new RefusedException(RefusedException.Reason.INVALID, cause);
-    }
   }
 }

@@ -37,21 +37,17 @@ final class RunFinalizer {
     pendingCommands.values().removeIf(CompletableFuture::isDone);
     if (!pendingCommands.containsKey(key)) {
       state
-          .readRuns(
-              runs ->
-                  Optional.of(runs.getByKey(key))
-                      .filter(run -> run.getPhase().isActive())
-                      .flatMap(run -> findDueCommand(run, nowMillis)))
+          .readRuns(runs -> findDueCommand(runs.getByKey(key), nowMillis))
           .ifPresent(command -> pendingCommands.put(key, ledger.execute(command)));
     }
   }
 
   private Optional<Command> findDueCommand(RunRecord run, long nowMillis) {
     RunSpec spec = run.getSpec();
-    if (nowMillis >= spec.getFinalizeAtMillis()) {
+    if (run.isDue(nowMillis)) {
       return Optional.of(new Command.FinalizeIfDue(spec.key()));
     }
-    if (!run.isClosed()) {
+    if (!run.isClosed() || run.getPhase() == RunPhase.FINAL) {
       return run.getPhase() == RunPhase.OPTIMIZING && nowMillis >= spec.getCloseAtMillis()
           ? Optional.of(new Command.CloseRun(spec.key(), run.getEpoch()))
           : Optional.empty();

@@ -441,11 +441,10 @@ final class RunRecord {
         latest
             .map(round -> round.agentCount() - round.standardProfileCount())
             .orElseGet(
-                () ->
-                    Math.min(tokens.getSize(), tokens.countJoined() + health.maskedJoinerCount()));
+                () -> Math.min(tokens.getSize(), tokens.countJoined() + health.offsetCount()));
     int agentCount = latest.map(Round::agentCount).orElse(tokens.getSize());
     int maxWaitingCount = health.countsOffsets() ? agentCount : agentCount - joinedCount;
-    int waitingCount = latest.isEmpty() ? 0 : Math.min(maxWaitingCount, health.maskedJoinerCount());
+    int waitingCount = latest.isEmpty() ? 0 : Math.min(maxWaitingCount, health.offsetCount());
     return new RunStatus(
         spec.number(),
         spec.id(),

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** The API credentials. Revoked hashes are kept so that a replayed command cannot restore one. */
-final class CredentialStore {
+public final class CredentialStore {
   private static final int MAX_CREDENTIAL_COUNT = 1000;
 
   private final Map<String, ApiCredential> credentialsByHash = new TreeMap<>();
@@ -52,11 +52,12 @@ final class CredentialStore {
     revokedHashes.add(hash);
   }
 
-  Optional<ApiCredential> findCredential(String hash) {
-    return Optional.ofNullable(credentialsByHash.get(hash));
+  /** Returns the valid credential whose bearer token is {@code token}. */
+  public Optional<ApiCredential> findByToken(String token) {
+    return Optional.ofNullable(credentialsByHash.get(Fingerprints.hashToken(token)));
   }
 
-  List<ApiCredential> listCredentials() {
+  public List<ApiCredential> listValid() {
     return List.copyOf(credentialsByHash.values());
   }
 

@@ -13,7 +13,7 @@ import org.treeplan.protocol.runtime.RefusedException;
  * The invitations. A redeemed or cancelled one is closed, and kept until it expires so that a
  * replayed command cannot restore it.
  */
-final class InvitationStore {
+public final class InvitationStore {
   private final Map<String, Invitation> invitationsByHash = new TreeMap<>();
   private final Map<String, List<Invitation>> pendingByAgentId = new TreeMap<>();
 
@@ -29,11 +29,13 @@ final class InvitationStore {
         .add(invitation);
   }
 
-  Optional<Invitation> findInvitation(String tokenHash) {
+  /** Returns the invitation with {@code tokenHash}, which may be closed or expired. */
+  public Optional<Invitation> findInvitation(String tokenHash) {
     return Optional.ofNullable(invitationsByHash.get(tokenHash));
   }
 
-  Invitation getPending(String tokenHash, long nowMillis) {
+  /** Returns a redeemable invitation, or refuses with {@code FORBIDDEN}. */
+  public Invitation getPending(String tokenHash, long nowMillis) {
     return findInvitation(tokenHash)
         .filter(invitation -> isPending(invitation) && invitation.expiresAtMillis() > nowMillis)
         .orElseThrow(
@@ -70,7 +72,7 @@ final class InvitationStore {
                 : invitation);
   }
 
-  List<Invitation> listPending(String agentId) {
+  public List<Invitation> listPending(String agentId) {
     return List.copyOf(pendingByAgentId.getOrDefault(agentId, List.of()));
   }
 

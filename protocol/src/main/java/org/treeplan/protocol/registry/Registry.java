@@ -85,7 +85,7 @@ public final class Registry {
         List.copyOf(revokedKeys),
         invitations.listPending(),
         invitations.listClosed(),
-        credentials.listCredentials(),
+        credentials.listValid(),
         credentials.listRevokedHashes(),
         gateways.listAll());
   }
@@ -260,27 +260,12 @@ public final class Registry {
                     "the TLS key is unknown or revoked; ask the operator for a replacement token"));
   }
 
-  /** Returns the invitation with {@code tokenHash}, which may be closed or expired. */
-  public Optional<Invitation> findInvitation(String tokenHash) {
-    return invitations.findInvitation(tokenHash);
+  public InvitationStore getInvitations() {
+    return invitations;
   }
 
-  /** Returns a redeemable invitation, or refuses with {@code FORBIDDEN}. */
-  public Invitation getPendingInvitation(String tokenHash, long nowMillis) {
-    return invitations.getPending(tokenHash, nowMillis);
-  }
-
-  public List<Invitation> listPendingInvitations(String agentId) {
-    return invitations.listPending(agentId);
-  }
-
-  /** Returns the valid credential whose bearer token is {@code token}. */
-  public Optional<ApiCredential> findCredential(String token) {
-    return credentials.findCredential(Fingerprints.hashToken(token));
-  }
-
-  public List<ApiCredential> listCredentials() {
-    return credentials.listCredentials();
+  public CredentialStore getCredentials() {
+    return credentials;
   }
 
   /** Returns the standalone gateways that are not removed, in number order. */
@@ -297,10 +282,7 @@ public final class Registry {
     Reason.INVALID.require(!agents.ids().isEmpty(), "host '%s' has no agents", command.name());
     Set<String> distinctIds = new HashSet<>();
     for (int index = 0; index < agents.ids().size(); index++) {
-      String agentId = agents.ids().get(index);
-      Checks.requireAgent(agentId, agents.dailyWattHours()[index]);
-      Reason.INVALID.require(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
-      requireEnrollment(agentId, false);
+      validateAgent(agents.ids().get(index), agents.dailyWattHours()[index], false, distinctIds);
     }
     agents.ids().forEach(invitations::closeInvitations);
     HostRecord host =
@@ -328,14 +310,15 @@ public final class Registry {
             .filter(
                 invitation ->
                     invitation.expiresAtMillis() > nowMillis
-                        && findInvitation(invitation.tokenHash()).isEmpty())
+                        && invitations.findInvitation(invitation.tokenHash()).isEmpty())
             .toList();
     Set<String> distinctIds = new HashSet<>();
     for (Invitation invitation : added) {
-      String agentId = invitation.agentId();
-      Checks.requireAgent(agentId, invitation.dailyWattHours());
-      Reason.INVALID.require(distinctIds.add(agentId), "agent_id '%s' occurs twice", agentId);
-      requireEnrollment(agentId, invitation.replacesDevice());
+      validateAgent(
+          invitation.agentId(),
+          invitation.dailyWattHours(),
+          invitation.replacesDevice(),
+          distinctIds);
     }
     invitations.removeExpired(nowMillis);
     added.forEach(invitations::addInvitation);
@@ -423,13 +406,13 @@ public final class Registry {
         || gateways.hasKey(keyFingerprint);
   }
 
-  private void requireEnrollment(String agentId, boolean expected) {
-    Reason reason = expected ? Reason.NOT_FOUND : Reason.CONFLICT;
-    reason.require(
-        agentsById.containsKey(agentId) == expected,
-        "agent '%s' is %s enrolled",
-        agentId,
-        expected ? "not" : "already");
+  private void validateAgent(
+      String id, long dailyWattHours, boolean replacesDevice, Set<String> distinctIds) {
+    Checks.requireAgent(id, dailyWattHours);
+    Reason.INVALID.require(distinctIds.add(id), "agent_id '%s' occurs twice", id);
+    boolean isEnrolled = agentsById.containsKey(id);
+    Reason.NOT_FOUND.require(isEnrolled || !replacesDevice, "agent '%s' is not enrolled", id);
+    Reason.CONFLICT.require(!isEnrolled || replacesDevice, "agent '%s' is already enrolled", id);
   }
 
   /** Includes removed hosts. */

@@ -7,7 +7,7 @@ package org.treeplan.protocol.run;
  * @param rootAgent -1 before the first report
  * @param rootChildAgents the collectors directly below the root
  * @param replyCount joined members that answer polls
- * @param maskedJoinerCount present members with an offset
+ * @param offsetCount present members with an offset
  * @param latencyMicros the duration of the latest iteration
  * @param faultyAgents the devices that are excluded
  * @param countsOffsets false in a report of ledger format 4, where only members that have not
@@ -19,7 +19,7 @@ public record TreeHealth(
     int cohortCount,
     int failedCohortCount,
     int replyCount,
-    int maskedJoinerCount,
+    int offsetCount,
     long latencyMicros,
     int iterationCount,
     boolean converged,

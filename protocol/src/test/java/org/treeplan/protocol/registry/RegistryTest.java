@@ -121,8 +121,8 @@ class RegistryTest {
 
     applyCommands(new RevokeCredential(Fingerprints.hashToken("viewer")));
 
-    assertThat(registry.findCredential("viewer")).isEmpty();
-    assertThat(registry.findCredential("admin")).isPresent();
+    assertThat(registry.getCredentials().findByToken("viewer")).isEmpty();
+    assertThat(registry.getCredentials().findByToken("admin")).isPresent();
   }
 
   @Property(tries = 50, seed = "1")
