@@ -13,25 +13,16 @@ import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 
-/** Tells what the runs do with an agent's submissions. Runs on the host's scheduler. */
-final class AdmissionService {
-  private final LedgerClient ledger;
-  private final PlanSource plans;
-  private final Map<Integer, AgentIdentity> identities;
-  private final Map<Long, HostedRun> runs;
-
-  /** {@code runs} is a live view of the host's unfinished runs. */
-  AdmissionService(
-      LedgerClient ledger,
-      PlanSource plans,
-      Map<Integer, AgentIdentity> identities,
-      Map<Long, HostedRun> runs) {
-    this.ledger = ledger;
-    this.plans = plans;
-    this.identities = identities;
-    this.runs = runs;
-  }
-
+/**
+ * Tells what the runs do with an agent's submissions. Runs on the host's scheduler.
+ *
+ * @param runs a live view of the host's unfinished runs
+ */
+record AdmissionService(
+    LedgerClient ledger,
+    PlanSource plans,
+    Map<Integer, AgentIdentity> identities,
+    Map<Long, HostedRun> runs) {
   /** See {@link HostQueries#findOpeningMillis}. */
   CompletableFuture<Long> findOpeningMillis(int agent, String date) {
     return ledger

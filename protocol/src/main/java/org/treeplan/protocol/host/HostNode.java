@@ -95,11 +95,10 @@ public final class HostNode implements HostQueries {
             environment.random());
     background = new BackgroundExecutor(scheduler);
 
-    secretCheck = new SecretCheck(environment, ledger, background, identities);
-
     identitiesByNumber =
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
+    secretCheck = new SecretCheck(environment, ledger, background, identitiesByNumber);
     selections = new SelectionService(scheduler, ledger, environment.plans(), identitiesByNumber);
     synchronizer =
         new RoundSynchronizer(environment, selections, () -> getLedgerTimeMillis().orElseThrow());

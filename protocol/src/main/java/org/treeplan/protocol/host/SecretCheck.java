@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -30,7 +28,7 @@ final class SecretCheck {
   private final HostEnvironment environment;
   private final LedgerClient ledger;
   private final Executor background;
-  private final SortedMap<Integer, AgentIdentity> identities = new TreeMap<>();
+  private final Map<Integer, AgentIdentity> identities;
   private final Map<Integer, Long> ownKeyPrefixes = new ConcurrentHashMap<>();
   private final List<Runnable> waitingActions = new ArrayList<>();
   private volatile EnrolledKeys enrolledKeys;
@@ -42,16 +40,16 @@ final class SecretCheck {
       HostEnvironment environment,
       LedgerClient ledger,
       Executor background,
-      List<AgentIdentity> identities) {
+      Map<Integer, AgentIdentity> identities) {
     this.environment = environment;
     this.ledger = ledger;
     this.background = background;
-    identities.forEach(identity -> this.identities.put(identity.getNumber(), identity));
+    this.identities = identities;
     enrolledKeys = environment.rounds().readEnrolledKeys();
   }
 
   void start() {
-    int[] numbers = identities.keySet().stream().mapToInt(Integer::intValue).toArray();
+    int[] numbers = identities.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
     var unused =
         ledger
             .fetchPages(numbers, Query.GetAgents::new, Reply.Agents.class, Reply.Agents::agents)
