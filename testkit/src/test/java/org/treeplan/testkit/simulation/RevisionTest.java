@@ -126,7 +126,8 @@ class RevisionTest {
       run.runForSeconds(1);
     }
     batches.clear();
-    revisePlans(2);
+    // A revision that lowers the cost is never subtracted again.
+    revisePlans(-1000);
     if (restartsHost) {
       run.getHost(AGENT).crashFor(SECOND / 2);
     }
@@ -137,7 +138,7 @@ class RevisionTest {
     run.getHost(AGENT).crashFor(120 * SECOND);
     run.waitUntil(run.getTruth()::isFinal);
 
-    assertThat(run.getCountedWatts(AGENT)).containsOnly(2);
+    assertThat(run.getCountedWatts(AGENT)).containsOnly(-1000);
     assertThat(admission).isEqualTo(Admission.IF_COST_ALLOWS);
   }
 
