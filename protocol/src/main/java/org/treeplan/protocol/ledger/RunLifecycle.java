@@ -55,6 +55,7 @@ record RunLifecycle(
     }
     Optional<RunRecord> base = findBase(request);
     base.ifPresent(result -> validateBase(result, request));
+    runs.findResult(request.date()).ifPresent(result -> requireEnrolledHomes(result, request));
     if (base.isPresent() || request.getFrozenSlotCount() > 0 || opensPlansOnce(request)) {
       runs.findNewest(request.date(), RunPhase::isActive)
           .ifPresent(
@@ -78,6 +79,18 @@ record RunLifecycle(
         !request.search().isClassic() || grid.nodes().isEmpty(),
         "the grid has %d nodes, but classic mode cannot enforce their limits; use the private search",
         grid.nodes().size());
+  }
+
+  /** A result without the enrolled homes' anchors would make the next run open them again. */
+  private void requireEnrolledHomes(RunRecord result, RunRequest request) {
+    RunSpec spec = result.getSpec();
+    CONFLICT.require(
+        version < LedgerFormat.ANCHOR_VERSION
+            || findBase(request).isPresent()
+            || !countsPlans(result)
+            || !createPolicy(spec.roster(), spec.request().tree()).includesEnrolledHomes(),
+        "a fresh run that leaves out the enrolled homes cannot replace run %s, which counts their plans; amend it instead",
+        spec.id());
   }
 
   private void validateBase(RunRecord base, RunRequest request) {

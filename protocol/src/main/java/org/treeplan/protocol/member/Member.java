@@ -88,10 +88,10 @@ public final class Member {
     if (canReply && kind == IterationKind.DRY_RUN) {
       reply = Optional.of(createDryRun(poll, token, status));
     } else if (canReply && namesLatest && status.canMove()) {
-      if (offer.isPresent() && (kind == IterationKind.JOIN || !offset.isSent(poll, token))) {
+      if (offer.isPresent() && offset.claimReply(poll, token)) {
         reply = Optional.of(offset.createReply(poll, token, offer.get()));
         offer = offer.map(Offer::toReplied);
-      } else if (kind != IterationKind.JOIN && poll.signal().isPresent()) {
+      } else if (kind == IterationKind.MOVE && poll.signal().isPresent()) {
         reply = Optional.of(createMove(poll, token, status));
       }
     }

@@ -7,6 +7,7 @@ import org.treeplan.core.optimize.ClassicChooser;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.token.Token;
@@ -28,6 +29,8 @@ final class MemberOffset {
 
   /** The basis of the current offer's last reply, which the relay keeps; 0 before the first. */
   private long sentBasis;
+
+  private boolean hasReplacedMove;
 
   MemberOffset(
       AgentContext context,
@@ -106,8 +109,18 @@ final class MemberOffset {
         poll.holderSetId(), context.getIndex(), token, poll.poll());
   }
 
-  boolean isSent(MemberPoll poll, Token token) {
-    return sentBasis == computeOffsetBasis(poll, token);
+  /**
+   * Returns whether the reply to {@code poll} is the offset. New holders need it again, but it
+   * never replaces two moves in a row.
+   */
+  boolean claimReply(MemberPoll poll, Token token) {
+    IterationKind kind = poll.poll().kind();
+    boolean isMissing = sentBasis != computeOffsetBasis(poll, token);
+    if (kind != IterationKind.MOVE) {
+      return isMissing || kind == IterationKind.JOIN;
+    }
+    hasReplacedMove = isMissing && !hasReplacedMove;
+    return hasReplacedMove;
   }
 
   MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {

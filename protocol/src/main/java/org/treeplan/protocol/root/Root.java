@@ -118,7 +118,7 @@ public final class Root {
           "a baseline must arrive exactly in state LOADING; state is " + state);
     }
     List<SealedContent.Proposal> approved =
-        outcome.map(sums -> sums.report().proposals()).orElse(List.of());
+        outcome.map(sums -> sums.report().proposals()).map(search::trimMoves).orElse(List.of());
     clock.recordDecision(task.millisUntilFinal(), state == State.SEARCHING);
     List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
     Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
@@ -189,7 +189,7 @@ public final class Root {
         search.addBatch(approved);
       }
       case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(sums -> search.applyMoves(sums, task.memberCounts()));
+          outcome.ifPresent(sums -> search.applyMoves(sums, approved, task.memberCounts()));
       case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
     }
     if (task.memberCounts().returnedCount() > 0) {

@@ -116,7 +116,7 @@ final class RoundSelector {
     return totals.computeCost().compareTo(last.totals().computeCost()) <= 0;
   }
 
-  private boolean canCommit(WorkingTotals totals) {
+  boolean canCommit(WorkingTotals totals) {
     return isNoWorse(totals) && loop.permitsRound(totals.copyUnfrozenSlots()) && canPublish(totals);
   }
 }

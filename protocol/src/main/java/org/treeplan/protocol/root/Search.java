@@ -3,6 +3,7 @@ package org.treeplan.protocol.root;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
@@ -166,9 +167,24 @@ final class Search {
     return !rounds.hasNewBatches(totals) && rounds.fitsLastRound(batchTotals);
   }
 
-  void applyMoves(Collector.Outcome sums, MemberCounts memberCounts) {
+  /**
+   * Leaves out the last {@code moves} if only that keeps a round far enough from the revealed ones.
+   */
+  List<SealedContent.Proposal> trimMoves(List<SealedContent.Proposal> moves) {
+    if (moves.isEmpty() || rounds.canPublish(totals.addSums(sumByZone(moves)))) {
+      return moves;
+    }
+    return IntStream.range(1, moves.size())
+        .mapToObj(omittedCount -> moves.subList(0, moves.size() - omittedCount))
+        .filter(kept -> rounds.canCommit(totals.addSums(sumByZone(kept))))
+        .findFirst()
+        .orElse(moves);
+  }
+
+  void applyMoves(
+      Collector.Outcome sums, List<SealedContent.Proposal> moves, MemberCounts memberCounts) {
     SealedContent.Report report = sums.report();
-    totals = totals.addSums(sumByZone(report.proposals()));
+    totals = totals.addSums(sumByZone(moves));
     iterationCount++;
     loop.recordOutcome(
         new IterationOutcome(

@@ -5,16 +5,20 @@ import static org.treeplan.testkit.simulation.Violation.require;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
@@ -29,13 +33,21 @@ final class OffsetChecker implements Observer {
   private final Simulation simulation;
   private final RoundChecker rounds;
 
-  private record Release(RunTruth run, long timeMillis, int[] agents) {}
+  private record Release(RunTruth run, OfferTable offers) {}
 
   private final List<Release> releases = new ArrayList<>();
+  private final Map<Integer, Long> latestOfferIds = new HashMap<>();
 
   OffsetChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
     this.rounds = rounds;
+  }
+
+  @Override
+  public void onSend(int from, int to, Message message, byte[] bytes) {
+    if (message instanceof Message.MemberAnswer answer) {
+      answer.offer().ifPresent(offer -> latestOfferIds.put(answer.member().agent(), offer.id()));
+    }
   }
 
   @Override
@@ -44,10 +56,7 @@ final class OffsetChecker implements Observer {
       releases.add(
           new Release(
               rounds.getRun(release.run()),
-              simulation.getWallClockMillis(),
-              release.batches().stream()
-                  .flatMapToInt(batch -> Arrays.stream(batch.agents()))
-                  .toArray()));
+              release.batches().stream().reduce(OfferTable.EMPTY, OfferTable::appendRows)));
     }
   }
 
@@ -68,7 +77,7 @@ final class OffsetChecker implements Observer {
     BitSet released = new BitSet();
     releases.stream()
         .filter(release -> release.run().getRequest().date().equals(run.getRequest().date()))
-        .forEach(release -> Arrays.stream(release.agents()).forEach(released::set));
+        .forEach(release -> Arrays.stream(release.offers().agents()).forEach(released::set));
     int[] waiting =
         Arrays.stream(agents)
             .filter(
@@ -98,13 +107,15 @@ final class OffsetChecker implements Observer {
     releases.stream()
         .filter(release -> release.run().equals(run))
         .reduce((older, newer) -> newer)
+        .map(Release::offers)
         .filter(
             last ->
-                Arrays.stream(last.agents())
+                last.streamRows()
                     .allMatch(
-                        agent ->
-                            Arrays.binarySearch(waiting, agent) >= 0
-                                && simulation.getSubmittedAtMillis(agent) < last.timeMillis()))
+                        row ->
+                            Arrays.binarySearch(waiting, last.agents()[row]) >= 0
+                                && latestOfferIds.getOrDefault(last.agents()[row], 0L)
+                                    == last.ids()[row]))
         .ifPresent(last -> checkRejection(run, last.agents()));
   }
 

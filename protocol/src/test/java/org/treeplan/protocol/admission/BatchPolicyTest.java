@@ -1,0 +1,63 @@
+package org.treeplan.protocol.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.message.MemberCounts;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.TestSpecs;
+
+/** The run closes about 480 s after its start. */
+class BatchPolicyTest {
+  private final RunSpec spec = TestSpecs.createSpec(false);
+  private final long windowSeconds = (spec.getCloseAtMillis() - spec.getStartAtMillis()) / 1000;
+  private final BatchPolicy policy = new BatchPolicy(spec);
+
+  @Test
+  void opensASteadyStreamOnlyAtTheFixedTimes() {
+    List<Long> batchSeconds = new ArrayList<>();
+    for (long seconds = 1; seconds < windowSeconds; seconds++) {
+      recordCounts(seconds, 2, seconds < 16 ? 0 : 32);
+      if (policy.isDue()) {
+        policy.recordAttempt(true);
+        batchSeconds.add(windowSeconds - seconds);
+      }
+    }
+
+    assertThat(batchSeconds).containsExactly(windowSeconds / 3, windowSeconds / 20);
+  }
+
+  @Test
+  void retriesAFailedAttemptAfterABackoff() {
+    recordCounts(100, 0, 32);
+    assertThat(policy.isDue()).isTrue();
+
+    policy.recordAttempt(false);
+    assertThat(policy.isDue()).isFalse();
+    assertThat(policy.isPending()).isTrue();
+
+    recordCounts(101, 0, 32);
+    assertThat(policy.isDue()).isTrue();
+  }
+
+  @Test
+  void reopensASubtractedBatchOnceItFits() {
+    recordCounts(100, 0, 32);
+    policy.recordAttempt(true);
+    policy.recordSubtraction();
+    recordCounts(200, 0, 32);
+    assertThat(policy.isDue()).isFalse();
+
+    policy.recordFit();
+    assertThat(policy.isDue()).isTrue();
+  }
+
+  private void recordCounts(long seconds, int arrivalCount, int batchSize) {
+    policy.recordMemberCounts(
+        new MemberCounts(0, 0, 0, 0, 0, arrivalCount, 0, batchSize, false),
+        1000 * seconds,
+        1000 * (windowSeconds - seconds));
+  }
+}
