@@ -68,8 +68,9 @@ final class SolveOptions {
   private @Nullable Path dataDirectory;
 
   /**
-   * Saves 2 s and 10 s of CPU in each later start. Off by default, because writing takes 5 s and
-   * 110 MB; use it once before many runs of one build (journal/0243-jvm-start.md).
+   * Saves class loading and profiling in each later start (docs/performance.md). Off by default,
+   * because writing takes 20 s and 220 MB; use it once before many runs of one build
+   * (journal/0400-cold-solve.md).
    */
   @Option(
       names = "--archive-classes",

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,26 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 class PlanFilesTest {
   @TempDir Path directory;
+
+  @Test
+  void roundsPlainDecimalsLikeTheJdkParser() throws IOException {
+    Random random = new Random(1);
+    List<String> values =
+        Stream.generate(
+                () ->
+                    BigDecimal.valueOf(random.nextInt(-999_999, 999_999), random.nextInt(1, 20))
+                        .toPlainString())
+            .limit(PlanSet.MAX_SLOT_COUNT)
+            .toList();
+
+    PlanSet plans = readPlans("0:" + String.join(",", values), 1000);
+
+    assertThat(plans.getWatts(0))
+        .isEqualTo(
+            values.stream()
+                .mapToInt(value -> (int) Math.rint(Double.parseDouble(value) * 1000))
+                .toArray());
+  }
 
   @ParameterizedTest
   @ValueSource(
