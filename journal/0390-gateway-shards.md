@@ -27,10 +27,11 @@ about 0.36 s. So threads alone cannot reach 0.4 s: at least three round trips mu
 | A connection stays on the loop that accepted it | Not built: replicas share that port, and a home that reconnects would leave its offset at another relay |
 | Each loop is a shard that dials the replicas, which address it as a gateway. An acceptor thread moves each connection to its owner after the handshake | Built |
 
-**Status.** Not merged, and its gain is not measured. It passed 23 of the 27 integration tests that were run.
+**Status.** Not merged, and its gain is not measured. The last version passed the 12 integration tests that were run on it.
 
-Two mistakes cost most of the time, because both showed only as timeouts: a replica delivered a shard's messages under the peer
-number of its process, and a host took the shard that answered for another peer than the one it had dialed.
+Three mistakes cost most of the time, because they showed only as timeouts: a replica delivered a shard's messages under the peer
+number of its process, a host took the shard that answered for another peer than the one it had dialed, and a shard delivered
+the messages for its own replica to itself.
 
 ## Round trips
 

@@ -10,7 +10,7 @@ most 1, and the grace period at least 10 ms. Overdue answers are awaited only fo
 | simulated | stacked rules | `StepDeadline` |
 | --- | --- | --- |
 | Passing runs of seeds 2001-2200 in the three random scenarios; before the last change of the threshold | 597 of 600 | 599 of 600 |
-| Field conditions with 600 homes, seeds 1-24: median gap; worst | 1.2%; 7.4% | 1.5%; 5.2% |
+| Field conditions with 600 homes, seeds 1-24: median gap; worst | 1.2%; 7.4% | 1.8%; 5.2% |
 | Runs of those with 18 or more homes not counted exactly | 2 | 3 |
 
 Seed 3 is one of the three, with 29 homes instead of 2, so `FieldTest` fails. The cause was not found, and 24 seeds do not tell
