@@ -93,7 +93,7 @@ public record RunView(
    *
    * @param rootAgentId null before the first report
    * @param offlineCount joined agents that are disconnected or silent
-   * @param offsetCount connected agents whose offset is not in the working total
+   * @param maskedJoinerCount connected agents whose offset is not in the working total
    * @param faultyAgentIds devices that are excluded because their messages failed a check
    */
   public record Tree(
@@ -104,7 +104,7 @@ public record RunView(
       int failedCohortCount,
       int replyCount,
       int offlineCount,
-      int offsetCount,
+      int maskedJoinerCount,
       long latencyMicros,
       int iterationCount,
       boolean converged,
