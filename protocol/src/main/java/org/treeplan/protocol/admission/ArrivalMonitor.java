@@ -16,7 +16,7 @@ final class ArrivalMonitor {
   private static final int TAIL_DIVISOR = 5;
 
   /** Keeps a burst, as after an outage, from displacing the samples of the stream. */
-  private static final int MAX_SAMPLES_PER_CENSUS = SAMPLE_COUNT / TAIL_DIVISOR;
+  private static final int MAX_SAMPLES_PER_UPDATE = SAMPLE_COUNT / TAIL_DIVISOR;
 
   /** Times are in milliseconds from the run's start. */
   private final List<Long> arrivalMillis = new ArrayList<>();
@@ -32,7 +32,7 @@ final class ArrivalMonitor {
             Math.min(
                 countedMillis - nowMillis,
                 TimeUnit.NANOSECONDS.toMillis(Timeouts.MAX_LATENCY_NANOS)));
-    int newCount = Math.min(MAX_SAMPLES_PER_CENSUS, count);
+    int newCount = Math.min(MAX_SAMPLES_PER_UPDATE, count);
     for (int rank = newCount - 1; rank >= 0; rank--) {
       arrivalMillis.add(countedMillis - intervalMillis * rank / newCount);
     }

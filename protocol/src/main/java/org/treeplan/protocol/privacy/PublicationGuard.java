@@ -25,12 +25,14 @@ public record PublicationGuard(List<Zone> zones) {
    */
   public boolean permitsSketch(
       OpeningPolicy policy, int zone, long[] sketch, long[] previousSketch) {
+    if (!policy.isPrivate()) {
+      return true;
+    }
     int minDistance = Math.min(policy.minMovers(), SelectionSketch.MAX_DISTANCE);
     // The total without shifts is round 0.
     List<long[]> known =
         Stream.concat(streamSketches(zone), Stream.of(new long[SelectionSketch.WIDTH])).toList();
-    return !policy.isPrivate()
-        || known.stream().anyMatch(other -> Arrays.equals(other, sketch))
+    return known.stream().anyMatch(other -> Arrays.equals(other, sketch))
         || known.stream()
             .filter(other -> !Arrays.equals(other, previousSketch))
             .allMatch(other -> SelectionSketch.computeMinDistance(sketch, other) >= minDistance);

@@ -86,12 +86,11 @@ final class RoundSelector {
           .map(candidate -> selectRound(candidate, RoundNotice.Shifts.DEFERRED));
     } else if (isEligible) {
       return Optional.of(selectRound(latest, RoundNotice.Shifts.WORKING));
+    } else if (reserveShare == 0 && fitsLastRound(working)) {
+      Candidate extended = new Candidate(last.totals().withBatchesOf(working), latest.state());
+      return Optional.of(selectRound(extended, RoundNotice.Shifts.LAST_ROUND));
     }
-    return Optional.of(last.totals().withBatchesOf(working))
-        .filter(totals -> reserveShare == 0 && fitsLastRound(working))
-        .map(
-            totals ->
-                selectRound(new Candidate(totals, latest.state()), RoundNotice.Shifts.LAST_ROUND));
+    return Optional.empty();
   }
 
   RoundProposal createProposal(
