@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropReason;
@@ -71,7 +72,9 @@ final class HostRequests {
 
   /** A pending request and its reply take memory in proportion to the host's own agents. */
   private int getMaxItemCount(int host, Request request) {
-    if (request instanceof Query.GetTokens || request instanceof Query.GetJoin) {
+    if (request instanceof Query.GetTokens
+        || request instanceof Query.GetJoin
+        || request instanceof Query.GetRuns) {
       return MAX_NAME_LENGTH;
     }
     long agentCount =
@@ -88,6 +91,9 @@ final class HostRequests {
   private static int countItems(Request request) {
     if (request instanceof Query.GetTokens query) {
       return query.selector().name().length();
+    }
+    if (request instanceof Query.GetRuns query) {
+      return query.date().length();
     }
     if (request instanceof Query.GetJoin query) {
       return query.date().length();
@@ -153,6 +159,9 @@ final class HostRequests {
           if (query instanceof Query.GetSpec spec) {
             return describeRun(runs.getByKey(spec.run()), host);
           }
+          if (query instanceof Query.GetRuns listing) {
+            return listRuns(runs, listing.date());
+          }
           if (query instanceof Query.GetJoin join) {
             requireOwner(host, join.agent());
             return runs.findNewest(join.date(), phase -> phase != RunPhase.ABANDONED)
@@ -184,6 +193,15 @@ final class HostRequests {
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
         run.getInheritedTokens().select(indexes));
+  }
+
+  private static Reply listRuns(RunCatalog runs, String date) {
+    return new Reply.Runs(
+        runs.streamByDate(date)
+            .filter(run -> run.getPhase() != RunPhase.ABANDONED)
+            .mapToLong(run -> run.getSpec().key())
+            .toArray(),
+        runs.findResult(date).map(run -> run.getSpec().key()));
   }
 
   private Reply describeJoin(RunRecord run, int agent) {
@@ -239,7 +257,18 @@ final class HostRequests {
         backedUpRows,
         numbers.length == 0 ? new int[0] : getAgent(numbers[0]).fallbackWatts(),
         Aggregate.getWatts(run.getRoundLog().entries().get(0).round().total()),
-        Inheritance.listEarlierTokens(runs, run, numbers));
+        Inheritance.listEarlierTokens(runs, run, numbers),
+        Stream.concat(
+                spec.request().getAncestors().stream()
+                    .map(ancestor -> runs.getByKey(ancestor.run())),
+                Stream.of(run))
+            .mapToLong(this::getStartMillis)
+            .toArray());
+  }
+
+  /** A run starts before its start time once all agents are ready. */
+  private long getStartMillis(RunRecord run) {
+    return Math.min(run.getSpec().getStartAtMillis(), state.getStatus(run).startedAtMillis());
   }
 
   private AgentRecord getAgent(int number) {

@@ -31,6 +31,9 @@ public sealed interface Query extends Request {
    */
   record GetJoin(String date, int agent) implements Linearizable {}
 
+  /** Asks which runs the ledger has for the ISO {@code date}. */
+  record GetRuns(String date) implements Linearizable {}
+
   record GetBackups(long run, int[] agents) implements Linearizable {}
 
   /**

@@ -56,6 +56,8 @@ public sealed interface Reply {
    * @param initialTotalWatts the total of round 0
    * @param earlierTokens the starts of the runs since the first with frozen slots, oldest first. An
    *     amendment has at least its own
+   * @param startMillisByRun when each ancestor, oldest first, and then this run began to count
+   *     plans
    */
   record Tokens(
       long run,
@@ -72,7 +74,8 @@ public sealed interface Reply {
       BitSet backedUpRows,
       int[] fallbackWatts,
       long[] initialTotalWatts,
-      List<EarlierTokens> earlierTokens)
+      List<EarlierTokens> earlierTokens,
+      long[] startMillisByRun)
       implements Reply {}
 
   /**
@@ -91,6 +94,14 @@ public sealed interface Reply {
       Optional<Long> digest,
       long firstRun)
       implements Reply {}
+
+  /**
+   * The runs of one date.
+   *
+   * @param runs the keys of those that are not abandoned
+   * @param result the key of the final run that stands for the date
+   */
+  record Runs(long[] runs, Optional<Long> result) implements Reply {}
 
   record Backups(List<Command.Backup> backups) implements Reply {}
 }
