@@ -123,7 +123,7 @@ class StoredFormatTest {
     for (LedgerState state : List.of(loaded, replayed)) {
       var output = new ByteArrayOutputStream();
       state.captureSnapshot().writeTo(output);
-      assertThat(output.toByteArray()).startsWith(5);
+      assertThat(output.toByteArray()).startsWith(6);
       assertThat(SnapshotBlocks.parseBlocks(output.toByteArray()))
           .isEqualTo(SnapshotBlocks.parseBlocks(snapshot));
       assertThat(state.listRuns())

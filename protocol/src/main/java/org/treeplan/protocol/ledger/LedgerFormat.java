@@ -20,8 +20,8 @@ import org.treeplan.protocol.schema.PositionalTranscoder;
 
 /**
  * The stored form of log entries and snapshots. Integers are big-endian, and blocks use {@link
- * Codec}. Version 4 lacks only fields. Version 3 has the same layout with positional blocks, which
- * are converted as they are read.
+ * Codec}. Versions 4 and 5 lack only fields. Version 3 has the same layout with positional blocks,
+ * which are converted as they are read.
  *
  * <pre>
  * entry:    | version (1 byte) | Command |
@@ -35,14 +35,18 @@ public final class LedgerFormat {
       Registry.Snapshot registry,
       List<Command.PutSetting> settings,
       boolean isRestored,
-      GridDefinition grid) {}
+      GridDefinition grid,
+      long restoreId) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}
 
   static final Codec<Reply> REPLY = Codec.of(Reply.class);
 
-  static final byte VERSION = 5;
+  static final byte VERSION = 6;
+
+  /** The first version whose entries follow the rules behind {@link RunLifecycle#usesFormat6}. */
+  static final byte FORMAT_6_VERSION = 6;
 
   /** The first version in which late plans are offsets, and a fresh run keeps the anchors. */
   static final byte ANCHOR_VERSION = 5;

@@ -57,6 +57,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private Registry registry;
   private RunCatalog runs;
   private GridDefinition grid = GridDefinition.NONE;
+  private long restoreId;
   private volatile int revocationCount;
 
   /** Creates a state that keeps encrypted backups on the heap. */
@@ -92,7 +93,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .map(entry -> new Command.PutSetting(entry.getKey(), entry.getValue()))
             .toList();
     return LedgerFormat.captureSnapshot(
-        new LedgerFormat.Head(registry.createSnapshot(), entries, runs.isRestored(), grid),
+        new LedgerFormat.Head(
+            registry.createSnapshot(), entries, runs.isRestored(), grid, restoreId),
         runs.getAll());
   }
 
@@ -105,7 +107,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
     runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
-
+    restoreId = snapshot.head().restoreId();
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
   }
@@ -207,6 +209,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return revocationCount;
   }
 
+  /** Returns {@link Command.MarkRestored#restoreId} of the latest restore, or 0 without one. */
+  public synchronized long getRestoreId() {
+    return restoreId;
+  }
+
   /** Returns the number of stand-in hosts, which precede all enrolled homes. */
   public int getFirstEnrolledHost() {
     return firstEnrolledHost;
@@ -306,7 +313,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.EraseRemovedAgents) {
       runs.applyRetention(nowMillis);
       grid = grid.withoutAgents(registry.eraseRemovedAgents(runs.findListedAgents()));
-    } else if (command instanceof Command.MarkRestored) {
+    } else if (command instanceof Command.MarkRestored restore) {
+      restoreId = restore.restoreId();
       runs.markRestored();
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());

@@ -32,6 +32,14 @@ record RunLifecycle(
     int version,
     long nowMillis) {
 
+  /**
+   * Returns whether the entry has ledger format 6 or later. An older entry must replay to the same
+   * state and reply, so every rule that format 6 has changed depends on this.
+   */
+  boolean usesFormat6() {
+    return version >= LedgerFormat.FORMAT_6_VERSION;
+  }
+
   /** Throws {@link RefusedException} unless {@link #openRun} may open {@code request}. */
   void validateRequest(RunRequest request) {
     Optional<RunRecord> replaced = runs.findByNonce(request.nonce());

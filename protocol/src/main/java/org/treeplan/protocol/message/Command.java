@@ -130,8 +130,17 @@ public sealed interface Command extends Request {
   /** Finalizes a run that has asked to end at convergence. */
   record FinalizeRun(long run, int epoch) implements Fenced {}
 
-  /** The entry that a restore appends to a backup's log. It abandons every active run. */
-  record MarkRestored() implements Command {}
+  /**
+   * The entry that a restore appends to a backup's log. It abandons every active run.
+   *
+   * @param restoreId random, and new for every restore; it has no order
+   */
+  record MarkRestored(long restoreId) implements Command {
+    /** Creates the command of a restore without an id, as ledger formats 3 to 5 logged it. */
+    public MarkRestored() {
+      this(0);
+    }
+  }
 
   /** Applies the retention periods, and erases the removed agents that no retained run lists. */
   record EraseRemovedAgents() implements Command {}
