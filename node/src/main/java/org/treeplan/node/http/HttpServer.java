@@ -6,10 +6,12 @@ import io.javalin.config.Key;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
@@ -44,6 +46,18 @@ public final class HttpServer implements Closeable {
 
   /** Returns once the server accepts connections. Port 0 selects an ephemeral port. */
   public static HttpServer start(InetSocketAddress address, SSLContext sslContext, HttpApi api) {
+    return start(address, sslContext, api, routes -> {}, registry -> {});
+  }
+
+  /**
+   * Like {@link #start}, with routes and metrics that belong to the process, not to {@code api}.
+   */
+  public static HttpServer start(
+      InetSocketAddress address,
+      SSLContext sslContext,
+      HttpApi api,
+      Consumer<RoutesConfig> extraRoutes,
+      Consumer<MeterRegistry> extraMetrics) {
     return new HttpServer(
         Javalin.start(
             config -> {
@@ -61,7 +75,8 @@ public final class HttpServer implements Closeable {
                   config, address, sslContext, handler, new LazyFieldInitializer(jsonMapper));
               config.router.javaLangErrorHandler(
                   (response, error) -> response.setStatus(Problem.of(error, "A request").status()));
-              registerRoutes(config.routes, api);
+              registerRoutes(config.routes, api, extraMetrics);
+              extraRoutes.accept(config.routes);
             }));
   }
 
@@ -117,12 +132,13 @@ public final class HttpServer implements Closeable {
         });
   }
 
-  static void registerRoutes(RoutesConfig routes, HttpApi api) {
+  static void registerRoutes(
+      RoutesConfig routes, HttpApi api, Consumer<MeterRegistry> extraMetrics) {
     routes.exception(Exception.class, Problem::sendError);
     routes.exception(HttpResponseException.class, Problem::sendError);
     routes.before(context -> COMMON_HEADERS.forEach(context::header));
     routes.get("/health", context -> Requests.sendJson(context, api.checkHealth()));
-    routes.get("/metrics", new MetricsHandler(api));
+    routes.get("/metrics", new MetricsHandler(api, extraMetrics));
     routes.get(
         "/openapi.yaml",
         context ->

@@ -4,20 +4,24 @@ import com.sun.management.OperatingSystemMXBean;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves Prometheus metrics. A process that is never scraped never loads the registry. */
 final class MetricsHandler implements Handler {
   private final HttpApi api;
+  private final Consumer<MeterRegistry> extraMetrics;
   private @Nullable PrometheusMeterRegistry registry;
 
-  MetricsHandler(HttpApi api) {
+  MetricsHandler(HttpApi api, Consumer<MeterRegistry> extraMetrics) {
     this.api = api;
+    this.extraMetrics = extraMetrics;
   }
 
   @Override
@@ -44,6 +48,7 @@ final class MetricsHandler implements Handler {
           .baseUnit("seconds")
           .register(registry);
       api.registerMetrics(registry);
+      extraMetrics.accept(registry);
     }
     return registry;
   }

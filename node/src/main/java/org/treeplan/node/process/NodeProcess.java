@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.treeplan.node.http.DirectRoute;
 import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.http.HttpServer;
 import org.treeplan.node.tls.Certificates;
@@ -161,46 +160,24 @@ public final class NodeProcess implements AutoCloseable {
       Transport<?> transport,
       DropCounter drops,
       Consumer<RoutesConfig> extraRoutes) {
-    HttpApi extendedApi =
-        new HttpApi() {
-          @Override
-          public void registerRoutes(RoutesConfig routes) {
-            api.registerRoutes(routes);
-            extraRoutes.accept(routes);
-          }
-
-          @Override
-          public List<DirectRoute> createDirectRoutes() {
-            return api.createDirectRoutes();
-          }
-
-          @Override
-          public String getOpenApiResource() {
-            return api.getOpenApiResource();
-          }
-
-          @Override
-          public CompletableFuture<?> checkHealth() {
-            return api.checkHealth();
-          }
-
-          @Override
-          public void registerMetrics(MeterRegistry registry) {
-            api.registerMetrics(registry);
-            transport.registerMetrics(registry);
-            for (DropReason reason : DropReason.values()) {
-              FunctionCounter.builder(
-                      "treeplan.protocol.dropped.messages",
-                      drops,
-                      counter -> counter.getCount(reason))
-                  .description("Messages that the protocol dropped or refused")
-                  .tag("reason", reason.name().toLowerCase(Locale.ROOT))
-                  .register(registry);
-            }
-          }
-        };
     addService(
         HttpServer.start(
-            address, Tls.createContext(credentials, Certificates.ANY_PEER), extendedApi));
+            address,
+            Tls.createContext(credentials, Certificates.ANY_PEER),
+            api,
+            extraRoutes,
+            registry -> registerMetrics(registry, transport, drops)));
+  }
+
+  private static void registerMetrics(
+      MeterRegistry registry, Transport<?> transport, DropCounter drops) {
+    transport.registerMetrics(registry);
+    for (DropReason reason : DropReason.values()) {
+      FunctionCounter.builder(
+              "treeplan.protocol.dropped.messages", drops, counter -> counter.getCount(reason))
+          .description("Messages that the protocol dropped or refused")
+          .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
   }
 }

@@ -76,7 +76,8 @@ public final class TestServer implements AutoCloseable {
 
   /** Returns every route in the form {@code GET /v1/runs/{id}}. */
   private List<String> listRoutes() {
-    Javalin javalin = Javalin.create(config -> HttpServer.registerRoutes(config.routes, api));
+    Javalin javalin =
+        Javalin.create(config -> HttpServer.registerRoutes(config.routes, api, registry -> {}));
     Stream<String> servletRoutes =
         javalin.unsafe.internalRouter.allHttpHandlers().stream()
             .filter(route -> route.endpoint.method.isHttpMethod())
