@@ -53,6 +53,17 @@ public record Horizon(DeliveryDay day, int lookaheadSlotCount) {
   }
 
   /**
+   * Returns the slots of a 24-hour curve that apply to {@code day}, in order. If the day skips an
+   * hour, they cover its longest horizon, because the lookahead cannot repeat that hour from the
+   * day.
+   */
+  public static IntStream streamWallClockSlots(DeliveryDay day) {
+    Horizon horizon =
+        ofHours(day, day.getSlotCount() < day.getWallClockSlotCount() ? MAX_LOOKAHEAD_HOURS : 0);
+    return IntStream.range(0, horizon.getSlotCount()).map(day::getWallClockSlot);
+  }
+
+  /**
    * Crops or extends {@code values}, which cover the day, to the result of {@link #mapToDaySlots}.
    */
   public static int[] fitValues(int[] values, int[] daySlots) {

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
@@ -85,6 +85,13 @@ public class DailyInputs {
     return cost != null || hasCurve();
   }
 
+  /** Names the cost that a curve implies, so that it replaces the cost of any defaults. */
+  void setImpliedCost() {
+    if (hasCurve()) {
+      cost = selectCost();
+    }
+  }
+
   /** Completes these inputs from {@code defaults}, which it modifies. */
   void applyDefaults(DailyInputs defaults) {
     if (defaults.hasCost()) {
@@ -98,7 +105,7 @@ public class DailyInputs {
   void alignToDay(DeliveryDay day) {
     if (prices != null && prices.length == day.getWallClockSlotCount()) {
       double[] values = prices;
-      prices = streamWallClockSlots(day).mapToDouble(slot -> values[slot]).toArray();
+      prices = Horizon.streamWallClockSlots(day).mapToDouble(slot -> values[slot]).toArray();
     }
     targetWatts = alignWatts(targetWatts, day);
     lowerLimitWatts = alignWatts(lowerLimitWatts, day);
@@ -141,11 +148,7 @@ public class DailyInputs {
   private static long @Nullable [] alignWatts(long @Nullable [] watts, DeliveryDay day) {
     return watts == null || watts.length != day.getWallClockSlotCount()
         ? watts
-        : streamWallClockSlots(day).mapToLong(slot -> watts[slot]).toArray();
-  }
-
-  private static IntStream streamWallClockSlots(DeliveryDay day) {
-    return IntStream.range(0, day.getSlotCount()).map(day::getWallClockSlot);
+        : Horizon.streamWallClockSlots(day).mapToLong(slot -> watts[slot]).toArray();
   }
 
   private static long @Nullable [] convertEmptyToNull(long[] values) {

@@ -96,9 +96,12 @@ public final class Curve {
   /**
    * Returns the result of {@link #alignToDay}, unless dated rows continue past midnight. Then it
    * has one value per slot of the day's longest horizon, where prices and targets repeat by local
-   * time after their last row.
+   * time after their last row. So has a wall-clock curve on a day that skips an hour.
    */
   public double[] alignToHorizon(DeliveryDay day) {
+    if (followsWallClock(day)) {
+      return selectWallClockValues(day, Horizon.streamWallClockSlots(day));
+    }
     double[] dayValues = alignToDay(day);
     if (!hasDates()) {
       return dayValues;
@@ -132,14 +135,21 @@ public final class Curve {
 
   /** Returns one value per slot of {@code day}. */
   public double[] alignToDay(DeliveryDay day) {
-    long daySeconds = DeliveryDay.computeDaySeconds(day.date(), day.timeZone());
-    if (!day.hasTransition() || describesTransitionDay(day, daySeconds)) {
-      return resampleValues(day);
-    }
+    return followsWallClock(day)
+        ? selectWallClockValues(
+            day, IntStream.range(0, day.getSlotCount()).map(day::getWallClockSlot))
+        : resampleValues(day);
+  }
+
+  /** Returns whether the rows span 24 hours although {@code day} has a DST transition. */
+  private boolean followsWallClock(DeliveryDay day) {
+    return day.hasTransition()
+        && !describesTransitionDay(day, DeliveryDay.computeDaySeconds(day.date(), day.timeZone()));
+  }
+
+  private double[] selectWallClockValues(DeliveryDay day, IntStream wallClockSlots) {
     double[] values = alignToWallClock(day);
-    return IntStream.range(0, day.getSlotCount())
-        .mapToDouble(slot -> values[day.getWallClockSlot(slot)])
-        .toArray();
+    return wallClockSlots.mapToDouble(slot -> values[slot]).toArray();
   }
 
   /**

@@ -43,6 +43,16 @@ class CurveSelectionTest {
   }
 
   @Test
+  void limitsTheHourOfTheLookaheadThatTheDaySkips() {
+    double[] watts =
+        parseLimit("from,to,limit_kw\n02:00,03:00,150\n", Resampling.MINIMUM, Map.of())
+            .alignToHorizon(createDay("2027-03-28"));
+
+    assertThat(IntStream.range(0, watts.length).filter(slot -> watts[slot] == 150_000))
+        .containsExactly(100, 101, 102, 103);
+  }
+
+  @Test
   void repeatsDatedPricesOnlyAfterTheirLastRow() {
     String text =
         "time,price\n"
