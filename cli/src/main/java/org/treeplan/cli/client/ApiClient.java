@@ -22,6 +22,7 @@ import org.treeplan.node.config.ClientConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.Secrets;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.http.Requests;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.node.tls.Pem;
@@ -116,7 +117,7 @@ public final class ApiClient {
             .timeout(REQUEST_TIMEOUT)
             .header("Authorization", "Bearer " + token)
             .header("Content-Type", "application/json")
-            .header("Idempotency-Key", Secrets.generateToken())
+            .header(Requests.IDEMPOTENCY_KEY_HEADER, Secrets.generateToken())
             .method(
                 method,
                 body == null
@@ -143,6 +144,7 @@ public final class ApiClient {
         failures.put(
             index, server + ": " + Objects.requireNonNullElse(e.getMessage(), "cannot connect"));
       }
+      request.setHeader(Requests.IDEMPOTENCY_RETRY_HEADER, "true");
       if (failures.size() == servers.size()) {
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(

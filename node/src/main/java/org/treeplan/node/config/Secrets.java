@@ -1,7 +1,9 @@
 package org.treeplan.node.config;
 
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.member.AgentIdentity;
 
 /** Generates agent secrets and bearer tokens. Thread-safe. */
@@ -17,6 +19,12 @@ public final class Secrets {
 
   public static String generateToken() {
     return HexFormat.of().formatHex(generateBytes(TOKEN_BYTES));
+  }
+
+  /** Returns a token like {@link #generateToken}, which {@code seed} and {@code name} determine. */
+  public static String deriveToken(byte[] seed, String name) {
+    return HexFormat.of()
+        .formatHex(Keys.computeHmac(seed, name.getBytes(StandardCharsets.UTF_8)), 0, TOKEN_BYTES);
   }
 
   private static byte[] generateBytes(int length) {

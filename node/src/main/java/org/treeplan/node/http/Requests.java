@@ -24,6 +24,12 @@ public final class Requests {
   /** The upper bound of every route's body limit: half of the connection budget at a 64 MB heap. */
   public static final int MAX_BODY_BYTES = 8 << 20;
 
+  /** Identifies the attempts of one request that changes the ledger. */
+  public static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
+  /** Is {@code true} if an earlier attempt with the same key has no known outcome. */
+  public static final String IDEMPOTENCY_RETRY_HEADER = "Idempotency-Retry";
+
   private static final String BEARER_PREFIX = "Bearer ";
 
   private Requests() {}

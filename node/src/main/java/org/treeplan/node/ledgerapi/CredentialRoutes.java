@@ -3,7 +3,7 @@ package org.treeplan.node.ledgerapi;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.Comparator;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialList;
 import org.treeplan.node.enrollment.EnrollmentBodies.CredentialRequest;
@@ -27,7 +27,7 @@ final class CredentialRoutes {
     routes.get(
         "/v1/credentials", access.createQueryHandler(context -> CredentialRoutes::listCredentials));
     routes.put("/v1/credentials/{name}", access.createOperatorHandler(this::addCredential));
-    routes.delete("/v1/credentials/{name}", access.createOperatorHandler(this::revokeCredential));
+    routes.delete("/v1/credentials/{name}", access.createRevocationHandler(this::revokeCredential));
   }
 
   private static CredentialList listCredentials(Registry registry) {
@@ -43,17 +43,19 @@ final class CredentialRoutes {
   private CompletableFuture<?> addCredential(Context context) {
     CredentialRequest request = Requests.readJson(context, CredentialRequest.class);
     Role role = request.readOnly() ? Role.READ_ONLY : Role.OPERATOR;
-    return access.executeCommand(
-        new RegistryCommand.AddCredential(
-            new ApiCredential(context.pathParam("name"), role, request.tokenSha256())));
+    return access.commitRequest(
+        context,
+        registry ->
+            new RegistryCommand.AddCredential(
+                new ApiCredential(context.pathParam("name"), role, request.tokenSha256())));
   }
 
-  private CompletableFuture<?> revokeCredential(Context context) {
+  private CompletableFuture<Map<String, String>> revokeCredential(Context context) {
     String name = context.pathParam("name");
-    return access.updateRegistry(
+    return access.commitRequest(
+        context,
         registry ->
-            Optional.of(
-                new RegistryCommand.RevokeCredential(getCredential(registry, name).tokenHash())));
+            new RegistryCommand.RevokeCredential(getCredential(registry, name).tokenHash()));
   }
 
   private static ApiCredential getCredential(Registry registry, String name) {

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.treeplan.node.config.ClusterConfig;
@@ -87,80 +89,104 @@ final class EnrollmentRoutes {
 
   private CompletableFuture<InviteResponse> inviteAgents(Context context) {
     List<Invitee> agents = Requests.readJson(context, InviteRequest.class).agents();
-    Instant expiresAt = parseExpiry(context);
-    return access
-        .readRegistry(
+    return issueTokens(
+            context,
+            agents.stream().map(Invitee::agentId).toList(),
             registry ->
                 agents.stream()
                     .filter(agent -> registry.findAgent(agent.agentId()).isEmpty())
-                    .toList())
-        .thenCompose(newAgents -> issueTokens(newAgents, expiresAt, /* replacesDevice= */ false))
+                    .toList(),
+            /* replacesDevice= */ false)
         .thenApply(InviteResponse::new);
   }
 
   private CompletableFuture<IssuedToken> inviteReplacement(Context context) {
     String agentId = context.pathParam("agent");
-    Instant expiresAt = parseExpiry(context);
-    return access
-        .readRegistry(
-            registry -> new Invitee(agentId, getAgent(registry, agentId).dailyWattHours()))
-        .thenCompose(agent -> issueTokens(List.of(agent), expiresAt, /* replacesDevice= */ true))
-        .thenApply(tokens -> tokens.get(0));
+    return issueTokens(
+            context,
+            List.of(agentId),
+            registry -> List.of(new Invitee(agentId, getAgent(registry, agentId).dailyWattHours())),
+            /* replacesDevice= */ true)
+        .thenApply(
+            tokens -> {
+              Reason.CONFLICT.require(
+                  !tokens.isEmpty(),
+                  "the token of this Idempotency-Key has expired; use a new key");
+              return tokens.get(0);
+            });
   }
 
+  /**
+   * Invites the {@code agentIds} that {@code selectInvitees} returns. The tokens derive from the
+   * request and the CA key, so each attempt returns the same ones although only hashes are stored.
+   */
   private CompletableFuture<List<IssuedToken>> issueTokens(
-      List<Invitee> agents, Instant expiresAt, boolean replacesDevice) {
-    List<Invitation> invitations = new ArrayList<>();
-    List<IssuedToken> tokens = new ArrayList<>();
-    for (Invitee agent : agents) {
-      String secret = Secrets.generateToken();
-      invitations.add(
-          new Invitation(
-              Fingerprints.hashToken(secret),
-              agent.agentId(),
-              agent.dailyWattHours(),
-              expiresAt.toEpochMilli(),
-              replacesDevice));
-      EnrollmentToken token =
-          new EnrollmentToken(secret, cluster.listApiAddresses(), authority.getCertificate());
-      tokens.add(new IssuedToken(agent.agentId(), token.encode(), expiresAt));
-    }
-    return access
-        .executeCommand(new RegistryCommand.Invite(invitations))
-        .thenApply(reply -> tokens);
+      Context context,
+      List<String> agentIds,
+      Function<Registry, List<Invitee>> selectInvitees,
+      boolean replacesDevice) {
+    long expiresAtMillis = parseExpiry(context).toEpochMilli();
+    WriteRequest write = access.createWrite(context);
+    byte[] seed = authority.deriveSecret(write.deriveSecret("invitation"));
+    Map<String, String> hashesById = new LinkedHashMap<>();
+    agentIds.forEach(
+        id -> hashesById.put(id, Fingerprints.hashToken(Secrets.deriveToken(seed, id))));
+    Function<Invitee, Invitation> createInvitation =
+        agent ->
+            new Invitation(
+                Objects.requireNonNull(hashesById.get(agent.agentId())),
+                agent.agentId(),
+                agent.dailyWattHours(),
+                expiresAtMillis,
+                replacesDevice);
+    return write
+        .commitRegistry(
+            registry ->
+                new RegistryCommand.Invite(
+                    selectInvitees.apply(registry).stream().map(createInvitation).toList()))
+        .thenCompose(
+            done -> access.readRegistry(registry -> listInvitations(registry, hashesById.values())))
+        .thenApplyAsync(
+            invitations ->
+                invitations.stream().map(invitation -> createToken(invitation, seed)).toList(),
+            Requests.getExecutor(context));
   }
 
-  /** Cancels the invitations first, so that none can be redeemed after the key is read. */
+  private static List<Invitation> listInvitations(
+      Registry registry, Collection<String> tokenHashes) {
+    return tokenHashes.stream()
+        .flatMap(hash -> registry.getInvitations().findInvitation(hash).stream())
+        .toList();
+  }
+
+  private IssuedToken createToken(Invitation invitation, byte[] seed) {
+    EnrollmentToken token =
+        new EnrollmentToken(
+            Secrets.deriveToken(seed, invitation.agentId()),
+            cluster.listApiAddresses(),
+            authority.getCertificate());
+    return new IssuedToken(
+        invitation.agentId(), token.encode(), Instant.ofEpochMilli(invitation.expiresAtMillis()));
+  }
+
   private CompletableFuture<?> revokeAgent(Context context) {
     String agentId = context.pathParam("agent");
-    return access
-        .updateRegistry(registry -> createCancellation(registry, agentId))
-        .thenCompose(
-            cancelled -> access.updateRegistry(registry -> createRevocation(registry, agentId)));
-  }
-
-  private static Optional<RegistryCommand> createCancellation(Registry registry, String agentId) {
-    List<Invitation> invitations = registry.getInvitations().listPending(agentId);
-    if (invitations.isEmpty() && registry.findAgent(agentId).isEmpty()) {
-      throw new RefusedException(
-          Reason.NOT_FOUND, "agent '" + agentId + "' is neither enrolled nor invited");
-    }
-    return Optional.of(new RegistryCommand.CancelInvitations(invitations));
-  }
-
-  private static Optional<RegistryCommand> createRevocation(Registry registry, String agentId) {
-    return registry
-        .findAgent(agentId)
-        .flatMap(agent -> registry.findHost(agent.host()))
-        .flatMap(HostRecord::keyFingerprint)
-        .map(RegistryCommand.RevokeKey::new);
+    return access.commitRequest(
+        context,
+        registry -> {
+          Reason.NOT_FOUND.require(
+              registry.findAgent(agentId).isPresent()
+                  || !registry.getInvitations().listPending(agentId).isEmpty(),
+              "agent '%s' is neither enrolled nor invited",
+              agentId);
+          return new RegistryCommand.RevokeHome(agentId);
+        });
   }
 
   private CompletableFuture<?> removeAgent(Context context) {
     String agentId = context.pathParam("agent");
-    return access.updateRegistry(
-        registry ->
-            Optional.of(new RegistryCommand.RemoveAgent(getAgent(registry, agentId).number())));
+    return access.commitRequest(
+        context, registry -> new RegistryCommand.RemoveHome(getAgent(registry, agentId).id()));
   }
 
   private static AgentRecord getAgent(Registry registry, String agentId) {

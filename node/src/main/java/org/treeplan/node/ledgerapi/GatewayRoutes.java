@@ -44,7 +44,7 @@ record GatewayRoutes(RegistryAccess access, ClusterConfig cluster, CertificateAu
             request.address().toString(),
             Fingerprints.hashBytes(request.tlsPublicKey()));
     return access
-        .executeCommand(command)
+        .commitRequest(context, registry -> command)
         .thenCompose(added -> access.readRegistry(registry -> getAddedNumber(registry, command)))
         .thenApplyAsync(
             number ->
@@ -75,7 +75,8 @@ record GatewayRoutes(RegistryAccess access, ClusterConfig cluster, CertificateAu
 
   private CompletableFuture<?> removeGateway(Context context) {
     String name = context.pathParam("name");
-    return access.updateRegistry(
+    return access.commitRequest(
+        context,
         registry -> {
           GatewayRecord gateway =
               findGateway(registry, name)
@@ -83,7 +84,7 @@ record GatewayRoutes(RegistryAccess access, ClusterConfig cluster, CertificateAu
                       () ->
                           new RefusedException(
                               Reason.NOT_FOUND, "gateway '" + name + "' does not exist"));
-          return Optional.of(new RegistryCommand.RevokeKey(gateway.keyFingerprint()));
+          return new RegistryCommand.RevokeKey(gateway.keyFingerprint());
         });
   }
 

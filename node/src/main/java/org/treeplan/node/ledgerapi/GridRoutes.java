@@ -41,12 +41,14 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
         context ->
             Requests.sendJson(
                 context,
-                access.runAsOperator(context, () -> commitGrid(registry -> GridDefinition.NONE))));
+                access.runAsOperator(
+                    context, () -> commitGrid(context, registry -> GridDefinition.NONE))));
   }
 
   private CompletableFuture<GridView> setGrid(Context context) {
     GridBody body = Json.parse(Requests.readBody(context, MAX_BODY_BYTES), GridBody.class);
     return commitGrid(
+        context,
         registry ->
             body.createDefinition(
                 id ->
@@ -54,9 +56,10 @@ record GridRoutes(Ledger ledger, InstantSource clock) {
                         || !registry.getInvitations().listPending(id).isEmpty()));
   }
 
-  private CompletableFuture<GridView> commitGrid(Function<Registry, GridDefinition> createGrid) {
-    return StoredSettings.commitUpdate(
-            ledger, state -> createUpdate(state, state.readRegistry(createGrid)))
+  private CompletableFuture<GridView> commitGrid(
+      Context context, Function<Registry, GridDefinition> createGrid) {
+    return new WriteRequest(ledger, context)
+        .commitSettings(state -> createUpdate(state, state.readRegistry(createGrid)))
         .thenCompose(done -> ledger.read(GridView::create));
   }
 

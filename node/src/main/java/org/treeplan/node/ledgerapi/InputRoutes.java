@@ -76,7 +76,8 @@ record InputRoutes(
           Reason.INVALID,
           "date is %s, expected %s to %s".formatted(date, today, today.plusYears(1)));
     }
-    return StoredSettings.commitUpdate(ledger, state -> createCommand.apply(state, date))
+    return new WriteRequest(ledger, context)
+        .commitSettings(state -> createCommand.apply(state, date))
         .thenCompose(done -> ledger.read(state -> StoredSettings.getInputs(state, date)));
   }
 
@@ -91,7 +92,8 @@ record InputRoutes(
     }
     inputs.applyOverrides(change);
     schedule.ifPresentOrElse(
-        daily -> scheduler.createRequest(daily, date, inputs), () -> validateInputs(date, inputs));
+        daily -> scheduler.createRequest(state, daily, date, inputs),
+        () -> validateInputs(date, inputs));
     Stream<Command.PutSetting> expired =
         StoredSettings.streamInputDates(state)
             .filter(getToday()::isAfter)
@@ -128,7 +130,7 @@ record InputRoutes(
   private RunRequest revertToSchedule(LedgerState state, LocalDate date, RunRequest request) {
     return scheduler
         .findSchedule(state, date)
-        .map(schedule -> scheduler.createRequest(schedule, date, new DailyInputs()))
+        .map(schedule -> scheduler.createRequest(state, schedule, date, new DailyInputs()))
         .filter(scheduled -> scheduled.nonce() == request.nonce())
         .orElseThrow(
             () ->

@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.treeplan.node.http.Requests;
 import org.treeplan.protocol.ledger.Ledger;
@@ -46,9 +47,34 @@ public final class LedgerAccess {
         .thenComposeAsync(authorized -> action.get(), Requests.getExecutor(context));
   }
 
-  /** Returns whether this replica's possibly stale state knows the token. Needs no quorum. */
-  boolean isKnownLocally(Context context) {
-    return findCredential(ledger.getLocalState(), Requests.getBearerToken(context)).isPresent();
+  /**
+   * Like {@link #readState} for any role. If no quorum responds, a replica that has caught up since
+   * its start uses its local state instead, provided that it knows the token and {@code
+   * isSufficient}.
+   */
+  <T> CompletableFuture<T> readWithLocalFallback(
+      Context context, Predicate<LedgerState> isSufficient, Function<LedgerState, T> reader) {
+    String token = Requests.getBearerToken(context);
+    return readState(context, Role.READ_ONLY, reader)
+        .exceptionallyCompose(
+            failure -> {
+              LedgerState local = ledger.getLocalState();
+              return RefusedException.Reason.UNAVAILABLE.isCauseOf(failure)
+                      && ledger.hasCaughtUp()
+                      && findCredential(local, token).isPresent()
+                      && isSufficient.test(local)
+                  ? CompletableFuture.completedFuture(reader.apply(local))
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  /** Reads local state, so it needs no quorum. Refuses until the replica has caught up once. */
+  public boolean isOperatorLocally(String token) {
+    RefusedException.Reason.UNAVAILABLE.require(
+        ledger.hasCaughtUp(), "this replica cannot check tokens until it has recovered its log");
+    return findCredential(ledger.getLocalState(), token)
+        .filter(credential -> credential.role() == Role.OPERATOR)
+        .isPresent();
   }
 
   private static Optional<ApiCredential> findCredential(LedgerState state, String token) {

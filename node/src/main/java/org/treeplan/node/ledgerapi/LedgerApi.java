@@ -96,7 +96,10 @@ public final class LedgerApi implements HttpApi, Closeable {
     routes.delete(
         "/v1/schedule",
         context ->
-            Requests.sendJson(context, access.runAsOperator(context, scheduler::clearSchedule)));
+            Requests.sendJson(
+                context,
+                access.runAsOperator(
+                    context, () -> scheduler.clearSchedule(new WriteRequest(ledger, context)))));
   }
 
   @Override
@@ -148,18 +151,18 @@ public final class LedgerApi implements HttpApi, Closeable {
         context,
         access.runAsOperator(
             context,
-            () -> scheduler.storeSchedule(Requests.readJson(context, DailySchedule.class))));
+            () ->
+                scheduler.storeSchedule(
+                    Requests.readJson(context, DailySchedule.class),
+                    new WriteRequest(ledger, context))));
   }
 
   /** Needs no quorum, because its purpose is to diagnose the loss of one. */
   private void listReplicas(Context context) {
-    CompletableFuture<Boolean> authorization =
-        access.isKnownLocally(context)
-            ? CompletableFuture.completedFuture(true)
-            : access.readState(context, Role.READ_ONLY, state -> true);
     Requests.sendJson(
         context,
-        authorization
+        access
+            .readWithLocalFallback(context, state -> true, state -> true)
             .thenCompose(authorized -> pollReplicas.get())
             .thenApply(replicas -> ReplicaView.createListing(replicas, cluster)));
   }

@@ -40,23 +40,49 @@ final class RegistryAccess {
         Requests.sendJson(context, access.runAsOperator(context, () -> action.apply(context)));
   }
 
+  /**
+   * Like {@link #createOperatorHandler}, but a request that has revoked its own token can be
+   * repeated.
+   */
+  Handler createRevocationHandler(
+      Function<Context, CompletableFuture<Map<String, String>>> action) {
+    return context ->
+        Requests.sendJson(
+            context,
+            createWrite(context)
+                .isApplied()
+                .thenComposeAsync(
+                    isApplied ->
+                        isApplied
+                            ? CompletableFuture.completedFuture(Map.of())
+                            : access.runAsOperator(context, () -> action.apply(context)),
+                    Requests.getExecutor(context)));
+  }
+
   <T> CompletableFuture<T> readRegistry(Function<Registry, T> reader) {
     return ledger.read(state -> state.readRegistry(reader));
   }
 
-  /** Completes with an empty JSON object. */
-  CompletableFuture<Map<String, String>> executeCommand(RegistryCommand command) {
-    return ledger.execute(new Command.Administer(command)).thenApply(reply -> Map.of());
+  WriteRequest createWrite(Context context) {
+    return new WriteRequest(ledger, context);
+  }
+
+  /** Commits an operator's request at most once, and completes with an empty JSON object. */
+  CompletableFuture<Map<String, String>> commitRequest(
+      Context context, Function<Registry, RegistryCommand> createCommand) {
+    return createWrite(context).commitRegistry(createCommand).thenApply(done -> Map.of());
   }
 
   /** Executes the command, if any, that {@code createCommand} derives from the latest registry. */
-  CompletableFuture<Map<String, String>> updateRegistry(
+  CompletableFuture<Void> updateRegistry(
       Function<Registry, Optional<RegistryCommand>> createCommand) {
     return readRegistry(createCommand)
         .thenCompose(
             command ->
                 command
-                    .map(this::executeCommand)
-                    .orElse(CompletableFuture.completedFuture(Map.of())));
+                    .map(
+                        present ->
+                            ledger.execute(new Command.Administer(present)).thenAccept(reply -> {}))
+                    .orElseGet(CompletableFuture::allOf));
   }
 }

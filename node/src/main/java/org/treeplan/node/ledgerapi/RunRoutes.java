@@ -6,9 +6,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
@@ -54,13 +52,12 @@ final class RunRoutes {
   }
 
   private CompletableFuture<OpenRunBody.Opened> openRun(Context context) {
-    String key =
-        Objects.requireNonNullElse(context.header("Idempotency-Key"), UUID.randomUUID().toString());
     OpenRunBody body = Requests.readJson(context, OpenRunBody.class);
+    WriteRequest write = new WriteRequest(ledger, context);
     // A key that is reused with another body must not return the first body's run.
-    long nonce = RunRequests.deriveNonce(key + Json.format(body));
-    return StoredSettings.commitUpdate(
-            ledger,
+    long nonce = RunRequests.deriveNonce(write.getKey() + Json.format(body));
+    return write
+        .commitSettings(
             state ->
                 new Command.Reconfigure(
                     state.getRevision(),
@@ -147,19 +144,17 @@ final class RunRoutes {
                 run, run.latestRound().orElseThrow(() -> createRoundNotFound(run, 0))));
   }
 
-  /** A final run never changes, so it is read locally and stays available without a quorum. */
+  /** A final run never changes, so it stays available without a quorum. */
   private void queryRun(Context context, BiFunction<RunStatus, LedgerState, Object> query) {
     String id = context.pathParam("id");
-    LedgerState local = ledger.getLocalState();
-    if (access.isKnownLocally(context)
-        && local.listRuns().stream()
-            .anyMatch(run -> run.id().equals(id) && run.phase() == RunPhase.FINAL)) {
-      context.json(query.apply(local.getRun(id), local));
-    } else {
-      Requests.sendJson(
-          context,
-          access.readState(context, Role.READ_ONLY, state -> query.apply(state.getRun(id), state)));
-    }
+    Requests.sendJson(
+        context,
+        access.readWithLocalFallback(
+            context,
+            state ->
+                state.listRuns().stream()
+                    .anyMatch(run -> run.id().equals(id) && run.phase() == RunPhase.FINAL),
+            state -> query.apply(state.getRun(id), state)));
   }
 
   private static Stream<Round> selectRounds(RunStatus run, LedgerState state, IntPredicate filter) {

@@ -36,16 +36,17 @@ final class RunScheduler {
   }
 
   /** Stores a schedule that is valid on every day, and applies it to its run if that is joining. */
-  CompletableFuture<DailySchedule.View> storeSchedule(DailySchedule schedule) {
-    return StoredSettings.commitUpdate(ledger, state -> createUpdate(state, schedule))
+  CompletableFuture<DailySchedule.View> storeSchedule(DailySchedule schedule, WriteRequest write) {
+    return write
+        .commitSettings(state -> createUpdate(state, schedule))
         .thenCompose(
             done -> ledger.read(state -> createView(state, StoredSettings.findSchedule(state))));
   }
 
-  CompletableFuture<DailySchedule.View> clearSchedule() {
+  CompletableFuture<DailySchedule.View> clearSchedule(WriteRequest write) {
     List<Command.PutSetting> removal = List.of(StoredSettings.encodeSchedule(null));
-    return StoredSettings.commitUpdate(
-            ledger, state -> new Command.Reconfigure(state.getRevision(), removal, List.of()))
+    return write
+        .commitSettings(state -> new Command.Reconfigure(state.getRevision(), removal, List.of()))
         .thenCompose(done -> ledger.read(this::getView));
   }
 
@@ -77,7 +78,8 @@ final class RunScheduler {
                       findDueSchedule(state)
                           .map(schedule -> createNextRequest(state, schedule))
                           .stream()
-                          .toList()))
+                          .toList()),
+              ledger::execute)
           .join();
     }
   }
@@ -97,11 +99,21 @@ final class RunScheduler {
     return RunRequests.findRun(state, deriveNonce(date));
   }
 
-  RunRequest createRequest(DailySchedule schedule, LocalDate date, DailyInputs inputs) {
+  /** If {@code date} has a result, the request takes from it what the schedule and inputs omit. */
+  RunRequest createRequest(
+      LedgerState state, DailySchedule schedule, LocalDate date, DailyInputs inputs) {
+    return createRequest(
+        state, schedule, schedule.createOccurrence(date.minusDays(1), cluster.timeZone()), inputs);
+  }
+
+  private RunRequest createRequest(
+      LedgerState state,
+      DailySchedule schedule,
+      DailySchedule.Occurrence occurrence,
+      DailyInputs inputs) {
+    LocalDate date = occurrence.date();
     Instant now = clock.instant();
     DeliveryDay day = RunRequests.createDay(date, cluster);
-    DailySchedule.Occurrence occurrence =
-        schedule.createOccurrence(date.minusDays(1), cluster.timeZone());
     OpenRunBody body = schedule.createBody();
     if (body.slotCount == null || body.slotCount == day.getWallClockSlotCount()) {
       body.slotCount = day.getSlotCount();
@@ -109,6 +121,8 @@ final class RunScheduler {
     }
     body.applyOverrides(inputs);
     body.date = date;
+    body.setImpliedCost();
+    RunRequests.findAmendedRequest(state, body, cluster, now).ifPresent(body::inheritSettings);
     body.cutoff = occurrence.cutoff();
     Instant openAt = RunRequests.selectLater(now, occurrence.openAt().toInstant());
     // A run that opens late, after an outage, still lets homes join before round 0.
@@ -130,7 +144,7 @@ final class RunScheduler {
                 date.isBefore(nextDate.plusDays(2))
                     || DeliveryDay.computeDaySeconds(date, cluster.timeZone())
                         != Duration.ofDays(1).toSeconds())
-        .forEach(date -> createRequest(schedule, date, new DailyInputs()));
+        .forEach(date -> createRequest(state, schedule, date, new DailyInputs()));
     StoredSettings.streamInputDates(state)
         .filter(date -> !date.isBefore(nextDate))
         .forEach(
@@ -140,18 +154,40 @@ final class RunScheduler {
                     () -> {
                       DailyInputs inputs = StoredSettings.getInputs(state, date);
                       schedule.createBody().requireNamedCostChange(inputs);
-                      return createRequest(schedule, date, inputs);
+                      return createRequest(state, schedule, date, inputs);
                     }));
     Command.PutSetting setting = StoredSettings.encodeSchedule(schedule);
-    boolean changesOpenRun =
-        !state.findSetting(setting.key()).equals(Optional.of(setting.value()))
-            && findScheduledRun(state, nextDate)
-                .filter(run -> run.phase() == RunPhase.JOINING)
-                .isPresent();
+    boolean isUnchanged = state.findSetting(setting.key()).equals(Optional.of(setting.value()));
     return new Command.Reconfigure(
         state.getRevision(),
         List.of(setting),
-        changesOpenRun ? List.of(createNextRequest(state, schedule)) : List.of());
+        isUnchanged
+            ? List.of()
+            : state.listRuns().stream()
+                .filter(run -> run.phase() == RunPhase.JOINING)
+                .map(RunStatus::request)
+                .filter(run -> run.nonce() == deriveNonce(LocalDate.parse(run.date())))
+                .map(run -> applySchedule(state, schedule, run))
+                .toList());
+  }
+
+  /**
+   * Returns the replacement of the joining {@code run}, which keeps its times if the new cutoff has
+   * passed.
+   */
+  private RunRequest applySchedule(LedgerState state, DailySchedule schedule, RunRequest run) {
+    LocalDate date = LocalDate.parse(run.date());
+    DailyInputs inputs = StoredSettings.getInputs(state, date);
+    if (!date.isBefore(findNextOccurrence(schedule).date())) {
+      return createRequest(state, schedule, date, inputs);
+    }
+    var occurrence =
+        new DailySchedule.Occurrence(
+            date,
+            clock.instant().atOffset(ZoneOffset.UTC),
+            Instant.ofEpochMilli(run.startAtMillis()).atOffset(ZoneOffset.UTC),
+            Instant.ofEpochMilli(run.cutoffMillis()).atOffset(ZoneOffset.UTC));
+    return createRequest(state, schedule, occurrence, inputs);
   }
 
   private Optional<String> findProblem(LedgerState state, DailySchedule schedule) {
@@ -177,7 +213,7 @@ final class RunScheduler {
 
   private RunRequest createNextRequest(LedgerState state, DailySchedule schedule) {
     LocalDate date = findNextOccurrence(schedule).date();
-    return createRequest(schedule, date, StoredSettings.getInputs(state, date));
+    return createRequest(state, schedule, date, StoredSettings.getInputs(state, date));
   }
 
   private DailySchedule.Occurrence findNextOccurrence(DailySchedule schedule) {

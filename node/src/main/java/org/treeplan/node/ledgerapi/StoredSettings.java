@@ -44,13 +44,15 @@ final class StoredSettings {
 
   /** Derives a command from the latest state and commits it; repeats if the state has changed. */
   static CompletableFuture<Void> commitUpdate(
-      Ledger ledger, Function<LedgerState, Command.Reconfigure> createCommand) {
+      Ledger ledger,
+      Function<LedgerState, Command.Reconfigure> createCommand,
+      Function<Command.Reconfigure, CompletableFuture<?>> executeCommand) {
     return ledger
-        .read(createCommand)
+        .read(state -> createCommand.apply(state).withRunRevision(state.getRunRevision()))
         .thenCompose(
             command ->
-                ledger
-                    .execute(command)
+                executeCommand
+                    .apply(command)
                     .thenAccept(reply -> {})
                     .exceptionallyCompose(
                         failure ->
@@ -58,15 +60,14 @@ final class StoredSettings {
                                 .thenCompose(
                                     stale ->
                                         stale
-                                            ? commitUpdate(ledger, createCommand)
+                                            ? commitUpdate(ledger, createCommand, executeCommand)
                                             : CompletableFuture.failedFuture(failure))));
   }
 
   private static CompletableFuture<Boolean> isStale(
       Ledger ledger, Command.Reconfigure command, Throwable failure) {
-    return failure.getCause() instanceof RefusedException refusal
-            && refusal.getReason() == RefusedException.Reason.CONFLICT
-        ? ledger.read(state -> state.getRevision() != command.revision())
+    return RefusedException.Reason.CONFLICT.isCauseOf(failure)
+        ? ledger.read(state -> !state.isCurrent(command))
         : CompletableFuture.completedFuture(false);
   }
 

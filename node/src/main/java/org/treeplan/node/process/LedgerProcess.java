@@ -10,6 +10,7 @@ import org.treeplan.node.config.InitialRegistry;
 import org.treeplan.node.config.LedgerConfig;
 import org.treeplan.node.fault.FaultRoutes;
 import org.treeplan.node.fault.LinkFaultInjector;
+import org.treeplan.node.ledgerapi.LedgerAccess;
 import org.treeplan.node.ledgerapi.LedgerApi;
 import org.treeplan.node.raft.RaftConfig;
 import org.treeplan.node.raft.RatisLog;
@@ -28,7 +29,6 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.ledger.LedgerState;
 import org.treeplan.protocol.ledger.ReplicaEnvironment;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.registry.ApiCredential;
 import org.treeplan.protocol.registry.Registry;
 
 /** Wires a ledger replica: replicated log, state machine, transport and HTTP API. */
@@ -96,7 +96,8 @@ public final class LedgerProcess {
         drops,
         routes -> {
           if (settings.enablesFaultInjection()) {
-            new FaultRoutes(routes, this::isOperatorToken).registerOperatorRoutes(linkFaults);
+            new FaultRoutes(routes, new LedgerAccess(ledger)::isOperatorLocally)
+                .registerOperatorRoutes(linkFaults);
           }
         });
     api.startTimer();
@@ -104,13 +105,5 @@ public final class LedgerProcess {
         "Ledger replica {} serves at {}",
         config.replicaIndex(),
         settings.apiAddress().orElse(replica.apiAddress()).toHttpsUrl());
-  }
-
-  /** Reads local state, so that faults can be cleared without a quorum. */
-  private boolean isOperatorToken(String token) {
-    return state
-        .readRegistry(registry -> registry.getCredentials().findByToken(token))
-        .filter(credential -> credential.role() == ApiCredential.Role.OPERATOR)
-        .isPresent();
   }
 }

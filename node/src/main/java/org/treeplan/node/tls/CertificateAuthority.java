@@ -29,6 +29,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.treeplan.node.crypto.AuthorityKey;
+import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.LedgerKey;
 
 /** The cluster's certificate authority, which binds public keys to peer numbers. Thread-safe. */
@@ -144,6 +145,11 @@ public final class CertificateAuthority {
       throws GeneralSecurityException, OperatorCreationException {
     return new JcaX509CertificateConverter()
         .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+  }
+
+  /** Returns 32 bytes that only a holder of the CA key can compute from {@code input}. */
+  public byte[] deriveSecret(byte[] input) {
+    return Keys.computeHmac(Keys.deriveKey(privateKey.getEncoded(), "derived-secret"), input);
   }
 
   public LedgerKey toLedgerKey() {

@@ -5,7 +5,9 @@ info:
   description: >-
     Served by every ledger replica. Power is in whole watts, consumption positive. Reads are
     linearizable: a replica that cannot confirm the latest committed state responds 503, except for
-    final runs, which never change. Unknown request fields are refused.
+    final runs, which never change. Unknown request fields are refused. Every operator request that
+    changes the ledger takes the header Idempotency-Key: attempts with the same token, key, route and
+    body take effect at most once. With "Idempotency-Retry: true", a refusal also holds for all other attempts.
 security:
   - bearer: []
 paths:

@@ -11,6 +11,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,40 @@ class DailyScheduleTest {
     replica.advanceClock("2027-01-11T15:00:00+01:00");
 
     assertThat(replica.listRunIds("")).containsExactly("2027-01-12-1");
+  }
+
+  @Test
+  void appliesAScheduleWhoseCutoffHasPassedToTheOpenRun() {
+    replica.advanceClock("2027-01-11T13:00:00+01:00");
+    String earlier =
+        SCHEDULE.replace("14:30", "12:30").replace("15:00", "12:45").replace("40", "50");
+
+    readSuccess(replica.sendRequest("PUT", "/v1/schedule", earlier));
+
+    JsonNode run = replica.getJson("/v1/runs/2027-01-12-1");
+    assertThat(run.findValuesAsText("min_movers")).containsExactly("50");
+    assertThat(run.get("start_at").asText()).isEqualTo("2027-01-11T14:30:00+01:00");
+    assertThat(run.get("cutoff").asText()).isEqualTo("2027-01-11T15:00:00+01:00");
+  }
+
+  @Test
+  void limitsTheHourOfTheLookaheadThatTheDaySkips() {
+    List<Long> limit =
+        LongStream.range(0, 96).map(slot -> slot / 4 == 2 ? 150 : 900).boxed().toList();
+    readSuccess(
+        replica.sendRequest(
+            "PUT",
+            "/v1/schedule",
+            SCHEDULE.replace("'min_movers': 40", "'upper_limit_watts': " + limit)));
+
+    replica.advanceClock("2027-03-27T12:00:00+01:00");
+
+    long[] watts =
+        replica.getRequest("2027-03-28-1").lookahead().orElseThrow().limits().upperWatts();
+    assertThat(LongStream.of(watts)).containsExactlyElementsOf(limit.subList(0, 48));
+    assertThat(replica.getObjective("2027-03-28-1").limits().upperWatts())
+        .hasSize(92)
+        .containsOnly(900);
   }
 
   @Test

@@ -74,6 +74,18 @@ class LedgerApiTest {
   }
 
   @Test
+  void acceptsNoTokenBetweenARestartAndTheFirstQuorum() throws IOException {
+    openRun(REQUIRED);
+    replica.advanceClock(CUTOFF);
+    replica.hasQuorum = false;
+    replica.restartFromSnapshot();
+
+    for (String path : List.of("/v1/replicas", RUN, RUN + "/rounds/latest")) {
+      assertProblem(replica.sendRequest("GET", path, ""), 503, "quorum");
+    }
+  }
+
+  @Test
   void enforcesRolesAndRevocation() {
     openRun(REQUIRED);
     replica.advanceClock(CUTOFF);

@@ -21,6 +21,7 @@ public final class Ledger {
   private final ReplicatedLog log;
   private final LedgerState state;
   private final SoftwareInventory software = new SoftwareInventory();
+  private volatile boolean hasCaughtUp;
 
   public Ledger(ReplicatedLog log, LedgerState state) {
     this.log = log;
@@ -49,6 +50,7 @@ public final class Ledger {
         .handle(
             (unused, failure) -> {
               requireQuorum(failure);
+              hasCaughtUp = true;
               synchronized (state) {
                 return reader.apply(state);
               }
@@ -58,6 +60,14 @@ public final class Ledger {
   /** Returns this replica's state, which may be behind the log. */
   public LedgerState getLocalState() {
     return state;
+  }
+
+  /**
+   * Returns whether a {@link #read} has succeeded. Until then, the local state may be older than
+   * one that this replica served before it restarted.
+   */
+  public boolean hasCaughtUp() {
+    return hasCaughtUp;
   }
 
   public SoftwareInventory getSoftware() {

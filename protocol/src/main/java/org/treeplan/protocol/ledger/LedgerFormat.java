@@ -36,7 +36,8 @@ public final class LedgerFormat {
       List<Command.PutSetting> settings,
       boolean isRestored,
       GridDefinition grid,
-      long restoreId) {}
+      long restoreId,
+      WriteOutcomes.Snapshot writeOutcomes) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}

@@ -58,6 +58,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private RunCatalog runs;
   private GridDefinition grid = GridDefinition.NONE;
   private long restoreId;
+  private WriteOutcomes writeOutcomes = new WriteOutcomes();
   private volatile int revocationCount;
 
   /** Creates a state that keeps encrypted backups on the heap. */
@@ -94,7 +95,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             .toList();
     return LedgerFormat.captureSnapshot(
         new LedgerFormat.Head(
-            registry.createSnapshot(), entries, runs.isRestored(), grid, restoreId),
+            registry.createSnapshot(),
+            entries,
+            runs.isRestored(),
+            grid,
+            restoreId,
+            writeOutcomes.createSnapshot()),
         runs.getAll());
   }
 
@@ -108,6 +114,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     runs.getAll().forEach(run -> run.getBackupTable().clear());
     runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
     restoreId = snapshot.head().restoreId();
+    writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
   }
@@ -263,6 +270,31 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return Long.parseLong(settings.getOrDefault(REVISION_KEY, "0"));
   }
 
+  /** Returns a positive number that rises whenever a run opens or changes its phase. */
+  public synchronized long getRunRevision() {
+    return 1
+        + runs.getAll().stream()
+            .mapToLong(
+                run ->
+                    switch (run.getPhase()) {
+                      case JOINING -> 1;
+                      case OPTIMIZING -> 2;
+                      case FINAL, ABANDONED -> 3;
+                    })
+            .sum();
+  }
+
+  /** Returns whether the settings and runs are those from which {@code change} was derived. */
+  public synchronized boolean isCurrent(Command.Reconfigure change) {
+    return change.revision() == getRevision()
+        && (change.runRevision() == 0 || change.runRevision() == getRunRevision());
+  }
+
+  /** Returns whether a {@link Command.Write} with {@code id} has been applied. */
+  public synchronized boolean isWriteApplied(long id) {
+    return writeOutcomes.findOutcome(id).orElse(false);
+  }
+
   synchronized <T> T readRuns(Function<RunCatalog, T> reader) {
     return reader.apply(runs);
   }
@@ -295,6 +327,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       return openRun(open.request(), lifecycle);
     } else if (command instanceof Command.Format3Open open) {
       return openRun(open.request(), lifecycle);
+    } else if (command instanceof Command.Write write) {
+      applyWrite(write, version, nowMillis);
     } else if (command instanceof Command.Administer administer) {
       registry.apply(administer.command(), nowMillis);
       revocationCount = registry.getRevocationCount();
@@ -315,6 +349,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       grid = grid.withoutAgents(registry.eraseRemovedAgents(runs.findListedAgents()));
     } else if (command instanceof Command.MarkRestored restore) {
       restoreId = restore.restoreId();
+      writeOutcomes = new WriteOutcomes();
       runs.markRestored();
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
@@ -323,6 +358,18 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       }
     }
     return new Reply.Done();
+  }
+
+  private void applyWrite(Command.Write write, int version, long nowMillis) {
+    if (writeOutcomes.findOutcome(write.id()).isEmpty()) {
+      RefusedException.Reason.FORBIDDEN.require(
+          registry.getCredentials().isValid(write.tokenHash()), "the bearer token is revoked");
+      write.change().ifPresent(change -> applyCommand(change, version, nowMillis));
+      writeOutcomes.recordOutcome(write.id(), write.change().isPresent());
+    }
+    CONFLICT.require(
+        isWriteApplied(write.id()),
+        "a retry of this request was refused; use a new Idempotency-Key");
   }
 
   /** A repeated request returns the run that it opened before. */
@@ -337,10 +384,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   private void applyReconfigure(Command.Reconfigure change, RunLifecycle lifecycle) {
     CONFLICT.require(
-        change.revision() == getRevision(),
-        "revision is %d, expected %d",
+        isCurrent(change),
+        "revision is %d and run revision is %d, expected %d and %d",
         change.revision(),
-        getRevision());
+        change.runRevision(),
+        getRevision(),
+        getRunRevision());
     GridDefinition nextGrid = change.grid().orElse(grid);
     change.requests().forEach(request -> RunLifecycle.requireGridSupport(request, nextGrid));
     change.requests().forEach(lifecycle::validateRequest);

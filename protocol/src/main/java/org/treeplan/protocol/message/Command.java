@@ -20,7 +20,18 @@ import org.treeplan.protocol.token.TokenUpdate;
 public sealed interface Command extends Request {
   record OpenRun(RunRequest request) implements Command {}
 
-  record Administer(RegistryCommand command) implements Command {}
+  /**
+   * One attempt at an operator's request. If {@code id} has an outcome, it only returns that.
+   *
+   * @param tokenHash the credential that must still be valid
+   * @param change empty to store a refusal as the outcome
+   */
+  record Write(long id, String tokenHash, Optional<Change> change) implements Command {}
+
+  /** What an operator's request changes. */
+  sealed interface Change extends Command {}
+
+  record Administer(RegistryCommand command) implements Change {}
 
   /** Stores an operator setting; an empty {@code value} removes it. */
   record PutSetting(String key, String value) implements Command {}
@@ -30,15 +41,29 @@ public sealed interface Command extends Request {
    * changed. A request with the nonce of a joining run replaces that run and takes its id.
    *
    * @param grid replaces the stored grid before the runs open
+   * @param runRevision the expected revision of the runs' phases, or 0 for any
    */
   record Reconfigure(
       long revision,
       List<PutSetting> settings,
       List<RunRequest> requests,
-      Optional<GridDefinition> grid)
-      implements Command {
+      Optional<GridDefinition> grid,
+      long runRevision)
+      implements Change {
+    public Reconfigure(
+        long revision,
+        List<PutSetting> settings,
+        List<RunRequest> requests,
+        Optional<GridDefinition> grid) {
+      this(revision, settings, requests, grid, 0);
+    }
+
     public Reconfigure(long revision, List<PutSetting> settings, List<RunRequest> requests) {
       this(revision, settings, requests, Optional.empty());
+    }
+
+    public Reconfigure withRunRevision(long expected) {
+      return new Reconfigure(revision, settings, requests, grid, expected);
     }
   }
 

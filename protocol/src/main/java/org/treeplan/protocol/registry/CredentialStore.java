@@ -57,6 +57,10 @@ public final class CredentialStore {
     return Optional.ofNullable(credentialsByHash.get(Fingerprints.hashToken(token)));
   }
 
+  public boolean isValid(String tokenHash) {
+    return credentialsByHash.containsKey(tokenHash);
+  }
+
   public List<ApiCredential> listValid() {
     return List.copyOf(credentialsByHash.values());
   }

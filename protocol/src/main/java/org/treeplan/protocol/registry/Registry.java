@@ -102,6 +102,14 @@ public final class Registry {
       redeemInvitation(redeem, nowMillis);
     } else if (command instanceof RegistryCommand.RemoveAgent remove) {
       removeAgent(getAgent(remove.agent()));
+    } else if (command instanceof RegistryCommand.RemoveHome remove) {
+      findAgent(remove.agentId()).ifPresent(this::removeAgent);
+    } else if (command instanceof RegistryCommand.RevokeHome revoke) {
+      invitations.closeInvitations(revoke.agentId());
+      findAgent(revoke.agentId())
+          .flatMap(agent -> findHost(agent.host()))
+          .flatMap(HostRecord::keyFingerprint)
+          .ifPresent(this::revokeKey);
     } else if (command instanceof RegistryCommand.RevokeKey revoke) {
       revokeKey(revoke.keyFingerprint());
     } else if (command instanceof RegistryCommand.RotateKey rotate) {

@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A change to the {@link Registry}. Applying a command again, at any later time, changes nothing.
+ * A change to the {@link Registry}. Applying a command again, at any later time, changes nothing,
+ * except for {@link RevokeHome} and {@link RemoveHome}, whose request the ledger applies only once.
  */
 public sealed interface RegistryCommand {
   /** Gives a host the next host number, and its agents the next agent numbers. Both start at 0. */
@@ -27,6 +28,12 @@ public sealed interface RegistryCommand {
 
   /** Excludes an agent from later rosters, and revokes its host if that has no other agent. */
   record RemoveAgent(int agent) implements RegistryCommand {}
+
+  /** {@link RemoveAgent} for the agent, if any, that has {@code agentId} when this is applied. */
+  record RemoveHome(String agentId) implements RegistryCommand {}
+
+  /** Cancels the invitations of {@code agentId}, and revokes the current key of its host. */
+  record RevokeHome(String agentId) implements RegistryCommand {}
 
   /** Revokes a TLS key. The host's agents stay in the roster, unreachable. */
   record RevokeKey(String keyFingerprint) implements RegistryCommand {}

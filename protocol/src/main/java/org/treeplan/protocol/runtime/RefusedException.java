@@ -15,6 +15,12 @@ public final class RefusedException extends RuntimeException {
     CONFLICT,
     UNAVAILABLE;
 
+    /** Returns whether {@code failure}, or its direct cause, is a refusal for this reason. */
+    public boolean isCauseOf(Throwable failure) {
+      Throwable cause = failure instanceof RefusedException ? failure : failure.getCause();
+      return cause instanceof RefusedException refusal && refusal.reason == this;
+    }
+
     /** Refuses for this reason with the formatted message, unless {@code condition} holds. */
     @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
     public void require(boolean condition, String format, Object... arguments) {

@@ -1,0 +1,61 @@
+package org.treeplan.node.ledgerapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.http.TestServer.readSuccess;
+
+import java.util.Collections;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.cost.Objective;
+
+/** Every way of opening an amendment keeps the cap of its base. */
+class InheritedSettingsTest {
+  private static final long CAP_WATTS = 140_000;
+  private static final String BASE_CUTOFF = "2027-01-11T11:00:00+01:00";
+
+  @AutoClose private final TestReplica replica = new TestReplica();
+
+  @BeforeEach
+  void openBase() {
+    openRun(BASE_CUTOFF, ", 'upper_limit_watts': " + Collections.nCopies(96, CAP_WATTS));
+  }
+
+  @Test
+  void inheritsFromABaseThatBecomesFinalBeforeTheEntry() {
+    replica.beforeNextAppend.set(() -> replica.advanceClock(BASE_CUTOFF));
+
+    openRun("2027-01-11T15:00:00+01:00", "");
+
+    assertThat(getAmendedObjective().limits().upperWatts()).containsOnly(CAP_WATTS);
+  }
+
+  @Test
+  void inheritsInAScheduledRunWithItsOwnCost() {
+    replica.advanceClock(BASE_CUTOFF);
+    readSuccess(
+        replica.sendRequest(
+            "PUT",
+            "/v1/schedule",
+            "{'open_at': '12:00', 'start_at': '14:30', 'cutoff': '15:00', 'options': {'prices': %s}}"
+                .formatted(Collections.nCopies(96, 0.25))));
+
+    replica.advanceClock("2027-01-11T12:00:00+01:00");
+
+    assertThat(getAmendedObjective().name()).isEqualTo("price");
+    assertThat(getAmendedObjective().limits().upperWatts()).containsOnly(CAP_WATTS);
+  }
+
+  private void openRun(String cutoff, String fields) {
+    readSuccess(
+        replica.sendRequest(
+            "POST",
+            "/v1/runs",
+            "{'date': '2027-01-12', 'cutoff': '%s'%s}".formatted(cutoff, fields)));
+  }
+
+  private Objective getAmendedObjective() {
+    assertThat(replica.getRequest("2027-01-12-2").findBase()).isPresent();
+    return replica.getObjective("2027-01-12-2");
+  }
+}
