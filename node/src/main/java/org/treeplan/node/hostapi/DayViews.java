@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.Burden;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.hostapi.InstructionReader.Resolved;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
@@ -27,6 +30,9 @@ final class DayViews {
    * @param plans includes those that an opt-out has withdrawn; empty if the host has lost them
    * @param chosenIndex the instruction's index in {@code plans}
    * @param previousValues the instruction's values before the amendment in force, if there is one
+   * @param lastChange the latest amendment that gave the agent another plan, if there is one
+   * @param defaultValues the default plan with the previous day's carry-over
+   * @param slots the instruction's own slots, also where the next day's replace them
    * @param initialPrices like {@code prices}, for round 0
    * @param prices see {@link RecommendationChooser#computeRelativePrices}; empty if unknown
    */
@@ -36,10 +42,15 @@ final class DayViews {
       List<PlanView> plans,
       @Nullable Integer chosenIndex,
       int @Nullable [] previousValues,
+      @Nullable Change lastChange,
+      int @Nullable [] defaultValues,
+      List<Slot> slots,
       @Nullable Instant cutoff,
       @Nullable String cost,
       double[] initialPrices,
       double[] prices) {}
+
+  record Change(Instant changedAt, int[] previousValues) {}
 
   /** {@code burden} is null if the host has lost the plans. */
   record Summary(
@@ -80,10 +91,53 @@ final class DayViews {
             .findPrevious()
             .map(previous -> computePreviousValues(resolved, previous.watts()))
             .orElse(null),
+        findLastChange(resolved).orElse(null),
+        version.map(DayViews::computeDefaultValues).orElse(null),
+        resolved.dayPlan().streamSlots().toList(),
         request.map(RunRequest::cutoffMillis).map(Instant::ofEpochMilli).orElse(null),
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(resolved.round(), KnownRound::initialTotalWatts),
         computePrices(resolved.round(), KnownRound::totalWatts));
+  }
+
+  /** Skips the amendments that kept the agent's plan. Empty if no round counts the instruction. */
+  private static Optional<Change> findLastChange(Resolved resolved) {
+    InstructionFinder finder = resolved.finder();
+    int[] watts = resolved.selection().watts();
+    Optional<KnownRound> round =
+        resolved.round().filter(unused -> resolved.view().source().equals("selection"));
+    while (round.isPresent()) {
+      RunRequest request = round.get().request();
+      int[] previousWatts =
+          finder.findAmendedInstruction(request).map(before -> before.plan().watts()).orElse(watts);
+      if (!Arrays.equals(previousWatts, watts)) {
+        return Optional.of(
+            new Change(
+                Instant.ofEpochMilli(
+                    round
+                        .get()
+                        .confirmation()
+                        .map(KnownRound.Confirmation::timeMillis)
+                        .orElse(request.cutoffMillis())),
+                computePreviousValues(resolved, previousWatts)));
+      }
+      round =
+          request
+              .findBase()
+              .flatMap(
+                  base ->
+                      finder.rounds().rounds().stream()
+                          .filter(known -> known.run() == base.run())
+                          .findFirst());
+    }
+    return Optional.empty();
+  }
+
+  private static int[] computeDefaultValues(PlanVersion version) {
+    PlanVersion submitted = PlanVersion.of(version.getSubmitted());
+    PlanSet plans =
+        version.findCarryOver().map(submitted::withCarryOver).orElse(submitted).getPlans();
+    return plans.getWatts(plans.getDefaultIndex());
   }
 
   /** Keeps the previous day's carry-over, which the instruction has and a selection does not. */

@@ -48,7 +48,8 @@ public final class InstructionReader {
       Selection selection,
       Optional<KnownRound> round,
       Optional<PlanVersion> version,
-      InstructionFinder finder) {
+      InstructionFinder finder,
+      DayPlan dayPlan) {
     /** Returns the instruction under the result that {@code round} amends. */
     Optional<Selection> findPrevious() {
       return round
@@ -116,7 +117,8 @@ public final class InstructionReader {
                     plan.instruction().plan(),
                     plan.round(),
                     plan.version(),
-                    schedule.createFinder(agent, day)));
+                    schedule.createFinder(agent, day),
+                    plan));
   }
 
   private void checkSecret(AgentConfig agent, LocalDate date) {

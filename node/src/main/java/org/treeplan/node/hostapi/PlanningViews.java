@@ -30,8 +30,12 @@ record PlanningViews(HomeSchedule schedule) {
       @Nullable RunTimes openRun,
       @Nullable RunTimes expectedRun) {}
 
-  /** {@code exclusion} is why the agent stays out of the run. */
-  record RunTimes(Instant startAt, Instant cutoff, @Nullable String exclusion) {}
+  /**
+   * @param startsEarly whether the run starts before {@code startAt} once all homes have plans
+   * @param exclusion why the agent stays out of the run
+   */
+  record RunTimes(
+      Instant startAt, Instant cutoff, boolean startsEarly, @Nullable String exclusion) {}
 
   Planning describePlanning(AgentConfig agent, String dateText) {
     LocalDate date = schedule.parseDay(dateText).date();
@@ -64,6 +68,7 @@ record PlanningViews(HomeSchedule schedule) {
     return new RunTimes(
         Instant.ofEpochMilli(request.startAtMillis()).atZone(zone).plusDays(dayCount).toInstant(),
         Instant.ofEpochMilli(request.cutoffMillis()).atZone(zone).plusDays(dayCount).toInstant(),
+        !request.waitsForStart(),
         exclusion);
   }
 

@@ -4,9 +4,12 @@ import io.javalin.http.Context;
 import io.javalin.http.UnauthorizedResponse;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.config.SignInConfig;
@@ -24,6 +27,7 @@ import org.treeplan.protocol.runtime.RefusedException.Reason;
  */
 public final class SignInRoute {
   private static final Logger LOG = LoggerFactory.getLogger(SignInRoute.class);
+  private static final String MARKER_PREFIX = "signed-in-";
   private static final String REMEDY =
       "; run 'treeplan enroll link' at the host for a sign-in link";
 
@@ -37,16 +41,23 @@ public final class SignInRoute {
     this.apiToken = apiToken;
     this.configDirectory = configDirectory;
     this.dataDirectory = dataDirectory;
+    copyMarkers();
   }
 
   void signIn(Context context) throws IOException {
     context.json(
         exchangeToken(
-            Requests.getBearerToken(context), InetAddress.getByName(context.ip()), Instant.now()));
+            Requests.getBearerToken(context),
+            Objects.requireNonNullElse(context.header("Idempotency-Key"), ""),
+            InetAddress.getByName(context.ip()),
+            Instant.now()));
   }
 
-  synchronized Credential exchangeToken(String tokenText, InetAddress client, Instant now)
-      throws IOException {
+  /**
+   * A client that has lost the response gets it again with the same nonempty {@code requestKey}.
+   */
+  synchronized Credential exchangeToken(
+      String tokenText, String requestKey, InetAddress client, Instant now) throws IOException {
     if (!client.isLoopbackAddress()
         && !client.isSiteLocalAddress()
         && !client.isLinkLocalAddress()) {
@@ -64,16 +75,51 @@ public final class SignInRoute {
                 () ->
                     new UnauthorizedResponse(
                         "this host does not know the enrollment token" + REMEDY));
-    Path usedMarker = dataDirectory.resolve("signed-in-" + tokenHash);
-    if (Files.exists(usedMarker)) {
-      throw new UnauthorizedResponse("the enrollment token has already signed in once" + REMEDY);
-    }
+    String markerName = MARKER_PREFIX + tokenHash;
+    String keyHash = requestKey.isEmpty() ? "" : Fingerprints.hashToken(requestKey);
+    requireUnused(configDirectory.resolve(markerName), keyHash);
+    requireUnused(dataDirectory.resolve(markerName), keyHash);
     if (now.isAfter(signIn.expiresAt())) {
       throw new UnauthorizedResponse("the enrollment token has expired" + REMEDY);
     }
-    DurableFiles.writeAtomically(usedMarker, new byte[0]);
+    DurableFiles.writeAtomically(
+        dataDirectory.resolve(markerName), keyHash.getBytes(StandardCharsets.UTF_8));
+    copyMarkers();
     LOG.info("{} signed in with the enrollment token", client.getHostAddress());
     return new Credential(apiToken);
+  }
+
+  private static void requireUnused(Path marker, String keyHash) throws IOException {
+    try {
+      if (!Files.readString(marker).equals(keyHash) || keyHash.isEmpty()) {
+        throw new UnauthorizedResponse("the enrollment token has already signed in once" + REMEDY);
+      }
+    } catch (NoSuchFileException e) {
+      // This directory has recorded no sign-in.
+    }
+  }
+
+  /**
+   * Stores the markers of used tokens beside {@code sign-in.json} too, so that they outlast the
+   * data directory. The configuration directory may be read-only.
+   */
+  private void copyMarkers() {
+    try (var markers = Files.newDirectoryStream(dataDirectory, MARKER_PREFIX + "*")) {
+      for (Path marker : markers) {
+        Path copy = configDirectory.resolve(String.valueOf(marker.getFileName()));
+        if (Files.notExists(copy)) {
+          DurableFiles.writeAtomically(copy, Files.readAllBytes(marker));
+        }
+      }
+    } catch (NoSuchFileException e) {
+      // A data directory that does not exist yet has no marker.
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot record the used enrollment token in {} ({}). Delete {} there, or the token signs in again if the data directory is lost.",
+          configDirectory,
+          e.toString(),
+          SignInConfig.FILE_NAME);
+    }
   }
 
   private static String hashToken(String tokenText) {

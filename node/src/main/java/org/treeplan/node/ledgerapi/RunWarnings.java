@@ -50,7 +50,12 @@ final class RunWarnings {
     RunWarnings finder = new RunWarnings(run, attendance);
     finder.checkResult();
     finder.warnings.addAll(GridWarnings.listWarnings(run, nodes));
-    finder.checkLimits(violations);
+    finder.checkLimits(
+        violations.stream().filter(slot -> slot.totalWatts() > slot.limitWatts()).toList(),
+        "above the upper");
+    finder.checkLimits(
+        violations.stream().filter(slot -> slot.totalWatts() < slot.limitWatts()).toList(),
+        "below the lower");
     finder.warnings.addAll(UncheckedLimits.listWarnings(run));
     finder.checkDevices();
     finder.checkParticipation(offsetCount);
@@ -80,7 +85,7 @@ final class RunWarnings {
     }
   }
 
-  private void checkLimits(List<Limits.Violation> violations) {
+  private void checkLimits(List<Limits.Violation> violations, String side) {
     if (violations.isEmpty()) {
       return;
     }
@@ -94,9 +99,10 @@ final class RunWarnings {
             "limits_not_met",
             String.format(
                 Locale.ROOT,
-                "The limits are not met in %s, by up to %,d W: %s.%s",
+                "The limits are not met in %s, by up to %,d W %s limit: %s.%s",
                 formatCount(violations.size(), "slot"),
                 distanceWatts,
+                side,
                 SlotRanges.describeSlots(
                     slots, (start, end) -> SlotRanges.describePeriod(run.request(), start, end)),
                 frozenCount == 0

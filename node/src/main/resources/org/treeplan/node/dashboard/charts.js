@@ -123,6 +123,11 @@ function drawSlotChart(id, key, curves, display, otherSeries) {
   });
 }
 
+/** The bound holds only for totals that meet the limits, so it says nothing about a run that misses one. */
+function hasApplicableBound(run) {
+  return run.cost === "peak" && run.limit_violations.length === 0 && run.nodes.every((node) => node.violations.length === 0);
+}
+
 function drawLoadChart(run, latest, display) {
   const frozenSlotCount = run.frozen_slot_count;
   const curves = { before: display.baseline.total_watts, after: latest.total_watts, frozenSlotCount };
@@ -136,9 +141,9 @@ function drawLoadChart(run, latest, display) {
     paths: uPlot.paths.stepped({ align: 1 }),
   });
   const limits = [["Upper limit", run.upper_limit_watts], ["Lower limit", run.lower_limit_watts]];
-  drawSlotChart("load-chart", run.id, curves, display, [
+  drawSlotChart("load-chart", run.id + hasApplicableBound(run), curves, display, [
     ...(display.amendedRound ? [createAmendedSeries(display.amendedRound)] : []),
-    ...(run.cost === "peak" ? [{ ...BOUND_STYLE, points }] : []),
+    ...(hasApplicableBound(run) ? [{ ...BOUND_STYLE, points }] : []),
     ...limits.filter(([, watts]) => watts.length > 0).map((limit) => createLimitSeries(...limit)),
   ]);
 }
@@ -149,7 +154,7 @@ function drawConvergenceChart(run, rounds, display) {
   const scale = 10 ** Math.floor(Math.log10(Math.abs(rounds[0].global_cost) || 1));
   const costs = rounds.map((round) => (isPeak ? round.peak_watts : round.global_cost / scale));
   const bound = { ...BOUND_STYLE, points: rounds.map((round) => round.lower_bound_watts) };
-  drawChart("convergence-chart", run.id, {
+  drawChart("convergence-chart", run.id + hasApplicableBound(run), {
     x: {
       label: "Round",
       values: rounds.map((round) => round.round),
@@ -158,7 +163,7 @@ function drawConvergenceChart(run, rounds, display) {
     },
     series: [
       { label: isPeak ? "Peak" : `Cost (${run.cost})`, points: costs, stroke: COLORS.after },
-      ...(isPeak ? [bound] : []),
+      ...(hasApplicableBound(run) ? [bound] : []),
     ],
     formatValue: isPeak ? display.formatPower : (cost) => formatQuantity(cost * scale),
   });

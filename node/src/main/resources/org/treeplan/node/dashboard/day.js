@@ -5,19 +5,23 @@ const PRICE_NOTES = {
   price: "These are the prices that the operator set for the day.",
 };
 const GENERIC_PRICE_NOTE = "These prices are not money: they are high when more load harms the operator's goal.";
+const KEPT_PLAN_NOTE = "You opted out, but you cannot return to your default plan: "
+  + "a part of this plan has already run, or the next day's result counts on it.";
 
 function formatPlanName(plan, index) {
   return plan.id || (plan.default ? "Default plan" : `Plan ${index}`);
 }
 
-function describeSource({ day, slots }) {
+function describeSource(overview) {
+  const { day, slots } = overview;
   if (!day) {
     return slots.length > 0 ? "The previous day's plan continues into this day." : "Your host has no plans for this day.";
   }
   const { instruction, opted_out: isOptedOut, plans } = day;
-  const source = isOptedOut ? "You opted out, so you follow your default plan." : {
+  const optOut = keepsMovedPlan(overview) ? KEPT_PLAN_NOTE : "You opted out, so you follow your default plan.";
+  const source = isOptedOut ? optOut : {
     selection: instruction.final ? "The cooperative counts on you to follow this plan." : "This is your plan so far.",
-    nearest: "The cooperative counted your earlier plans. Of your new ones, this is the closest to what it expects.",
+    nearest: "The cooperative counted a plan that no longer applies. Of your plans, this is the closest to what it expects.",
     recommendation: "The cooperative has not counted your plans. Your host recommends this one at the day's prices.",
     default: plans.length === 1 ? "This is your only plan." : `Your host has ${plans.length} plans. Without a result, your default plan applies.`,
   }[instruction.source];
@@ -40,6 +44,7 @@ function computePriceChanges(plans, prices) {
 
 function describePriceChange(day) {
   if (day.opted_out || day.plans.length === 1) return "The prices had no effect on your plan.";
+  if (isChangedByAmendment(day) && day.instruction.default) return "An adjustment or an earlier opt-out returned you to your default plan.";
   if (isChangedByAmendment(day)) return "The cooperative's adjustment chose this plan, for example to stay within a limit of the grid. These prices do not show limits.";
   // A recommendation responds to the result, and a selection to the prices that led to it.
   const isInitial = day.instruction.source === "selection" && day.initial_prices.length > 0;
@@ -53,7 +58,7 @@ function describePriceChange(day) {
     return `${context}, this plan is not cheaper than your default. Prices shift as homes move, and homes move in groups to hide each other's plans.`;
   }
   return Math.min(...percentages) < 0
-    ? `${context}, another plan is cheaper. You keep your default, because other homes' moves, your discomfort and your recent burden count too.`
+    ? `${context}, another plan is cheaper. You keep your default, because other homes' moves, your discomfort, your recent burden and any opt-out during the planning count too.`
     : `${context}, none of your plans is cheaper than your default.`;
 }
 
@@ -75,7 +80,7 @@ function createCandidateRows(day) {
 }
 
 function drawDayCharts(day, timeZone, comparedIndex) {
-  const { instruction, plans, prices, initial_prices: initialPrices } = day;
+  const { instruction, plans, prices, default_values: defaultValues, initial_prices: initialPrices } = day;
   const display = {
     slotLabel: "Time",
     formatSlot: (slot) =>
@@ -83,12 +88,11 @@ function drawDayCharts(day, timeZone, comparedIndex) {
   };
   const createSeries = (label, values, stroke, style) =>
     ({ label, points: extendToDayEnd(values), stroke, paths: uPlot.paths.stepped({ align: 1 }), ...style });
-  const defaultPlan = plans.find((plan) => plan.default);
   const compared = plans[comparedIndex];
   const series = [
     createSeries("Your plan", instruction.values, COLORS.after, { fill: `${COLORS.after}22` }),
-    defaultPlan && createSeries("Default", defaultPlan.values, COLORS.before, { dash: [6, 4] }),
-    isChangedByAmendment(day) && createSeries("Planned before", day.previous_values, COLORS.amended, { width: 1 }),
+    defaultValues && createSeries("Default", defaultValues, COLORS.before, { dash: [6, 4] }),
+    isChangedByAmendment(day) && createSeries("Planned before", day.last_change.previous_values, COLORS.amended, { width: 1 }),
     compared && createSeries(formatPlanName(compared, comparedIndex), compared.values, COLORS.limit),
   ].filter(Boolean);
   const key = JSON.stringify([instruction.start, instruction.slot_seconds, series.map((line) => line.label)]);

@@ -5,6 +5,7 @@ const TOKEN_STORAGE = localStorage;
 const NO_RESPONSE = "your host does not respond";
 const DISCONNECTED = "Your host cannot reach the cooperative. This page shows the last result that it received, which may have changed since.";
 const ENROLLMENT_TOKEN_PREFIX = "treeplan1.";
+const SIGN_IN_KEY = "treeplan-sign-in";
 const LINK_PREFIX = "#token=";
 
 /** All that was fetched or chosen with the current token. Signing out replaces it. */
@@ -23,6 +24,16 @@ function fetchDay(agentId, date) {
   });
 }
 
+/** Returns the slots of `day` after midnight, without the setpoints that the next day's plan overrides. */
+function listOvernightSlots(day, nextSchedule) {
+  const servedSlots = new Map(nextSchedule.slots.map((slot) => [slot.start, slot]));
+  return (day?.slots ?? []).filter((slot) => servedSlots.has(slot.start)).map((slot) => ({
+    ...slot,
+    setpoints: Object.fromEntries(Object.entries(slot.setpoints ?? {})
+      .filter(([name, value]) => servedSlots.get(slot.start).setpoints?.[name] === value)),
+  }));
+}
+
 async function fetchOverview() {
   const status = await fetchJson("status");
   const agentId = session.agentId ?? status.agent_ids[0];
@@ -31,13 +42,12 @@ async function fetchOverview() {
   const isValid = /^\d{4}-\d\d-\d\d$/.test(requestedDate) && Date.parse(requestedDate) > 0;
   const date = isValid ? addDays(requestedDate, 0) : addDays(today, 1);
   const planning = await fetchJson(`${getAgentPath(agentId)}/planning/${date}`);
-  const [day, currentDay, ...schedules] = await Promise.all([
+  const [day, currentDay, schedule, nextSchedule] = await Promise.all([
     fetchDay(agentId, date),
     date > today ? fetchDay(agentId, today) : undefined,
     ...[date, addDays(date, 1)].map((scheduleDate) => fetchJson(`${getAgentPath(agentId)}/schedule?date=${scheduleDate}`)),
   ]);
-  const slots = schedules.flatMap((schedule) => schedule.slots)
-    .slice(0, Math.max(schedules[0].slots.length, day?.instruction.values.length ?? 0))
+  const slots = [...schedule.slots, ...listOvernightSlots(day, nextSchedule)]
     .map((slot) => ({ ...slot, start: Date.parse(slot.start), end: Date.parse(slot.end) }));
   const isOptedOut = (day ?? await fetchJson(`${getAgentPath(agentId)}/opt-out/${date}`)).opted_out;
   // The history reads every stored date from disk, so it is not polled.
@@ -89,7 +99,7 @@ function renderTodayNotice({ currentDay, status, today }) {
   const isChanged = isChangedByAmendment(currentDay);
   Object.assign(getElement("today-notice"), { hidden: !isChanged, href: `#${today}` });
   updateChildren("today-notice",
-    isChanged ? [`Today's plan changed ${formatMoment(currentDay.instruction.confirmed_at, status)}. See what changed ›`] : []);
+    isChanged ? [`Today's plan changed ${formatMoment(currentDay.last_change.changed_at, status)}. See what changed ›`] : []);
 }
 
 function renderOverview(overview) {
@@ -149,6 +159,13 @@ function setOptOut(isOptedOut) {
   });
 }
 
+/** The request's key is stored first, so that this browser can repeat an exchange whose response is lost. */
+async function exchangeEnrollmentToken() {
+  const requestKey = TOKEN_STORAGE.getItem(SIGN_IN_KEY) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  TOKEN_STORAGE.setItem(SIGN_IN_KEY, requestKey);
+  return (await (await fetchResponse("sign-in", "POST", { "Idempotency-Key": requestKey })).json()).api_token;
+}
+
 /** Replaces a stored enrollment token, which works once, with the home's API token. */
 async function completeSignIn() {
   // Mail clients insert line breaks and invisible characters into a long token.
@@ -156,7 +173,8 @@ async function completeSignIn() {
   if (token !== undefined) TOKEN_STORAGE.setItem(TOKEN_KEY, token);
   try {
     if (token?.startsWith(ENROLLMENT_TOKEN_PREFIX)) {
-      TOKEN_STORAGE.setItem(TOKEN_KEY, (await (await fetchResponse("sign-in", "POST")).json()).api_token);
+      TOKEN_STORAGE.setItem(TOKEN_KEY, await exchangeEnrollmentToken());
+      TOKEN_STORAGE.removeItem(SIGN_IN_KEY);
     }
     pollHost();
   } catch (error) {

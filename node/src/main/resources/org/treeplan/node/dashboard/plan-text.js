@@ -3,6 +3,8 @@
 /** A smaller difference between two plans is not worth a sentence. */
 const MIN_DIFFERENCE_WATTS = 50;
 const MAX_PERIOD_COUNT = 6;
+/** A period with more steps of power is described by its range. */
+const MAX_STEP_COUNT = 3;
 
 /** Returns `values` as slots in the form of the schedule's. */
 function toSlots({ start, slot_seconds: slotSeconds }, values) {
@@ -10,18 +12,32 @@ function toSlots({ start, slot_seconds: slotSeconds }, values) {
   return values.map((watts, index) => ({ start: getMillis(index), end: getMillis(index + 1), watts }));
 }
 
-/** Merges consecutive `slots` of the same sign into periods with their mean power, and omits zeros. */
-function findPeriods(slots) {
-  const periods = [];
-  for (const { start, end, watts } of slots.filter((slot) => slot.watts)) {
-    const last = periods.at(-1);
-    if (last?.end === start && Math.sign(last.sum) === Math.sign(watts)) {
-      Object.assign(last, { end, sum: last.sum + watts, count: last.count + 1 });
-    } else {
-      periods.push({ start, end, sum: watts, count: 1 });
-    }
+/** Groups consecutive `slots` whose watts have the same key. */
+function groupSlots(slots, getKey) {
+  const groups = [];
+  for (const slot of slots) {
+    const last = groups.at(-1)?.at(-1);
+    if (last?.end === slot.start && getKey(last.watts) === getKey(slot.watts)) groups.at(-1).push(slot);
+    else groups.push([slot]);
   }
-  return periods.map((period) => ({ ...period, watts: period.sum / period.count }));
+  return groups;
+}
+
+/** Returns the periods of nonzero `slots`. Each has one sign, and one power unless that changes often. */
+function findPeriods(slots) {
+  return groupSlots(slots.filter((slot) => slot.watts), Math.sign).flatMap((group) => {
+    const steps = groupSlots(group, Number);
+    return steps.length <= MAX_STEP_COUNT ? steps : [group];
+  }).map((group) => {
+    const values = group.map((slot) => slot.watts);
+    return { start: group[0].start, end: group.at(-1).end, values, sum: values.reduce((sum, watts) => sum + watts) };
+  });
+}
+
+/** Returns the period's value, or its range such as "1.7 kW to 11 kW". */
+function formatRange({ values }, formatValue = formatRoundedPower) {
+  const sorted = [...values].sort((first, second) => Math.abs(first) - Math.abs(second));
+  return [...new Set([formatValue(sorted[0]), formatValue(sorted.at(-1))])].join(" to ");
 }
 
 function formatRoundedPower(watts) {
@@ -35,25 +51,30 @@ function formatPeriod({ start, end }, { date, status }) {
   return `${formatClockTime(start, status.time_zone)} to ${formatClockTime(end, status.time_zone)}${suffix}`;
 }
 
-/** Returns one sentence per period, in time order, for the periods with the most energy. */
-function describePeriods(slots, overview, describePower) {
-  const periods = findPeriods(slots).sort((first, second) => Math.abs(second.sum) - Math.abs(first.sum));
-  const omittedCount = periods.length - MAX_PERIOD_COUNT;
-  return [
-    ...periods.slice(0, MAX_PERIOD_COUNT).sort((first, second) => first.start - second.start)
-      .map((period) => `${formatPeriod(period, overview)}: ${describePower(period.watts)}`),
-    ...(omittedCount > 0 ? [`${formatCount(omittedCount, "smaller period")} besides`] : []),
-  ];
-}
-
-/** Describes the instruction minus `baseValues`, in the slots that both cover. */
-function describeDifferences(overview, baseValues, baseName) {
-  const { instruction } = overview.day;
+/** Returns the periods of the instruction minus `baseValues`, in the slots that both cover. */
+function findDifferences({ instruction }, baseValues) {
   const differences = instruction.values.slice(0, baseValues.length)
     .map((watts, slot) => watts - baseValues[slot])
     .map((watts) => (Math.abs(watts) < MIN_DIFFERENCE_WATTS ? 0 : watts));
-  return describePeriods(toSlots(instruction, differences), overview,
-    (watts) => `use ${formatRoundedPower(watts)} ${watts > 0 ? "more" : "less"} than ${baseName}`);
+  return findPeriods(toSlots(instruction, differences));
+}
+
+/** Returns one sentence per period, in time order, for the differences with the most energy. */
+function describeDifferences(overview, baseValues, baseName) {
+  const periods = findDifferences(overview.day, baseValues)
+    .sort((first, second) => Math.abs(second.sum) - Math.abs(first.sum));
+  const omittedCount = periods.length - MAX_PERIOD_COUNT;
+  return [
+    ...periods.slice(0, MAX_PERIOD_COUNT).sort((first, second) => first.start - second.start).map((period) =>
+      `${formatPeriod(period, overview)}: use ${formatRange(period)} ${period.sum > 0 ? "more" : "less"} than ${baseName}`),
+    ...(omittedCount > 0 ? [`${formatCount(omittedCount, "further period")}, which the chart shows`] : []),
+  ];
+}
+
+/** Returns whether the rest of an opted-out home's instruction is not its default plan. */
+function keepsMovedPlan({ day, status }) {
+  return Boolean(day?.opted_out) && (day.instruction.default === false
+    || findDifferences(day, day.default_values ?? []).some((period) => period.end > Date.parse(status.time)));
 }
 
 function describePeak(overview) {
@@ -63,9 +84,9 @@ function describePeak(overview) {
 }
 
 function describePlan(overview) {
-  const defaultPlan = overview.day?.plans.find((plan) => plan.default);
-  if (!defaultPlan) return describePeak(overview);
-  const differences = describeDifferences(overview, defaultPlan.values, "usual");
+  const defaultValues = overview.day?.default_values;
+  if (!defaultValues) return describePeak(overview);
+  const differences = describeDifferences(overview, defaultValues, "usual");
   return [...(differences.length > 0 ? differences : ["Your use stays as usual"]), ...describePeak(overview)];
 }
 
@@ -73,10 +94,10 @@ function describePlan(overview) {
 function describeSetpoint(name) {
   const [, kind, suffix] = name.match(/^P_(deferrable|batt|PV_curtailment)_?(.*)$/) ?? [];
   return {
-    deferrable: [`Device ${suffix}`, (watts) => `runs at ${formatRoundedPower(watts)}`],
-    batt: [`Battery ${suffix}`, (watts) => `${watts > 0 ? "discharges" : "charges"} at ${formatRoundedPower(watts)}`],
-    PV_curtailment: [`Solar panels ${suffix}`, (watts) => `reduced by ${formatRoundedPower(watts)}`],
-  }[kind] ?? [name, formatQuantity];
+    deferrable: [`Device ${suffix}`, (period) => `runs at ${formatRange(period)}`],
+    batt: [`Battery ${suffix}`, (period) => `${period.sum > 0 ? "discharges" : "charges"} at ${formatRange(period)}`],
+    PV_curtailment: [`Solar panels ${suffix}`, (period) => `reduced by ${formatRange(period)}`],
+  }[kind] ?? [name, (period) => formatRange(period, formatQuantity)];
 }
 
 function createList(sentences) {
@@ -94,29 +115,34 @@ function createDeviceLists(overview) {
     ...[...names].map((name) => {
       const [title, describePower] = describeSetpoint(name);
       const slots = overview.slots.map((slot) => ({ ...slot, watts: slot.setpoints?.[name] }));
-      return [title, describePeriods(slots, overview, describePower)];
+      return [title, findPeriods(slots).map((period) => `${formatPeriod(period, overview)}: ${describePower(period)}`)];
     }),
     ["Settings", settings],
   ].filter(([, sentences]) => sentences.length > 0).flatMap(([title, sentences]) =>
     [createElement("h3", {}, title), createElement("ul", {}, ...createList(sentences))]);
 }
 
-/** Returns whether the amendment in force changed the instruction. */
+/** Returns whether an amendment changed the instruction of a home that takes part. */
 function isChangedByAmendment(day) {
-  return Boolean(day?.previous_values?.some((watts, slot) => watts !== (day.instruction.values[slot] ?? watts)));
+  return Boolean(day?.last_change) && !day.opted_out;
 }
 
 function createAmendmentNotice(overview) {
   const { day, status } = overview;
-  if (!day?.previous_values) return [];
-  const introduction = `The cooperative made an adjustment ${formatMoment(day.instruction.confirmed_at, status)}`;
-  if (!isChangedByAmendment(day)) {
-    // After an opt-out or new plans, both curves come from plans that the amendment did not have.
-    const isComparable = !day.opted_out && day.instruction.source === "selection";
-    return isComparable ? [`${introduction}. Your plan stayed the same.`] : [];
+  const describeAdjustment = (instant) => `The cooperative made an adjustment ${formatMoment(instant, status)}`;
+  if (isChangedByAmendment(day)) {
+    const { changed_at: changedAt, previous_values: previousValues } = day.last_change;
+    // An amendment counts an opt-out as a move to the default plan, which stays after an undo.
+    const summary = day.instruction.default
+      ? `Your plan changed back to your default plan, confirmed ${formatMoment(changedAt, status)}.`
+      : `${describeAdjustment(changedAt)}, and your plan changed.`;
+    return [
+      createElement("strong", {}, summary),
+      createElement("ul", {}, ...createList(describeDifferences(overview, previousValues, "planned before"))),
+    ];
   }
-  return [
-    createElement("strong", {}, `${introduction}, and your plan changed.`),
-    createElement("ul", {}, ...createList(describeDifferences(overview, day.previous_values, "planned before"))),
-  ];
+  // After an opt-out or new plans, both curves come from plans that the amendment did not have.
+  const isUnchanged = day?.previous_values?.every((watts, slot) => watts === day.instruction.values[slot])
+    && !day.opted_out && day.instruction.source === "selection";
+  return isUnchanged ? [`${describeAdjustment(day.instruction.confirmed_at)}. Your plan stayed the same.`] : [];
 }

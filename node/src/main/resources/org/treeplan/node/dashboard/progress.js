@@ -10,6 +10,7 @@ const EXCLUSIONS = {
   too_few_homes: "Your home stays out of this planning, because too few homes are enrolled to keep your plans private.",
   exposure: "Your home stays out of this planning, because its plans are too large to hide among the others. Ask your installer about the setting accepts_exposure.",
 };
+const FOLLOW_STEP = "Nothing, if your devices follow Treeplan. Otherwise set them to the times above.";
 
 function addDays(date, dayCount) {
   return new Date(Date.parse(date) + dayCount * 86400000).toISOString().slice(0, 10);
@@ -50,12 +51,16 @@ function describeProgress(overview) {
     const start = deadline ? `Planning starts ${formatMoment(deadline, status)} at the latest` : "The cooperative is planning now";
     return `${start}, and your plan is final ${end} or earlier.`;
   }
-  if (day?.instruction.final) return `Confirmed ${formatMoment(day.instruction.confirmed_at, status)}.`;
+  if (day?.instruction.final) {
+    return day.instruction.source === "selection"
+      ? `Confirmed ${formatMoment(day.instruction.confirmed_at, status)}.`
+      : "The cooperative has finished planning this day, and has not counted this plan.";
+  }
   if (planning.final) return "The cooperative has finished planning this day.";
   if (run || day?.instruction.run) return "Your host has not received the final result.";
   if (date < today || !status.connected) return "Your host has received no result for this day.";
   return "The cooperative has not opened the planning of this day yet. " + (deadline
-    ? `If it keeps its recent times, planning starts ${formatMoment(deadline, status)} and is final ${formatMoment(planning.expected_run.cutoff, status)}.`
+    ? `If it keeps its recent times, planning starts ${formatMoment(deadline, status)} at the latest and is final ${formatMoment(planning.expected_run.cutoff, status)} or earlier.`
     : "Its times appear here when it does.");
 }
 
@@ -67,25 +72,34 @@ function describeNextStep(overview) {
   const deadline = findDeadline(overview);
   const limit = deadline ? `before planning starts ${formatMoment(deadline, status)}` : "before planning starts";
   const hasStarted = !deadline && (planning.final || planning.open_run || day?.instruction.run);
-  if (isOptedOut) return "Nothing. Use power as usual.";
+  if (isOptedOut) return keepsMovedPlan(overview) ? FOLLOW_STEP : "Nothing. Use power as usual.";
   if (!day) {
     if (planning.final) return "Use power as usual, and check why your energy manager sent no plans.";
     return `Have your energy manager send its plans ${hasStarted ? "now" : limit}.`;
   }
-  if (!day.instruction.final) return hasStarted ? "Nothing. Wait for the final plan." : `Nothing. If you want to opt out, do so ${limit}.`;
-  return "Nothing, if your devices follow Treeplan. Otherwise set them to the times above.";
+  if (day.instruction.final) return FOLLOW_STEP;
+  if (hasStarted) return "Nothing. Wait for the final plan.";
+  return (planning.open_run ?? planning.expected_run)?.starts_early
+    ? "Nothing. If you want to opt out, do so now: planning starts as soon as it is open and all homes have plans."
+    : `Nothing. If you want to opt out, do so ${limit}.`;
 }
 
-function describeOptOut({ planning, day, status, isOptedOut }) {
-  if (!isOptedOut) return "If you opt out, you keep your default plan on this day.";
+function describeOptOut(overview) {
+  const { planning, day, status, isOptedOut } = overview;
+  if (!isOptedOut) {
+    return day?.instruction.default === false
+      ? "If you opt out, you return to your default plan, unless a moved part of this plan has already run or the next day's result counts on it."
+      : "If you opt out, you keep your default plan on this day.";
+  }
   if (!day) return "You opted out. Once your host gets plans for this day, you follow the default one.";
   const { source, counted_as: countedAs, final: isFinal } = day.instruction;
+  const keptPlan = keepsMovedPlan(overview) ? "the plan above" : "your default plan";
   if (source === "selection") {
     return countedAs === "estimate"
       ? "Your opt-out is counted, by an estimate of your default plan."
-      : "Your opt-out is counted: the cooperative expects your default plan.";
+      : `Your opt-out is counted: the cooperative expects ${keptPlan}.`;
   }
-  const consequence = "You keep your default plan in any case.";
+  const consequence = `You keep ${keptPlan} in any case.`;
   if (status.refusal || (planning.open_run ? planning.open_run.exclusion : isFinal)) {
     return `Your opt-out was not counted, so the cooperative's total does not include it. ${consequence}`;
   }

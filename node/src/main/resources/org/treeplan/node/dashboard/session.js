@@ -8,10 +8,10 @@ const emptyContent = getElement("content").cloneNode(true);
 
 let clockOffsetMillis = 0;
 
-async function fetchResponse(path, method = "GET") {
+async function fetchResponse(path, method = "GET", headers = {}) {
   const response = await fetch(`v1/${path}`, {
     method,
-    headers: { Authorization: `Bearer ${TOKEN_STORAGE.getItem(TOKEN_KEY)}` },
+    headers: { Authorization: `Bearer ${TOKEN_STORAGE.getItem(TOKEN_KEY)}`, ...headers },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
     cache: "no-store",
   }).catch(() => {

@@ -219,6 +219,11 @@ paths:
       operationId: signIn
       summary: Exchange the enrollment token, sent as the bearer token, for the agent's API token
       description: Works once, for 30 days after the enrollment, and only from a private address.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A random secret. If the response is lost, a request with the same key gets it again.
+          schema: {type: string}
       responses:
         "200":
           description: The token.
@@ -322,18 +327,19 @@ components:
     Schedule:
       type: object
       properties:
-        slots:
-          type: array
-          items:
+        slots: {$ref: "#/components/schemas/Slots"}
+    Slots:
+      type: array
+      items:
+        type: object
+        properties:
+          start: {type: string, format: date-time}
+          end: {type: string, format: date-time}
+          watts: {type: integer}
+          setpoints:
             type: object
-            properties:
-              start: {type: string, format: date-time}
-              end: {type: string, format: date-time}
-              watts: {type: integer}
-              setpoints:
-                type: object
-                additionalProperties: {type: number}
-                description: The slot's value of each payload member that has one number per slot. Absent without any.
+            additionalProperties: {type: number}
+            description: The slot's value of each payload member that has one number per slot. Absent without any.
     Day:
       type: object
       properties:
@@ -345,6 +351,15 @@ components:
           items: {$ref: "#/components/schemas/Plan"}
         chosen_index: {type: integer, nullable: true, description: The instruction's index in plans.}
         previous_values: {type: array, nullable: true, description: The instruction's values before the amendment in force., items: {type: integer}}
+        last_change:
+          type: object
+          nullable: true
+          description: The latest amendment that gave the agent another plan. Null unless the source is selection.
+          properties:
+            changed_at: {type: string, format: date-time}
+            previous_values: {type: array, items: {type: integer}}
+        default_values: {type: array, nullable: true, description: The default plan with the previous day's carry-over., items: {type: integer}}
+        slots: {$ref: "#/components/schemas/Slots"}
         cutoff: {type: string, format: date-time, nullable: true}
         cost: {type: string, nullable: true, description: What the run minimizes.}
         initial_prices: {type: array, description: "Like prices, for round 0.", items: {type: number}}
@@ -509,6 +524,7 @@ components:
       properties:
         start_at: {type: string, format: date-time}
         cutoff: {type: string, format: date-time}
+        starts_early: {type: boolean, description: The run starts before start_at once all homes have plans.}
         exclusion:
           type: string
           nullable: true

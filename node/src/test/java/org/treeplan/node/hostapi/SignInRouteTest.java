@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.SignInConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.tls.CertificateAuthority;
 import org.treeplan.protocol.registry.Fingerprints;
 
@@ -40,6 +41,33 @@ class SignInRouteTest {
   }
 
   @Test
+  void usedTokenStaysUsedAfterTheDataDirectoryIsLost() throws IOException {
+    exchangeToken(TOKEN, PHONE, EXPIRY);
+    DurableFiles.deleteRecursively(directory.resolve("data"));
+    assertThatThrownBy(() -> exchangeToken(TOKEN, PHONE, EXPIRY))
+        .hasMessageContaining("already signed in");
+  }
+
+  @Test
+  void markerOfAnEarlierReleaseOutlastsTheDataDirectoryAfterOneStart() throws IOException {
+    DurableFiles.writeAtomically(
+        directory.resolve("data/signed-in-" + Fingerprints.hashToken("secret")), new byte[0]);
+    createRoute();
+    DurableFiles.deleteRecursively(directory.resolve("data"));
+    assertThatThrownBy(() -> exchangeWithKey("first")).hasMessageContaining("already signed in");
+  }
+
+  @Test
+  void onlyTheFirstRequestsKeyRepeatsTheExchange() throws IOException {
+    assertThat(exchangeWithKey("first")).isEqualTo("agent-token");
+    assertThat(exchangeWithKey("first")).isEqualTo("agent-token");
+    for (String requestKey : List.of("second", "")) {
+      assertThatThrownBy(() -> exchangeWithKey(requestKey))
+          .hasMessageContaining("already signed in");
+    }
+  }
+
+  @Test
   void aRefusedAttemptDoesNotConsumeTheToken() throws IOException {
     assertThatThrownBy(() -> exchangeToken(TOKEN, "203.0.113.5", EXPIRY))
         .hasMessageContaining("only from the home network");
@@ -61,9 +89,17 @@ class SignInRouteTest {
   }
 
   private String exchangeToken(String token, String client, Instant now) throws IOException {
-    return new SignInRoute("agent-token", directory, directory.resolve("data"))
-        .exchangeToken(token, InetAddress.getByName(client), now)
+    return createRoute().exchangeToken(token, "", InetAddress.getByName(client), now).apiToken();
+  }
+
+  private String exchangeWithKey(String requestKey) throws IOException {
+    return createRoute()
+        .exchangeToken(TOKEN, requestKey, InetAddress.getByName(PHONE), EXPIRY)
         .apiToken();
+  }
+
+  private SignInRoute createRoute() {
+    return new SignInRoute("agent-token", directory, directory.resolve("data"));
   }
 
   private static String createToken(String secret) {

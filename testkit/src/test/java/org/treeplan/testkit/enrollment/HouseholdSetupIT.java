@@ -62,6 +62,7 @@ class HouseholdSetupIT {
       browser.saveScreenshot("household-sign-in");
       browser.signIn(token.substring(0, 200));
       browser.assertText("#error", "truncated");
+      loseSignInResponse(browser, token);
       browser.signIn(token.replaceAll(".{72}", "$0 \u200b"));
       browser.assertText("#home", "member");
       browser.assertText("#progress", "has not opened the planning");
@@ -95,6 +96,15 @@ class HouseholdSetupIT {
         .singleElement()
         .satisfies(
             row -> assertThat(row.get("letter")).contains("100%s", "--token " + row.get("token")));
+  }
+
+  /** The host executes the exchange, and the page gets a network error instead of the response. */
+  private static void loseSignInResponse(TestBrowser browser, String token) {
+    browser.page.evaluate(
+        "() => { const sendRequest = fetch; fetch = (...args) => sendRequest(...args).then(() => Promise.reject()); }");
+    browser.signIn(token);
+    browser.assertText("#error", "your host does not respond");
+    browser.page.reload();
   }
 
   /** The home requires 32 movers, and the run has 2. */

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.household;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -22,6 +23,7 @@ import org.treeplan.cli.local.LocalCluster;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
+import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.fault.Polling;
@@ -66,7 +68,8 @@ final class HouseholdCluster {
   }
 
   /** Sends a request to {@code route} below the home's path. */
-  JsonNode sendRequest(String method, String route, @Nullable Object body) throws Exception {
+  JsonNode sendRequest(String method, String route, @Nullable Object body)
+      throws IOException, InterruptedException {
     return cluster
         .getClient(host)
         .sendJson(method, "/v1/agents/" + agent.id() + "/" + route, body, JsonNode.class);
@@ -82,21 +85,34 @@ final class HouseholdCluster {
 
   /** Gives those plans to every agent of the host, which are enough to move as a group. */
   void submitPlansForHost(LocalDate date, int baseWatts, String... ids) throws Exception {
+    submitForHost(date, createSubmission(date, baseWatts, ids));
+  }
+
+  /**
+   * Gives every agent of the host a default plan "evening", and "night", which charges after
+   * midnight.
+   */
+  void submitOvernightPlansForHost(LocalDate date) throws Exception {
+    submitForHost(date, createSubmission(date, 400, 36, new int[] {18, 26}, "evening", "night"));
+  }
+
+  private void submitForHost(LocalDate date, Map<String, Object> submission) throws Exception {
     for (AgentConfig other : HostConfig.read(configDirectory).agents()) {
       cluster
           .getClient(host)
-          .sendRequest(
-              "PUT",
-              "/v1/agents/" + other.id() + "/plans/" + date,
-              createSubmission(date, baseWatts, ids));
+          .sendRequest("PUT", "/v1/agents/" + other.id() + "/plans/" + date, submission);
     }
   }
 
   private Map<String, Object> createSubmission(LocalDate date, int baseWatts, String... ids) {
-    int[] startHours = {18, 2, 19, 21};
+    return createSubmission(date, baseWatts, 24, new int[] {18, 2, 19, 21}, ids);
+  }
+
+  private Map<String, Object> createSubmission(
+      LocalDate date, int baseWatts, int hourCount, int[] startHours, String... ids) {
     var plans = new ArrayList<Map<String, Object>>();
     for (int index = 0; index < ids.length; index++) {
-      int[] watts = new int[24];
+      int[] watts = new int[hourCount];
       Arrays.fill(watts, baseWatts);
       Arrays.fill(watts, startHours[index], startHours[index] + 3, baseWatts + 7400);
       plans.add(
@@ -108,7 +124,7 @@ final class HouseholdCluster {
               "start",
               date.atStartOfDay(timeZone).toOffsetDateTime(),
               "duration",
-              "P1D",
+              "PT" + hourCount + "H",
               "unit",
               "W",
               "values",
@@ -122,6 +138,40 @@ final class HouseholdCluster {
     var request = new OpenRunBody();
     request.burdenWeight = 0.1;
     waitUntilFinal(openRun(date, request));
+  }
+
+  /**
+   * Completes a price run in which only the three hours from {@code startHour} cost nothing, and
+   * returns its id.
+   */
+  String runWithFreeHours(LocalDate date, int startHour) throws Exception {
+    double[] prices = new double[96];
+    Arrays.fill(prices, 1);
+    Arrays.fill(prices, 4 * startHour, 4 * (startHour + 3), 0);
+    String id =
+        openRun(
+            date,
+            Json.MAPPER.convertValue(Map.of("cost", "price", "prices", prices), OpenRunBody.class));
+    waitUntilFinal(id);
+    return id;
+  }
+
+  /** Submits one plan of quarter-hour {@code watts}, all of which belong to one device. */
+  void submitDevicePlan(LocalDate date, int[] watts) throws Exception {
+    sendRequest(
+        "PUT",
+        "plans/" + date,
+        Map.of(
+            "start",
+            date.atStartOfDay(timeZone).toOffsetDateTime(),
+            "duration",
+            "PT" + watts.length / 4 + "H",
+            "unit",
+            "W",
+            "values",
+            watts,
+            "payload",
+            Map.of("P_deferrable0", watts)));
   }
 
   /** Opens a run with the options in {@code request}, and returns its id. */

@@ -8,12 +8,10 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
-import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.testkit.operator.TestBrowser;
 
@@ -82,7 +80,7 @@ class HouseholdPageIT {
       throws Exception {
     JsonNode previous = cluster.sendRequest("GET", "instruction/" + cluster.tomorrow, null);
     int startHour = previous.get("id").asText().equals("night") ? 19 : 2;
-    cluster.waitUntilFinal(cluster.openRun(cluster.tomorrow, createPriceRun(startHour)));
+    cluster.runWithFreeHours(cluster.tomorrow, startHour);
 
     browser.assertText("#amendment", "your plan changed");
     browser.assertText(
@@ -95,8 +93,8 @@ class HouseholdPageIT {
     browser.saveScreenshot("household-amended");
 
     cluster.submitPlansForHost(cluster.today, 400, "evening", "night", "late", "last");
-    cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(18)));
-    cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(19)));
+    cluster.runWithFreeHours(cluster.today, 18);
+    cluster.runWithFreeHours(cluster.today, 19);
     browser.assertText("#today-notice", "Today's plan changed");
     browser.page.press("#today-notice", "Enter");
     browser.assertText("#title", "Today");
@@ -105,13 +103,6 @@ class HouseholdPageIT {
     browser.saveScreenshot("household-amended-today");
     browser.page.click("#next-day");
     browser.assertText("#title", "Tomorrow");
-  }
-
-  private static OpenRunBody createPriceRun(int freeStartHour) {
-    double[] prices = new double[96];
-    Arrays.fill(prices, 1);
-    Arrays.fill(prices, 4 * freeStartHour, 4 * (freeStartHour + 3), 0);
-    return Json.MAPPER.convertValue(Map.of("cost", "price", "prices", prices), OpenRunBody.class);
   }
 
   private static void verifyLateOptOut(TestBrowser browser, HouseholdCluster cluster)
@@ -125,7 +116,7 @@ class HouseholdPageIT {
     browser.saveScreenshot("household-opt-out-late");
 
     // An opt-out is a move, so it is counted only together with the moves of other homes.
-    cluster.waitUntilFinal(cluster.openRun(cluster.today, createPriceRun(21)));
+    cluster.runWithFreeHours(cluster.today, 21);
     browser.assertText("#opt-out-note", "Your opt-out is counted");
   }
 
@@ -135,20 +126,7 @@ class HouseholdPageIT {
     LocalDate date = cluster.today.plusDays(5);
     int[] watts = new int[36 * 4];
     Arrays.fill(watts, 26 * 4, 29 * 4, 7400);
-    cluster.sendRequest(
-        "PUT",
-        "plans/" + date,
-        Map.of(
-            "start",
-            date.atStartOfDay(cluster.timeZone).toOffsetDateTime(),
-            "duration",
-            "PT36H",
-            "unit",
-            "W",
-            "values",
-            watts,
-            "payload",
-            Map.of("P_deferrable0", watts)));
+    cluster.submitDevicePlan(date, watts);
     browser.page.navigate(cluster.host.url() + "/#" + date);
     browser.assertText("#devices", "02:00 to 05:00 after midnight: runs at 7.4 kW");
     browser.page.navigate(cluster.host.url() + "/#" + date.plusDays(1));

@@ -110,7 +110,16 @@ class AmendmentFiguresIT {
     browser.saveScreenshot("amendment");
   }
 
-  private void verifyInfeasibleCap(OperatorCluster cluster, Path cap) {
+  private void verifyInfeasibleCap(OperatorCluster cluster, Path cap) throws Exception {
+    Path lowerLimit =
+        Files.writeString(
+            directory.resolve("lower.csv"),
+            IntStream.range(0, 24)
+                .mapToObj(
+                    hour ->
+                        LocalTime.of(hour, 0)
+                            + (hour == CAPPED_HOUR + 1 ? "," + 100 * AGENT_COUNT : ","))
+                .collect(Collectors.joining("\n", "time,limit (kW)\n", "\n")));
     var result =
         cluster.runCommand(
             "run --cutoff PT4M --finalize converged --wait --date %s --upper-limit %s"
@@ -119,6 +128,14 @@ class AmendmentFiguresIT {
         .contains("Stop reason    limit_infeasible", "misses the limit of the total by at least");
     browser.page.click("#follow");
     browser.assertText("#tiles", "is unavoidable");
+    browser.assertText("#tiles", "no lower bound while a limit is not met");
+    assertThat(browser.page.textContent("#charts")).doesNotContain("Lower bound");
+
+    cluster.runCommand(
+        "run --cutoff PT4M --finalize converged --max-iterations 3 --wait --date %s --upper-limit %s --lower-limit %s"
+            .formatted(today, cap, lowerLimit));
+    browser.assertText("#run-warnings", "above the upper limit: slots 56-59 (14:00-15:00).");
+    browser.assertText("#run-warnings", "below the lower limit: slots 60-63 (15:00-16:00).");
   }
 
   /** No home has plans for the next day, and all had plans today. */

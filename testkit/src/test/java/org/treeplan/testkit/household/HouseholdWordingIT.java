@@ -1,0 +1,163 @@
+package org.treeplan.testkit.household;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.testkit.fault.Polling;
+import org.treeplan.testkit.operator.TestBrowser;
+
+/**
+ * Compares the sentences of the household's page with its instruction. Each test has its own dates.
+ */
+@Timeout(600)
+class HouseholdWordingIT {
+  @TempDir private static Path directory;
+  @AutoClose private static TestBrowser browser;
+  private static ExitCleanup cleanup;
+  private static HouseholdCluster cluster;
+
+  @BeforeAll
+  static void startClusterAndSignIn() throws Exception {
+    cleanup = new ExitCleanup();
+    browser = new TestBrowser();
+    cluster = new HouseholdCluster(directory, cleanup);
+    browser.page.navigate(cluster.host.url());
+    browser.signIn(cluster.agent.apiToken());
+    cluster.submitOvernightPlansForHost(cluster.today);
+    runAndOpenPage(cluster.today, 2);
+    cluster.submitPlansForHost(cluster.tomorrow, 400, "evening", "night", "late", "last");
+    runAndOpenPage(cluster.tomorrow, 18);
+  }
+
+  @AfterEach
+  void assertNoScriptErrors() {
+    assertThat(browser.scriptErrors).isEmpty();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cleanup.close();
+  }
+
+  @Test
+  void optOutOfAFixedNightChargeDoesNotClaimTheDefaultPlan() {
+    openPage(cluster.today);
+    assertThat(getText("#plan-name")).isEqualTo("night");
+    browser.page.click("#opt-out");
+    browser.assertText("#state", "opted out");
+
+    assertThat(getText("#plan-name")).isEqualTo("night");
+    assertThat(getText("#explanation")).contains("cannot return to your default plan");
+    assertThat(getText("#next-step")).contains("set them to the times above");
+    assertThat(getText("#opt-out-note")).contains("the plan above").doesNotContain("default plan");
+  }
+
+  @Test
+  void describesEveryRunAndStepOfADevice() throws Exception {
+    LocalDate date = cluster.today.plusDays(3);
+    int[] watts = new int[96];
+    Arrays.fill(watts, 0, 4, 11_000);
+    Arrays.fill(watts, 4, 20, 1_600);
+    for (int slot = 24; slot < 28; slot++) {
+      watts[slot] = 1_000 * (slot - 23);
+    }
+    for (int hour = 8; hour < 24; hour += 2) {
+      Arrays.fill(watts, 4 * hour, 4 * hour + 4, 2_000);
+    }
+    cluster.submitDevicePlan(date, watts);
+    openPage(date);
+
+    assertThat(browser.page.locator("#devices li").allTextContents())
+        .hasSize(11)
+        .startsWith(
+            "00:00 to 01:00: runs at 11 kW",
+            "01:00 to 05:00: runs at 1.6 kW",
+            "06:00 to 07:00: runs at 1 kW to 4 kW")
+        .endsWith("22:00 to 23:00: runs at 2 kW");
+  }
+
+  @Test
+  void adjacentDaysDoNotDescribeEachOthersLoad() throws Exception {
+    LocalDate date = cluster.today.plusDays(5);
+    int[] watts = new int[36 * 4];
+    Arrays.fill(watts, 26 * 4, 29 * 4, 3_700);
+    cluster.submitDevicePlan(date, watts);
+    int[] nextWatts = Arrays.copyOfRange(watts, 96, 192);
+    Arrays.fill(nextWatts, 8 * 4, 9 * 4, 11_000);
+    cluster.submitDevicePlan(date.plusDays(1), nextWatts);
+    openPage(date);
+    assertThat(getText("#devices") + getText("#plan-steps"))
+        .contains("02:00 to 05:00 after midnight: runs at 3.7 kW", "your highest use, 3.7 kW")
+        .doesNotContain("11 kW");
+
+    cluster.submitDevicePlan(date, new int[36 * 4]);
+    openPage(date.plusDays(1));
+    assertThat(getText("#plan-steps")).contains("stays as usual").doesNotContain("less than usual");
+  }
+
+  @Test
+  void attributesEachChangeToTheCooperativeOrToTheHousehold() throws Exception {
+    LocalDate date = cluster.tomorrow;
+    runAndOpenPage(date, 2);
+    String notice = getText("#amendment");
+    assertThat(notice).contains("your plan changed", "02:00 to 05:00: use 7.4 kW more");
+    runAndOpenPage(date, 2);
+    assertThat(getText("#amendment")).isEqualTo(notice);
+
+    cluster.sendRequest("PUT", "opt-out/" + date, null);
+    runAndOpenPage(date, 21);
+    assertThat(getText("#opt-out-note")).contains("is counted");
+    cluster.sendRequest("DELETE", "opt-out/" + date, null);
+    openPage(date);
+    assertThat(getText("#plan-name")).isEqualTo("evening");
+    assertThat(getText("#amendment")).doesNotContain("cooperative");
+    assertThat(getText("#content")).doesNotContain("adjustment chose", "new ones");
+
+    cluster.submitPlans(date, 900, "evening", "night");
+    openPage(date);
+    assertThat(getText("#progress")).contains("has not counted this plan");
+  }
+
+  @Test
+  void runThatStartsEarlyHasNoOptOutDeadline() throws Exception {
+    LocalDate date = cluster.today.plusDays(10);
+    cluster.submitPlans(date, 400, "evening", "night");
+    cluster.openRun(date, new OpenRunBody());
+    openPage(date);
+    browser.assertText("#progress", "your plan is final today at");
+    assertThat(getText("#next-step")).contains("opt out, do so now");
+  }
+
+  /** Completes a price run, and shows its result. */
+  private static void runAndOpenPage(LocalDate date, int freeStartHour) throws Exception {
+    String id = cluster.runWithFreeHours(date, freeStartHour);
+    Polling.waitUntil(
+        "the host has the final result",
+        () -> {
+          var instruction = cluster.sendRequest("GET", "instruction/" + date, null);
+          return instruction.get("final").asBoolean() && instruction.get("run").asText().equals(id);
+        });
+    openPage(date);
+  }
+
+  private static void openPage(LocalDate date) {
+    browser.page.navigate("about:blank");
+    browser.page.navigate(cluster.host.url() + "/#" + date);
+    browser.assertText("#subtitle", String.valueOf(date.getYear()));
+  }
+
+  private static String getText(String selector) {
+    return browser.page.textContent(selector);
+  }
+}
