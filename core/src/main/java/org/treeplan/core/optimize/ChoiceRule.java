@@ -14,6 +14,9 @@ public record ChoiceRule(float noise, float threshold, float damping, float inhe
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
+  /** Keeps the working plan at any prices. */
+  public static final ChoiceRule NO_MOVE = new ChoiceRule(0, Float.MAX_VALUE, 0, 0);
+
   ChoiceRule multiplyPrices(double factor) {
     return new ChoiceRule(
         (float) (factor * noise),

@@ -27,8 +27,9 @@ import org.treeplan.core.plan.Aggregate;
  * for every total that meets the limits. With weights on one limit alone, and the sum over all
  * slots, a positive numerator proves that no total meets that limit.
  *
- * <p>Members that do not reply are fixed at their working plans. All arithmetic is in integers, and
- * regrets are rounded up. Not thread-safe.
+ * <p>Members that do not reply are fixed at their working plans. A total with estimates differs
+ * from the sum of the homes' plans by unopened offsets, so it proves nothing. All arithmetic is in
+ * integers, and regrets are rounded up. Not thread-safe.
  */
 final class Certifier {
   /**
@@ -57,6 +58,11 @@ final class Certifier {
   private Optional<Certificate> certificate;
   private boolean hasHeardAll;
 
+  /** Whether every connected home has answered {@code bestPrices}, with its present plans. */
+  private boolean hasCompleteRegret;
+
+  private boolean hasEstimates;
+
   Certifier(SearchProblem problem, List<NodeLimit> limits, int slotCount, State state) {
     this.problem = problem;
     this.limits = limits;
@@ -82,13 +88,35 @@ final class Certifier {
   /** Forgets all proofs, because they have taken homes as fixed that can move now. */
   void discardProofs() {
     certificate = Optional.empty();
+    discardCoverage();
+  }
+
+  /** Keeps only the bound, which states how many homes it covers. */
+  void discardCoverage() {
     hasHeardAll = false;
+    hasCompleteRegret = false;
     proofs.clear();
+    unprovableLimits.clear();
+  }
+
+  /** Sets whether the working total counts a connected home at none of its latest plans. */
+  void setHasEstimates(boolean newHasEstimates) {
+    if (newHasEstimates != hasEstimates) {
+      discardProofs();
+    }
+    hasEstimates = newHasEstimates;
+  }
+
+  /** Returns whether {@link Progress#lowerBound} holds for the plans of all connected homes. */
+  boolean coversAllHomes() {
+    return hasCompleteRegret && !hasEstimates;
   }
 
   /** Returns whether an iteration that awaits every home would give one a turn, or a bound. */
   boolean needsAllReplies() {
-    return !hasHeardAll || (hasPeak && certificate.isEmpty());
+    return !hasHeardAll
+        || !(hasCompleteRegret || problem.settings().isClassic())
+        || (hasPeak && certificate.isEmpty() && !hasEstimates);
   }
 
   /** Records the totals of the best cost, whose violations need proofs. */
@@ -111,6 +139,7 @@ final class Certifier {
   /** Keeps the prices of the last weights, which have given the best estimate. */
   void retainPrices() {
     bestPrices = sentPrices;
+    hasCompleteRegret = hasHeardAll;
   }
 
   /** Returns the weights of each term for an iteration of {@code schedule}. */
@@ -153,11 +182,14 @@ final class Certifier {
   void recordRegrets(List<long[]> zoneTotals, IterationOutcome outcome, boolean isLastAttempt) {
     BigInteger regret = multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT);
     if (testedLimit.isPresent()) {
-      recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete());
-    } else if (hasPeak && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
+      recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete() && !hasEstimates);
+    } else if (hasPeak && !hasEstimates && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
       if (outcome.isComplete() || isLastAttempt) {
         computeBound(zoneTotals, regret)
-            .ifPresent(watts -> addCertificate(new Certificate(watts, outcome.replyCount())));
+            .ifPresent(
+                watts ->
+                    addCertificate(
+                        new Certificate(watts, outcome.replyCount()), outcome.activeAgentCount()));
       }
     }
     hasHeardAll = outcome.isComplete();
@@ -168,11 +200,13 @@ final class Certifier {
     }
   }
 
-  private void addCertificate(Certificate latest) {
+  /** Coverage counts only up to {@code activeCount}, since a home that has left cannot move. */
+  private void addCertificate(Certificate latest, int activeCount) {
     certificate =
         Stream.concat(certificate.stream(), Stream.of(latest))
             .max(
-                Comparator.comparingInt(Certificate::coveredAgentCount)
+                Comparator.<Certificate>comparingInt(
+                        bound -> Math.min(activeCount, bound.coveredAgentCount()))
                     .thenComparingLong(Certificate::lowerBoundWatts));
   }
 
@@ -201,7 +235,7 @@ final class Certifier {
     if (shortfallWatts.isPresent() && isComplete) {
       proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get()));
     }
-    if (shortfallWatts.isEmpty()) {
+    if (shortfallWatts.isEmpty() || hasEstimates) {
       unprovableLimits.add(limit);
     }
   }

@@ -20,6 +20,13 @@ final class PhaseSelector {
   /** With fewer proposals to combine, a second descent loses more than it gains. */
   private static final int MIN_DESCENT_COHORT_COUNT = 8;
 
+  /**
+   * A separable search with a regret ends after this many iterations in a row without a move: one
+   * that forbids changes of the lookahead, one whose pools have too few of them, and its
+   * repetition.
+   */
+  private static final int MAX_UNMOVED_COUNT = 3;
+
   private static final Schedule DESCENT = new Schedule(Phase.DESCENT, 0, 9);
   private static final Schedule CYCLE = new Schedule(Phase.REFINEMENT, 0, 46);
 
@@ -38,6 +45,7 @@ final class PhaseSelector {
    * @param lowerBound by the members that have replied
    * @param hasMoved whether a proposal was approved
    * @param hasMoreReplies whether clearly more homes have replied than in recent iterations
+   * @param isComplete whether every connected home has answered this iteration's signal
    */
   record Measurement(
       Optional<ApproximateCost> cost,
@@ -45,7 +53,15 @@ final class PhaseSelector {
       double regret,
       double attendance,
       boolean hasMoved,
-      boolean hasMoreReplies) {}
+      boolean hasMoreReplies,
+      boolean isComplete) {}
+
+  /** How the descents and refinements since the last resumption have treated slow homes. */
+  private enum SlowHomes {
+    NONE_MISSED,
+    MISSED,
+    AWAITED
+  }
 
   private final SearchProblem problem;
   private final Certifier certifier;
@@ -54,6 +70,8 @@ final class PhaseSelector {
   private Progress progress;
   private Optional<StopReason> reason;
   private int timeLimitCount = Integer.MAX_VALUE;
+  private int unmovedCount;
+  private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
   PhaseSelector(SearchProblem problem, Certifier certifier, State state) {
     this.problem = problem;
@@ -85,6 +103,23 @@ final class PhaseSelector {
     return reason.filter(unused -> schedule.phase() == Phase.STOPPED);
   }
 
+  /** Returns the reason that the present proofs support, unless the search has to go on. */
+  Optional<StopReason> findProvenReason() {
+    return getReason()
+        .filter(found -> found != StopReason.LIMIT_INFEASIBLE || certifier.provesAnyViolation())
+        .map(
+            found ->
+                found != StopReason.OPTIMAL
+                        || (certifier.coversAllHomes() && stopPolicy.isOptimal(progress))
+                    ? found
+                    : StopReason.STALLED);
+  }
+
+  /** Returns whether every move awaits all homes, because the search has failed without some. */
+  boolean awaitsSlowHomes() {
+    return slowHomes == SlowHomes.AWAITED && reason.isEmpty();
+  }
+
   boolean hasTimeLeft() {
     return timeLimitCount > 0;
   }
@@ -95,6 +130,8 @@ final class PhaseSelector {
 
   /** Continues because homes have returned or have new plans. */
   void resume() {
+    unmovedCount = 0;
+    slowHomes = SlowHomes.NONE_MISSED;
     boolean isStopping = reason.isPresent();
     boolean keepsCount = !isStopping || problem.settings().isClassic();
     progress = progress.restartAt(keepsCount ? progress.iterationCount() : 0, progress.best());
@@ -126,6 +163,9 @@ final class PhaseSelector {
   void recordIteration(Measurement measurement) {
     double previousCost = progress.best().value();
     boolean isJump = recordProgress(measurement);
+    if (slowHomes == SlowHomes.NONE_MISSED && schedule.isSearching() && !measurement.isComplete()) {
+      slowHomes = SlowHomes.MISSED;
+    }
     boolean isGaining =
         previousCost - progress.best().value() > MIN_DESCENT_GAIN * progress.computeGap()
             && countRemaining() > CYCLE.length() / 2;
@@ -172,11 +212,15 @@ final class PhaseSelector {
     return isJump;
   }
 
-  /** Without prices to estimate, the first iteration without a move is the last. */
+  /** Without prices to estimate, the search ends as soon as no further move can be opened. */
   private Schedule selectUnscheduled(Measurement measurement) {
+    if (measurement.attendance() > 0) {
+      unmovedCount = measurement.hasMoved() ? 0 : unmovedCount + 1;
+    }
+    boolean isExhausted = unmovedCount >= MAX_UNMOVED_COUNT || measurement.regret() == 0;
     boolean isFinished =
         !measurement.hasMoved()
-            && (problem.settings().isClassic() || measurement.attendance() > 0)
+            && (problem.settings().isClassic() || (measurement.attendance() > 0 && isExhausted))
             && problem.settings().method() != SearchSettings.Method.CLASSIC_RESHUFFLED;
     if (isFinished && schedule.phase() == Phase.BOUND) {
       return Schedule.createFixed(Phase.STOPPED);
@@ -250,16 +294,38 @@ final class PhaseSelector {
         : stopFor(selectReason().orElse(StopReason.STALLED));
   }
 
-  /** Slow homes may have a regret that the search has not seen, which is worth one more cycle. */
+  /**
+   * Slow homes may have a regret that the search has not seen, which is worth one more cycle. If
+   * the result is still poor after that, the search is repeated at their pace.
+   */
   private Schedule endBound() {
-    if (progress.best().meetsLimits()
-        && countRemaining() > 0
-        && progress.cycleCount() <= 1
-        && stopPolicy.hasGapGrown(progress)) {
+    boolean meetsLimits = progress.best().meetsLimits();
+    boolean hasGapGrown = meetsLimits && stopPolicy.hasGapGrown(progress);
+    boolean hasUnprovenViolation = !meetsLimits && !certifier.provesAnyViolation();
+    if (countRemaining() > 0 && hasGapGrown && progress.cycleCount() <= 1) {
       return resumeCycle();
+    }
+    if (countRemaining() > 0 && hasUnprovenViolation) {
+      return endCycle();
+    }
+    boolean needsSlowHomes =
+        hasUnprovenViolation
+            || (hasGapGrown && !progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP));
+    if (needsSlowHomes && slowHomes == SlowHomes.MISSED && hasTimeLeft()) {
+      return restartWithSlowHomes();
+    }
+    if ((hasGapGrown || hasUnprovenViolation) && countRemaining() <= 0) {
+      reason = Optional.of(selectLimitReason());
     }
     progress = progress.endCycle();
     return Schedule.createFixed(Phase.STOPPED);
+  }
+
+  private Schedule restartWithSlowHomes() {
+    slowHomes = SlowHomes.AWAITED;
+    reason = Optional.empty();
+    progress = progress.restartAt(0, progress.best());
+    return problem.isAmendment() ? CYCLE : DESCENT;
   }
 
   private Schedule resumeCycle() {

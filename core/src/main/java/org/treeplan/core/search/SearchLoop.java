@@ -91,10 +91,11 @@ public final class SearchLoop {
 
   /**
    * Returns whether every move must await every connected home. Plain I-EPOS does so by definition.
-   * Under a separable cost each home moves once, so a few slow ones would never fill a pool.
+   * Under a separable cost each home moves once, so a few slow ones would never fill a pool. Any
+   * other search does so once it has failed without the slow homes.
    */
   public boolean isSynchronous() {
-    return problem.settings().isClassic() || problem.isSeparable();
+    return problem.settings().isClassic() || problem.isSeparable() || phases.awaitsSlowHomes();
   }
 
   /** Returns whether the next iteration should run on a newly drawn tree. */
@@ -127,7 +128,8 @@ public final class SearchLoop {
             regret,
             outcome.computeAttendance(),
             hasApproved,
-            outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount));
+            outcome.replyCount() > (1 + MIN_REPLY_RISE) * recentReplyCount,
+            outcome.isComplete()));
     recentReplyCount =
         Double.isNaN(recentReplyCount)
             ? outcome.replyCount()
@@ -136,11 +138,26 @@ public final class SearchLoop {
     hasApproved = false;
   }
 
-  /** Voids the proofs of a running search, which have taken the returning homes as fixed. */
+  /**
+   * Voids the proofs, which have taken the returning homes as fixed. A stopped search keeps its
+   * bound, which states its coverage.
+   */
   public void recordReturn() {
-    if (!isStopped()) {
+    if (isStopped()) {
+      certifier.discardCoverage();
+    } else {
       certifier.discardProofs();
     }
+  }
+
+  /** Voids the proofs and the bound, because a home that they cover may have other plans. */
+  public void recordPlanChange() {
+    certifier.discardProofs();
+  }
+
+  /** Sets whether the working total counts a connected home at none of its latest plans. */
+  public void setHasEstimates(boolean hasEstimates) {
+    certifier.setHasEstimates(hasEstimates);
   }
 
   /** Continues because homes have returned or have new plans, unless the time is up. */
@@ -205,7 +222,7 @@ public final class SearchLoop {
   }
 
   public Optional<StopReport> getStopReport() {
-    return phases.getReason().map(reason -> new StopReport(reason, certifier.getProofs()));
+    return phases.findProvenReason().map(reason -> new StopReport(reason, certifier.getProofs()));
   }
 
   /** Returns the best bound on the peak since the homes last changed. Only the peak has one. */

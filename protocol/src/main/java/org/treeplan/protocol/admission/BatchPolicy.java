@@ -109,7 +109,8 @@ public final class BatchPolicy {
     return lastBatchMillis;
   }
 
-  private boolean isRequired() {
+  /** Returns whether a batch is due now or after a backoff, however many attempts have failed. */
+  public boolean isRequired() {
     boolean isScheduled =
         Arrays.stream(scheduledMillis)
             .anyMatch(millis -> nowMillis <= millis && millis < lastBatchMillis);

@@ -72,6 +72,11 @@ public final class OffsetState {
     return offeringAgents.get(agent);
   }
 
+  /** Returns whether the working shift of {@code agent} is none of its latest plans'. */
+  public boolean isRevised(int agent) {
+    return currentSinceIterations[agent] == REVISED;
+  }
+
   /** Returns whether the {@code committed} token counts the latest plans only by an estimate. */
   public boolean isEstimated(int agent, Token committed, Token working) {
     return hasOffer(agent)
@@ -98,6 +103,6 @@ public final class OffsetState {
   }
 
   private boolean isEstimated(int agent) {
-    return hasOffer(agent) || currentSinceIterations[agent] == REVISED;
+    return hasOffer(agent) || isRevised(agent);
   }
 }

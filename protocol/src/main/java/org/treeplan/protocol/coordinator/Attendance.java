@@ -35,6 +35,7 @@ final class Attendance {
   private final MemberStatus[] statuses;
   private final Message.@Nullable Announcement[] announcements;
   private final int[] keyIds;
+  private final int[] announcementIds;
 
   /** The gateway that has polled each member last. Only that one forwards its poll requests. */
   private final int[] pollingGateways;
@@ -53,6 +54,9 @@ final class Attendance {
 
   private final Accusations accusations = new Accusations();
 
+  /** The members that have announced other plans or another key since the last count. */
+  private final BitSet changedAgents = new BitSet();
+
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
 
@@ -60,6 +64,7 @@ final class Attendance {
     Arrays.fill(statuses, MemberStatus.UNKNOWN);
     announcements = new Message.Announcement[agentCount];
     keyIds = new int[agentCount];
+    announcementIds = new int[agentCount];
     pollingGateways = new int[agentCount];
     silentSinceNanos = new long[agentCount];
   }
@@ -85,7 +90,11 @@ final class Attendance {
       unsettleAgents(agent -> pollingGateways[agent] == gateway);
     }
     for (Message.Announcement announcement : reply.announcements()) {
+      if (announcements[announcement.agent()] != null) {
+        changedAgents.set(announcement.agent());
+      }
       announcements[announcement.agent()] = announcement;
+      announcementIds[announcement.agent()] = announcement.computeId();
       keyIds[announcement.agent()] = Party.computeKeyId(announcement.publicKey());
     }
     BitSet reportedAgents = new BitSet();
@@ -184,6 +193,10 @@ final class Attendance {
     return keyIds[agent];
   }
 
+  int getAnnouncementId(int agent) {
+    return announcementIds[agent];
+  }
+
   /** Requires that {@code agent} has announced a key, like {@link #getPowerLimitWatts}. */
   Party getParty(int agent) {
     return new Party(agent, Objects.requireNonNull(announcements[agent]).publicKey());
@@ -202,6 +215,7 @@ final class Attendance {
     int activeCount = 0;
     int waitingCount = 0;
     int returnedCount = 0;
+    int revisedCount = 0;
     for (int agent = 0; agent < statuses.length; agent++) {
       MemberStatus status = statuses[agent];
       boolean isReachable = isReachable(agent, nowNanos);
@@ -213,6 +227,7 @@ final class Attendance {
       waitingCount += isActive && run.offsets.hasOffer(agent) ? 1 : 0;
       if (isActive) {
         activeCount++;
+        revisedCount += run.offsets.isRevised(agent) ? 1 : 0;
         if (absentAgents.get(agent) && settledAgents.get(agent)) {
           absentAgents.clear(agent);
           returnedCount++;
@@ -225,16 +240,20 @@ final class Attendance {
       }
     }
     int arrivalCount = run.offsets.takeArrivalCount();
+    int changedCount = changedAgents.cardinality();
+    changedAgents.clear();
     return new MemberCounts(
         presentCount,
         joinedCount,
         activeCount,
         waitingCount,
-        returnedCount + arrivalCount,
+        returnedCount + Math.max(arrivalCount, changedCount),
         arrivalCount,
         lateReplyCount,
         batches.stream().mapToInt(OfferTable::getSize).sum(),
-        batches.stream().anyMatch(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize()));
+        batches.stream().anyMatch(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize()),
+        changedCount,
+        revisedCount);
   }
 
   private void recordAnswer(int agent, Message.AnswerGroup group) {

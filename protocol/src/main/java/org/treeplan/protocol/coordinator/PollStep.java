@@ -83,7 +83,7 @@ final class PollStep {
               wave,
               polls.get(index),
               mapAgents(agents, run::getHost),
-              mapAgents(agents, run.attendance::getKeyId),
+              mapAgents(agents, run.attendance::getAnnouncementId),
               context.rules().withWaitNanos(context.getWaitNanos())));
     }
     pendingByGateway.forEach(run.environment.network()::send);

@@ -16,7 +16,6 @@ import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.MaskedReply;
 import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.message.Message;
-import org.treeplan.protocol.message.Party;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.timing.ReplyWindow;
 import org.treeplan.protocol.token.Token;
@@ -208,7 +207,7 @@ final class RelayIteration {
     }
     int agent = answer.member().agent();
     longPlanAgents.set(agent, answer.hasLongPlans());
-    int keyId = Party.computeKeyId(answer.member().publicKey());
+    int keyId = answer.member().computeId();
     if (keyId != row.keyId) {
       row.keyId = keyId;
       announcements.add(answer.member());
@@ -237,7 +236,7 @@ final class RelayIteration {
     }
     if (!relay.drops.check(
         answer.reply().filter(offset -> offset.basis() == row.offsetBasis).isPresent()
-            && Party.computeKeyId(answer.member().publicKey()) == row.keyId
+            && answer.member().computeId() == row.keyId
             && !isOffsetConsumed(member),
         DropReason.STALE_BASIS)) {
       member.heldOffset = null;

@@ -28,7 +28,11 @@ public final class Member {
   private final MemberPlans plans;
   private final ReplyMasker masker;
   private final MemberOffset offset;
-  private final Message.Announcement announcement;
+  private Message.Announcement announcement;
+
+  /** Of the latest plans in the last answer that could move; 0 before the first. */
+  private long answeredDigest;
+
   private long lastIteration;
 
   public Member(
@@ -42,7 +46,8 @@ public final class Member {
         new Message.Announcement(
             context.getIndex(),
             context.getKey().getParty().publicKey(),
-            identity.getPowerLimitWatts());
+            identity.getPowerLimitWatts(),
+            0);
   }
 
   /** Makes the next answer read the plan source again. */
@@ -83,16 +88,33 @@ public final class Member {
     if (canReply && namesLatest && status.canMove() && !plans.pinLatest(token)) {
       status = plans.loadPlans(poll.request(), token);
     }
-    Optional<Offer> offer = status.canMove() ? offset.findOffer(poll, token) : Optional.empty();
+    if (status.canMove()) {
+      announceRevision(poll);
+    }
+    ShiftOverlap overlap =
+        status == MemberStatus.REVISED
+            ? ShiftOverlap.classifyPlans(plans, plans.getShift(), poll.request().getDaySlotCount())
+            : ShiftOverlap.NONE;
+    boolean keepsShift = overlap != ShiftOverlap.NONE;
+    Optional<Offer> offer = Optional.empty();
+    if (overlap == ShiftOverlap.ONLY_CANDIDATE) {
+      status = MemberStatus.ACTIVE;
+    } else if (status.canMove()) {
+      offer = offset.findOffer(poll, token);
+    }
+    if (offer.isPresent()) {
+      overlap = keepsShift ? overlap : classifyCommittedShift(poll);
+      offer = Optional.of(overlap.restrictOffer(offer.get(), poll.request().tree().minMovers()));
+    }
     Optional<MaskedReply> reply = Optional.empty();
     if (canReply && kind == IterationKind.DRY_RUN) {
       reply = Optional.of(createDryRun(poll, token, status));
     } else if (canReply && namesLatest && status.canMove()) {
       if (offer.isPresent() && offset.claimReply(poll, token)) {
-        reply = Optional.of(offset.createReply(poll, token, offer.get()));
+        reply = Optional.of(offset.createReply(poll, token, offer.get(), overlap));
         offer = offer.map(Offer::toReplied);
       } else if (kind == IterationKind.MOVE && poll.signal().isPresent()) {
-        reply = Optional.of(createMove(poll, token, status));
+        reply = Optional.of(createMove(poll, token, status, keepsShift));
       }
     }
     return Optional.of(
@@ -122,6 +144,35 @@ public final class Member {
         Optional.empty());
   }
 
+  /** A batch may be committed with the shifts of the last round instead of the working ones. */
+  private ShiftOverlap classifyCommittedShift(MemberPoll poll) {
+    return plans
+        .findAnchor()
+        .flatMap(
+            anchor ->
+                poll.findCommittedToken(context.getIndex())
+                    .filter(committed -> committed.digest() == anchor.digest())
+                    .map(
+                        committed ->
+                            new Shift(anchor, key.decryptPlanIndex(committed, anchor.plans()))))
+        .map(shift -> ShiftOverlap.classifyPlans(plans, shift, poll.request().getDaySlotCount()))
+        .orElse(ShiftOverlap.NONE);
+  }
+
+  /** Added candidates change neither the offset nor the shift, but they void the root's proofs. */
+  private void announceRevision(MemberPoll poll) {
+    long digest = plans.getLatest().digest();
+    if (digest != answeredDigest && answeredDigest != 0 && poll.poll().hasRounds()) {
+      announcement =
+          new Message.Announcement(
+              announcement.agent(),
+              announcement.publicKey(),
+              announcement.powerLimitWatts(),
+              announcement.revisionCount() + 1);
+    }
+    answeredDigest = digest;
+  }
+
   private boolean hasLongPlans(MemberPoll poll, MemberStatus status) {
     RunRequest request = poll.request();
     if (poll.poll().hasRounds()
@@ -131,7 +182,8 @@ public final class Member {
     return plans.getLatest().source().getStored().getSlotCount() > request.getDaySlotCount();
   }
 
-  private MaskedReply createMove(MemberPoll poll, Token base, MemberStatus status) {
+  private MaskedReply createMove(
+      MemberPoll poll, Token base, MemberStatus status, boolean keepsShift) {
     SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
     LoadedPlans latest = plans.getLatest();
     Shift current = plans.getShift();
@@ -142,7 +194,8 @@ public final class Member {
             .getCandidates()
             .chooseMove(
                 poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
-    Shift next = new Shift(latest, latest.source().toEligibleIndex(index));
+    // A shift that the offset repeats stays until that offset is added.
+    Shift next = keepsShift ? current : new Shift(latest, latest.source().toEligibleIndex(index));
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
     if (movesLookahead

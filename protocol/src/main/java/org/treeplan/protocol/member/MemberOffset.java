@@ -123,7 +123,8 @@ final class MemberOffset {
     return hasReplacedMove;
   }
 
-  MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {
+  /** The statistic tells the root how many members of a batch have an {@code overlap}. */
+  MaskedReply createReply(MemberPoll poll, Token base, Offer offer, ShiftOverlap overlap) {
     LoadedPlans latest = plans.getLatest();
     SearchSettings search = poll.request().search();
     // Round 0 of plain I-EPOS is its first iteration.
@@ -147,7 +148,7 @@ final class MemberOffset {
     ReplyLayout.complete(
         words,
         blindingChange,
-        new long[0],
+        new long[] {overlap == ShiftOverlap.NONE ? 0 : 1},
         offer.hasTrait(Offer.CHANGES_ENERGY),
         offer.hasTrait(Offer.IS_EXPOSED));
     sentBasis = computeOffsetBasis(poll, base);

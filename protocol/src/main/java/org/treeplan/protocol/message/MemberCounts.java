@@ -12,6 +12,9 @@ package org.treeplan.protocol.message;
  * @param lateReplyCount summed replies that answer an earlier poll
  * @param batchSize after round 0, the offsets that could be opened now
  * @param hasExposedBatch whether those of one zone are all of sites that have accepted exposure
+ * @param changedCount members that have reported other plans or a restart in this iteration
+ * @param revisedCount active members whose working shift was none of their latest plans' before
+ *     this iteration
  */
 public record MemberCounts(
     int presentCount,
@@ -22,6 +25,13 @@ public record MemberCounts(
     int arrivalCount,
     int lateReplyCount,
     int batchSize,
-    boolean hasExposedBatch) {
-  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false);
+    boolean hasExposedBatch,
+    int changedCount,
+    int revisedCount) {
+  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0);
+
+  /** Returns whether the working total counts an active member at none of its latest plans. */
+  public boolean hasEstimates() {
+    return waitingCount > 0 || revisedCount > 0;
+  }
 }

@@ -78,7 +78,8 @@ public sealed interface Message {
    *
    * @param wave orders the polls of one iteration
    * @param hosts the host of each agent of {@code cohorts}
-   * @param keyIds for each of those agents, the key that the coordinator knows, or 0
+   * @param keyIds for each of those agents, the {@link Announcement#computeId} that the coordinator
+   *     knows, or 0
    */
   record RelayPoll(
       Poll poll, int wave, List<CohortPoll> cohorts, int[] hosts, int[] keyIds, RelayRules rules)
@@ -122,8 +123,17 @@ public sealed interface Message {
       Optional<Offer> offer)
       implements Message {}
 
-  /** A member's key in one run, and the largest magnitude that its plans can have. */
-  record Announcement(int agent, byte[] publicKey, int powerLimitWatts) {}
+  /**
+   * A member's key in one run, and the largest magnitude that its plans can have.
+   *
+   * @param revisionCount how often its latest plans have changed after round 0, under this key
+   */
+  record Announcement(int agent, byte[] publicKey, int powerLimitWatts, int revisionCount) {
+    /** Returns an id that changes with the key and with {@code revisionCount}. */
+    public int computeId() {
+      return Party.computeKeyId(publicKey) + revisionCount;
+    }
+  }
 
   /** Host to gateway: these agents have started or have new plans, and ask to be polled. */
   record PollRequest(long run, int[] agents) implements Message {}
@@ -131,7 +141,7 @@ public sealed interface Message {
   /**
    * Gateway to coordinator.
    *
-   * @param announcements the keys that differ from {@link RelayPoll#keyIds}
+   * @param announcements those whose ids differ from {@link RelayPoll#keyIds}
    * @param requestingAgents members that have sent a {@link PollRequest}
    * @param isFirst whether the relay knows of no earlier poll, as after a restart
    * @param longPlanAgents those of {@code answers} with {@link MemberAnswer#hasLongPlans}

@@ -1,25 +1,48 @@
 package org.treeplan.protocol.root;
 
-/** Estimates how many iterations fit before the final entry, from the mean duration of a move. */
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Estimates how many iterations fit before the final entry, from the median duration of the recent
+ * moves. One move that a fault has stalled therefore ends no search.
+ */
 final class IterationClock {
   /** The time of this many moves is left for the last bound and the last commit. */
   private static final int CLOSING_MOVE_COUNT = 5;
 
-  private long millisUntilFinal;
-  private long moveMillis;
-  private int moveCount;
+  /** The same for moves that await every home, each of which takes as long as the bound. */
+  private static final int CLOSING_AWAITED_COUNT = 2;
 
-  void recordDecision(long newMillisUntilFinal, boolean followsMove) {
+  private static final int SAMPLE_COUNT = 15;
+
+  /** The median of fewer durations can be that of a single stalled move. */
+  private static final int MIN_SAMPLE_COUNT = 2;
+
+  private final Deque<Long> moveMillis = new ArrayDeque<>();
+  private final Deque<Long> awaitedMillis = new ArrayDeque<>();
+  private long millisUntilFinal;
+
+  /** {@code wasAwaited} says whether the move before this decision has awaited every home. */
+  void recordDecision(long newMillisUntilFinal, boolean followsMove, boolean wasAwaited) {
     if (followsMove) {
-      moveMillis += millisUntilFinal - newMillisUntilFinal;
-      moveCount++;
+      Deque<Long> samples = wasAwaited ? awaitedMillis : moveMillis;
+      samples.addLast(millisUntilFinal - newMillisUntilFinal);
+      if (samples.size() > SAMPLE_COUNT) {
+        samples.removeFirst();
+      }
     }
     millisUntilFinal = newMillisUntilFinal;
   }
 
-  int estimateRemainingCount() {
-    return moveMillis <= 0
-        ? Integer.MAX_VALUE
-        : (int) ((double) millisUntilFinal * moveCount / moveMillis) - CLOSING_MOVE_COUNT;
+  int estimateRemainingCount(boolean isAwaited) {
+    long[] sorted =
+        (isAwaited ? awaitedMillis : moveMillis)
+            .stream().mapToLong(Long::longValue).sorted().toArray();
+    if (sorted.length < MIN_SAMPLE_COUNT) {
+      return Integer.MAX_VALUE;
+    }
+    return (int) ((double) millisUntilFinal / Math.max(1, sorted[(sorted.length - 1) / 2]))
+        - (isAwaited ? CLOSING_AWAITED_COUNT : CLOSING_MOVE_COUNT);
   }
 }

@@ -45,10 +45,11 @@ final class ResumptionPolicy {
   }
 
   /**
-   * Returns whether a stopped search awaits its silent homes again, with an exponential backoff.
+   * Returns whether a stopped search awaits its silent homes again, with an exponential backoff. A
+   * pending resumption will do that anyway.
    */
   boolean claimRetry(RoleTask.Decide task) {
-    if (task.millisUntilFinal() > nextRetryMillis) {
+    if (returnedCount > 0 || task.millisUntilFinal() > nextRetryMillis) {
       return false;
     }
     nextRetryMillis = task.millisUntilFinal() - retryBackoffMillis;

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.protocol.admission.BatchPolicy;
 import org.treeplan.protocol.admission.ReservePolicy;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
@@ -26,7 +28,7 @@ import org.treeplan.protocol.tree.Collector;
  *
  * <pre>
  * before round 0:  LOADING -> WAITING, WARMING_UP, JOINING, in any order;  JOINING -> LOADING
- * after round 0:   LOADING -> SEARCHING, ADMITTING, CERTIFYING, IDLE, in any order -> FINISHED
+ * after round 0:   LOADING -> SEARCHING, ADMITTING, REVISING, CERTIFYING, IDLE, in any order -> FINISHED
  *                  SEARCHING, CERTIFYING -> LOADING, if the last moves cannot be committed
  * in an amendment: LOADING -> AWAITING_MEMBERS, until the start -> the states after round 0
  * </pre>
@@ -41,11 +43,13 @@ public final class Root {
     WARMING_UP,
     /** The default plans of round 0. */
     JOINING,
-    /** A roll call before the start of an amendment. */
+    /** A roll call before the start of an amendment, or between the attempts of its batch. */
     AWAITING_MEMBERS,
     SEARCHING,
     /** A batch of offsets. */
     ADMITTING,
+    /** A move of the revised homes alone, which is approved whatever it costs. */
+    REVISING,
     /** A move that awaits every connected member, so that its proof covers them all. */
     CERTIFYING,
     /** A roll call after convergence. */
@@ -59,7 +63,7 @@ public final class Root {
         case WAITING, WARMING_UP -> isNextBeforeRounds;
         case JOINING -> isNextBeforeRounds || next == LOADING;
         case SEARCHING, CERTIFYING -> !isNextBeforeRounds;
-        case AWAITING_MEMBERS, ADMITTING, IDLE -> !isNextBeforeRounds && next != LOADING;
+        case AWAITING_MEMBERS, ADMITTING, REVISING, IDLE -> !isNextBeforeRounds && next != LOADING;
         case FINISHED -> false;
       };
     }
@@ -72,6 +76,7 @@ public final class Root {
   private final ResumptionPolicy resumption;
 
   private final BatchPolicy batches;
+  private final RevisionPolicy revisions;
   private final ReservePolicy reserve;
   private final IterationClock clock = new IterationClock();
   private final WithheldRounds withheld = new WithheldRounds();
@@ -87,6 +92,7 @@ public final class Root {
     start = new StartPolicy(spec);
     resumption = new ResumptionPolicy(spec);
     batches = new BatchPolicy(spec);
+    revisions = new RevisionPolicy(spec.request().tree().minMovers());
     reserve = new ReservePolicy(spec, batches);
     search = new Search(spec, baseline, Optional.empty());
   }
@@ -101,6 +107,11 @@ public final class Root {
 
   /** Returns the indexes of the answers to the last ordered move that the root applies. */
   public BitSet approveProposals(List<IterationOutcome.Proposal> offered) {
+    if (state == State.REVISING) {
+      BitSet all = new BitSet();
+      all.set(0, offered.size());
+      return all;
+    }
     return search.getLoop().approveProposals(offered);
   }
 
@@ -119,7 +130,10 @@ public final class Root {
     }
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).map(search::trimMoves).orElse(List.of());
-    clock.recordDecision(task.millisUntilFinal(), state == State.SEARCHING);
+    clock.recordDecision(
+        task.millisUntilFinal(),
+        state == State.SEARCHING || state == State.CERTIFYING,
+        state == State.CERTIFYING || search.getLoop().isSynchronous());
     List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
     Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
     State next;
@@ -164,10 +178,11 @@ public final class Root {
       RoleTask.Decide task,
       Optional<Collector.Outcome> outcome,
       List<SealedContent.Proposal> approved) {
-    search.getLoop().setTimeLimit(clock.estimateRemainingCount());
+    search.getLoop().setTimeLimit(clock.estimateRemainingCount(search.getLoop().isSynchronous()));
     if (hasRounds) {
       batches.recordMemberCounts(
           task.memberCounts(), -task.millisUntilStart(), task.millisUntilFinal());
+      search.recordMemberCounts(task.memberCounts());
     }
     switch (state) {
       case LOADING -> {
@@ -187,15 +202,32 @@ public final class Root {
       case ADMITTING -> {
         batches.recordAttempt(!approved.isEmpty());
         search.addBatch(approved);
+        if (!approved.isEmpty()) {
+          revisions.recordBatch(
+              (int) ReplyLayout.getStatistics(outcome.orElseThrow().report().statistics())[0]);
+          if (revisions.isDue()) {
+            search.requireWorkingShifts();
+          }
+        }
+      }
+      case REVISING -> {
+        revisions.recordAttempt(
+            outcome.stream()
+                .flatMap(sums -> sums.offered().stream())
+                .mapToInt(IterationOutcome.Proposal::moverCount)
+                .sum());
+        search.addRevisedShifts(approved);
       }
       case SEARCHING, CERTIFYING ->
           outcome.ifPresent(sums -> search.applyMoves(sums, approved, task.memberCounts()));
       case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
     }
-    if (task.memberCounts().returnedCount() > 0) {
-      search.getLoop().recordReturn();
+    if (search.isInherited() && state != State.REVISING) {
+      revisions.requireShifts(task.memberCounts().revisedCount());
     }
-    return hasRounds ? search.proposeRound(reserve.updateShare(), withheld) : Optional.empty();
+    return hasRounds && !revisions.isDue()
+        ? search.proposeRound(reserve.updateShare(), withheld)
+        : Optional.empty();
   }
 
   private State selectSearchState(RoleTask.Decide task) {
@@ -205,12 +237,15 @@ public final class Root {
         return State.AWAITING_MEMBERS;
       }
       // Only the first round may raise the cost, so the waiting offsets precede every move.
-      if (batches.isPending()) {
-        return State.ADMITTING;
+      if (batches.isPending() || (batches.isRequired() && !StartPolicy.isPastHalfOfWindow(task))) {
+        return batches.isDue() ? State.ADMITTING : State.AWAITING_MEMBERS;
       }
     }
     if (resumption.shouldResume(task, search)) {
       search.resume();
+    }
+    if (revisions.isDue()) {
+      return State.REVISING;
     }
     if (search.getLoop().lacksReplies()
         && task.memberCounts().activeCount() > 0
@@ -273,7 +308,8 @@ public final class Root {
               IterationKind.JOIN,
               search.createSignal(),
               search.isInherited() || batches.hasFailed() ? fullWaitNanos : waitNanos);
-      case CERTIFYING -> createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
+      case REVISING, CERTIFYING ->
+          createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
       case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
     };
   }
@@ -287,6 +323,12 @@ public final class Root {
             waitNanos,
             pauseNanos,
             redraws,
-            hasRounds ? search.getLoop().getZoneSignals() : List.of()));
+            hasRounds ? createZoneSignals() : List.of()));
+  }
+
+  private List<ZoneSignal> createZoneSignals() {
+    return state == State.REVISING
+        ? search.createRevisionSignals()
+        : search.getLoop().getZoneSignals();
   }
 }

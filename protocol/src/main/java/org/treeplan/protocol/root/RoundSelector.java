@@ -23,6 +23,7 @@ final class RoundSelector {
   private PublicationGuard guard;
   private boolean isDeferred;
   private boolean hasNewDeferredRound;
+  private boolean hasRevisedShifts;
 
   /**
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
@@ -51,6 +52,15 @@ final class RoundSelector {
     reserve.discardRound();
   }
 
+  /** Records that the working shifts have replaced some that must not get a new batch. */
+  void recordRevisedShifts() {
+    hasRevisedShifts = true;
+  }
+
+  boolean hasRevisedShifts() {
+    return hasRevisedShifts;
+  }
+
   boolean canPublish(WorkingTotals totals) {
     return totals.isPermittedBy(guard);
   }
@@ -64,7 +74,9 @@ final class RoundSelector {
    * cost.
    */
   boolean fitsLastRound(WorkingTotals working) {
-    return hasNewBatches(working) && isNoWorse(last.totals().withBatchesOf(working));
+    return hasNewBatches(working)
+        && !hasRevisedShifts
+        && isNoWorse(last.totals().withBatchesOf(working));
   }
 
   /** Returns the shifts of the new last round, if there is one. */
@@ -106,6 +118,7 @@ final class RoundSelector {
     if (shifts != RoundNotice.Shifts.DEFERRED) {
       reserve.discardRound();
     }
+    hasRevisedShifts &= shifts != RoundNotice.Shifts.WORKING;
     last = candidate;
     guard = guard.addSketches(candidate.totals().concatSketches());
     return shifts;

@@ -7,7 +7,9 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.optimize.ChoiceRule;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
@@ -48,6 +50,9 @@ final class Search {
 
   private Optional<Certificate> proposedBound;
 
+  /** Whether {@link #proposedBound} is for plans that a home no longer has. */
+  private boolean isProposedBoundVoid;
+
   private boolean isInherited;
 
   /** Continues with the loop of {@code stopped}, if that is present. */
@@ -77,6 +82,12 @@ final class Search {
                     restoreLoop(
                         checkpoint.filter(unused -> !isInherited).map(RootCheckpoint::search)));
     loop.revertTotals(totals.copyUnfrozenSlots());
+    if (stopped.isEmpty() && baseline.state() == RunState.OPTIMIZING) {
+      // Homes may have returned or changed their plans since the checkpoint, which only the earlier
+      // root has learned.
+      discardProofs();
+      loop.resume();
+    }
 
     batchTotals = totals;
     rounds = new RoundSelector(totals, loop, baseline.guard());
@@ -136,6 +147,22 @@ final class Search {
     return SearchLoop.createJoinSignal(request.search(), request.getSlotCount());
   }
 
+  /** Voids the claims that do not cover the homes and plans of the latest iteration. */
+  void recordMemberCounts(MemberCounts memberCounts) {
+    loop.setHasEstimates(memberCounts.hasEstimates());
+    isProposedBoundVoid |= memberCounts.hasEstimates();
+    if (memberCounts.changedCount() > 0) {
+      discardProofs();
+    } else if (memberCounts.returnedCount() > 0) {
+      loop.recordReturn();
+    }
+  }
+
+  private void discardProofs() {
+    loop.recordPlanChange();
+    isProposedBoundVoid = true;
+  }
+
   void resume() {
     loop.resume();
   }
@@ -144,6 +171,35 @@ final class Search {
     if (!offsets.isEmpty()) {
       totals = totals.addBatch(sumByZone(offsets));
       batchTotals = totals;
+      loop.replaceTotals(totals.copyUnfrozenSlots());
+    }
+  }
+
+  /** Keeps the new batches from being committed with the shifts of the last round. */
+  void requireWorkingShifts() {
+    rounds.recordRevisedShifts();
+  }
+
+  /** Returns signals under which only revised homes move, each to its nearest shift. */
+  List<ZoneSignal> createRevisionSignals() {
+    // Under a separable cost they take their cheapest plans at once, since later they may be too
+    // few.
+    return loop.getZoneSignals().stream()
+        .map(
+            zone ->
+                new ZoneSignal(
+                    zone.prices(),
+                    zone.boundWeights(),
+                    zone.rule().equals(ChoiceRule.NONE) ? zone.rule() : ChoiceRule.NO_MOVE,
+                    zone.poolMoverCount()))
+        .toList();
+  }
+
+  /** Adds the answers to {@link #createRevisionSignals}, whatever they cost. */
+  void addRevisedShifts(List<SealedContent.Proposal> moves) {
+    if (!moves.isEmpty()) {
+      totals = totals.addSums(sumByZone(moves));
+      rounds.recordRevisedShifts();
       loop.replaceTotals(totals.copyUnfrozenSlots());
     }
   }
@@ -205,18 +261,19 @@ final class Search {
 
   /**
    * Returns the next round, if its total, its bound or its stop report has changed. An amendment's
-   * first batch may raise the cost, once the search has converged.
+   * first round may raise the cost for new plans, once the search has converged.
    */
   Optional<RoundNotice> proposeRound(double reserveShare, WithheldRounds withheld) {
-    boolean mayRaiseCost = isInherited() && rounds.hasNewBatches(totals) && isConverged();
+    boolean hasNewPlans =
+        rounds.hasNewBatches(totals) || (isInherited && rounds.hasRevisedShifts());
+    boolean mayRaiseCost = isInherited() && hasNewPlans && isConverged();
     Optional<RoundNotice.Shifts> shifts = rounds.offerTotals(totals, mayRaiseCost, reserveShare);
     boolean advances = shifts.isPresent();
     long peakWatts = Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots());
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
-        loop.getCertificate()
-            .filter(proof -> !rounds.hasNewBatches(totals) && proof.lowerBoundWatts() <= peakWatts);
-    if (!advances) {
+        loop.getCertificate().filter(proof -> !hasNewPlans && proof.lowerBoundWatts() <= peakWatts);
+    if (!advances && !isProposedBoundVoid) {
       // The last round keeps its bound, which states its coverage, until there is a newer one.
       certificate = certificate.or(() -> proposedBound);
     }
@@ -227,6 +284,7 @@ final class Search {
     }
     isInherited = false;
     proposedBound = certificate;
+    isProposedBoundVoid = false;
     proposedReport = report;
     return Optional.of(
         withheld.addRound(

@@ -42,12 +42,15 @@ final class StartPolicy {
       return Root.State.WARMING_UP;
     }
     // The standard profiles take their shape from the joins, so these should be most of the roster.
-    boolean isPastHalfOfWindow = -task.millisUntilStart() >= task.millisUntilFinal();
     return canStart
             && memberCounts.waitingCount() >= spec.request().tree().minMovers()
-            && (isMajority(memberCounts.waitingCount()) || isPastHalfOfWindow)
+            && (isMajority(memberCounts.waitingCount()) || isPastHalfOfWindow(task))
         ? Root.State.JOINING
         : Root.State.WAITING;
+  }
+
+  static boolean isPastHalfOfWindow(RoleTask.Decide task) {
+    return -task.millisUntilStart() >= task.millisUntilFinal();
   }
 
   /** Slow homes are awaited at the start. If round 0 is overdue, they join afterwards instead. */

@@ -168,7 +168,7 @@ class RelayTest {
     return new Message.MemberAnswer(
         RUN,
         iteration,
-        new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000),
+        new Message.Announcement(AGENT, Keys.computePublicKey(new byte[Keys.KEY_BYTES]), 10_000, 0),
         status,
         Optional.of(new MaskedReply(basis, words, token, new long[0], new long[0])),
         false,

@@ -26,11 +26,11 @@ import org.treeplan.protocol.tree.Collector;
 class RootTest {
   private static final int AGENT_COUNT = TestSpecs.AGENT_COUNT;
   private static final long MILLIS_UNTIL_FINAL = 500_000;
-  private static final MemberCounts ABSENT = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false);
+  private static final MemberCounts ABSENT = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0);
   private static final MemberCounts READY =
-      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false);
+      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false, 0, 0);
   private static final MemberCounts JOINED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false, 0, 0);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 
@@ -73,7 +73,7 @@ class RootTest {
         .isTrue();
     MemberCounts late =
         new MemberCounts(
-            AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, AGENT_COUNT, false);
+            AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, AGENT_COUNT, false, 0, 0);
     assertThat(decideKind(createTask(late, 0))).isEqualTo(IterationKind.JOIN);
   }
 

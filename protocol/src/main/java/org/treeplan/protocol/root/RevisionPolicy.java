@@ -1,0 +1,41 @@
+package org.treeplan.protocol.root;
+
+/**
+ * Decides when the root approves the moves of revised homes whatever they cost. Their counted
+ * shifts are none of their plans, so a total that keeps them understates the cost. Fewer than
+ * {@code minMovers} of them cannot be opened alone, and move with the search's proposals.
+ */
+final class RevisionPolicy {
+  /** An attempt can lose a cohort, or be withheld for too few changes of the lookahead. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private final int minMovers;
+  private int pendingCount;
+  private int attemptCount;
+
+  RevisionPolicy(int minMovers) {
+    this.minMovers = minMovers;
+  }
+
+  /** Records that the next round should have the new shifts of {@code homeCount} homes. */
+  void requireShifts(int homeCount) {
+    pendingCount = homeCount;
+  }
+
+  /**
+   * Records a batch in which the default plans of {@code homeCount} homes hold their old shifts.
+   */
+  void recordBatch(int homeCount) {
+    pendingCount = homeCount;
+    attemptCount = 0;
+  }
+
+  void recordAttempt(int approvedMoverCount) {
+    pendingCount -= approvedMoverCount;
+    attemptCount++;
+  }
+
+  boolean isDue() {
+    return pendingCount >= minMovers && attemptCount < MAX_ATTEMPT_COUNT;
+  }
+}

@@ -1,0 +1,151 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+import static org.treeplan.testkit.simulation.SimulatedDate.createPeakWithLimit;
+import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
+
+/** A bound, a proof and {@code optimal} hold for the latest plans of all connected homes. */
+@Execution(ExecutionMode.CONCURRENT)
+class ClaimCoverageTest {
+  private static final int AGENT_COUNT = 600;
+  private static final int SLOW_COUNT = 24;
+  private static final List<PlanSet> HOMES = WorkloadRun.generateHomes(AGENT_COUNT);
+
+  @Test
+  void addedCandidatesResumeAStoppedSearch() {
+    SimulatedDate date = new SimulatedDate(HOMES, 0);
+    date.submitPlans(streamHalf(), agent -> createPlans(HOMES.get(agent).getWatts(0)));
+    date.startRun(PEAK, 120);
+    date.waitUntilStopped();
+
+    date.submitPlans(streamHalf(), HOMES::get);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.computeGap()).isLessThan(0.05);
+    assertThat((double) date.getLatestRound().certificate().orElseThrow().lowerBoundWatts())
+        .isLessThan(1.001 * date.computeBoundWatts());
+  }
+
+  @Test
+  void homesThatReturnDuringAnElectionVoidAProofAndMeetTheLimit() {
+    SimulatedDate date = proveLimitWithoutHalf(60 * SECOND);
+    date.waitUntil(() -> date.simulation.getAgentFaults().getDelayNanos(0) == 0);
+
+    date.simulation.getLog().findLeader().orElseThrow().killFor(5 * SECOND);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.getStopReport().proofs()).isEmpty();
+    assertThat(date.getPeakWatts()).isLessThanOrEqualTo(computeEasyLimitWatts(date));
+  }
+
+  @Test
+  void estimatesYieldNeitherAProofNorABoundAboveAFeasiblePeak() {
+    List<PlanSet> homes = new ArrayList<>(HOMES);
+    // The late homes export, but the total counts them at standard profiles.
+    Collections.fill(
+        homes.subList(0, 20), createPlans(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, -5000)));
+    SimulatedDate date = new SimulatedDate(homes, 20);
+    long limitWatts = computeEasyLimitWatts(date);
+    date.startRun(createPeakWithLimit(limitWatts), 120);
+    date.waitUntilStopped();
+    assertThat(date.getLatestRound().stopReport().orElseThrow().proofs()).isNotEmpty();
+
+    date.submitPlans(IntStream.range(0, 20), homes::get);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.getStopReport().proofs()).isEmpty();
+    assertThat(date.getLatestRound().certificate().stream())
+        .allMatch(bound -> bound.lowerBoundWatts() <= limitWatts);
+  }
+
+  @Test
+  void aFewSlowHomesWithLargeLoadsReachThePeakOfPromptOnes() {
+    SimulatedDate date = createDateWithSlowCars(1, 3 * SECOND);
+
+    date.executeRun(PEAK);
+
+    assertThat(date.computeGap())
+        .isLessThan(date.getStopReport().reason() == StopReason.OPTIMAL ? 0.005 : 0.03);
+  }
+
+  @Test
+  void aLimitThatNeedsTheSlowHomesIsMet() {
+    SimulatedDate date = createDateWithSlowCars(1, 6 * SECOND);
+    long limitWatts = computeEasyLimitWatts(date);
+
+    date.executeRun(createPeakWithLimit(limitWatts));
+
+    assertThat(date.getPeakWatts()).isLessThanOrEqualTo(limitWatts);
+  }
+
+  @Test
+  void theBoundKeepsRisingAfterAHomeHasLeft() {
+    SimulatedDate date = new SimulatedDate(HOMES, 0);
+    date.startRun(PEAK, 120);
+    date.waitUntil(() -> date.getLatestRound().certificate().isPresent());
+
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    date.cluster.awaitFinalRuns();
+
+    assertThat((double) date.getLatestRound().certificate().orElseThrow().lowerBoundWatts())
+        .isGreaterThan(0.99 * date.computeBoundWatts());
+  }
+
+  /** Returns once the search has proved a feasible limit infeasible for half of the homes. */
+  private static SimulatedDate proveLimitWithoutHalf(long absenceNanos) {
+    SimulatedDate date = new SimulatedDate(HOMES, 0);
+    date.startRun(createPeakWithLimit(computeEasyLimitWatts(date)), 180);
+    streamHalf().forEach(agent -> date.simulation.getAgentFaults().crashAgent(agent, absenceNanos));
+    date.waitUntil(
+        () ->
+            date.getLatestRound()
+                .stopReport()
+                .filter(report -> !report.proofs().isEmpty())
+                .isPresent());
+    return date;
+  }
+
+  private static SimulatedDate createDateWithSlowCars(long seed, long delayNanos) {
+    List<PlanSet> homes = new ArrayList<>(HOMES);
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int agent = 0; agent < SLOW_COUNT; agent++) {
+      homes.set(
+          agent,
+          createPlans(
+              IntStream.concat(IntStream.of(72), random.ints(9, 84, 116))
+                  .mapToObj(slot -> addLoad(new int[SLOT_COUNT], slot, 12, 11_000))
+                  .toArray(int[][]::new)));
+    }
+    // The other homes cannot make room for the cars in the evening.
+    for (int agent = AGENT_COUNT / 2; agent < AGENT_COUNT; agent++) {
+      homes.set(agent, createPlans(HOMES.get(agent).getWatts(0)));
+    }
+    SimulatedDate date = new SimulatedDate(seed, homes, 0, LinkModel.DATA_CENTER);
+    IntStream.range(0, SLOW_COUNT)
+        .forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, delayNanos));
+    return date;
+  }
+
+  private static long computeEasyLimitWatts(SimulatedDate date) {
+    return (long) (1.08 * date.computeBoundWatts());
+  }
+
+  private static IntStream streamHalf() {
+    return IntStream.range(0, AGENT_COUNT / 2);
+  }
+}

@@ -1,0 +1,145 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
+
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.Aggregate;
+
+/**
+ * Revisions whose shifts or offsets raise the cost are counted once, at the latest by an amendment.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class RevisedShiftTest {
+  private static final int AGENT_COUNT = 150;
+  private static final int REVISING_COUNT = 70;
+  private static final Objective PRICES =
+      Objective.of(
+          "price", LongStream.range(0, SLOT_COUNT).map(slot -> slot >= 68 ? 30 : 10).toArray());
+
+  @Test
+  void anAmendmentCountsOptOuts() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+
+    date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  void anAmendmentOfAPeakResultCountsOptOuts() {
+    SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(400), 0);
+    date.executeRun(PEAK);
+
+    date.submitPlans(
+        IntStream.range(0, 200), agent -> createPlans(date.getPlans(agent).getWatts(0)));
+    date.executeRun(PEAK);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void anAmendmentCountsAResubmittedSelectionOnce(int addedWatts) {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+
+    resubmitSelections(date, addedWatts);
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 0, 5})
+  void aFirstRunNeverCountsAResubmittedShiftTwice(int addedWatts) {
+    SimulatedDate date = createPricedDate();
+    date.startRun(PRICES, 120);
+    date.waitUntilStopped();
+    long selectedWatts = date.getLatestRound().total()[72];
+
+    resubmitSelections(date, addedWatts);
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    // A revision that raises the cost stays out of a first run.
+    assertThat(date.getLatestRound().total()[72])
+        .isEqualTo(selectedWatts + (long) REVISING_COUNT * Math.min(0, addedWatts));
+  }
+
+  @Test
+  void resubmittedSelectionsHideNoOtherRevision() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    long[] before = Aggregate.getWatts(date.getLatestRound().total());
+
+    date.submitPlans(
+        streamRevising(),
+        agent -> createPlans(date.getCountedWatts(agent), date.getPlans(agent).getWatts(0)));
+    date.raisePlans(IntStream.of(REVISING_COUNT), 100);
+    date.executeRun(PRICES);
+
+    assertThat(Aggregate.getWatts(date.getLatestRound().total())).isEqualTo(before);
+  }
+
+  @Test
+  void anAmendmentThatStartsAmidRevisionsCountsTheWaitingPlans() {
+    SimulatedDate date =
+        new SimulatedDate(
+            1, WorkloadRun.generateHomes(600), 0, new LinkModel(SECOND / 100, 100_000_000, 0));
+    date.startRun(PRICES, 60);
+    date.waitUntilStopped();
+    date.raisePlans(IntStream.range(0, 300), 500);
+    date.cluster.awaitFinalRuns();
+    assertThat(date.streamEstimatedAgents()).hasSize(300);
+
+    IntStream.range(0, 150)
+        .forEach(
+            agent ->
+                date.simulation
+                    .getEvents()
+                    .schedule(
+                        10 * SECOND + agent * SECOND / 60,
+                        () -> date.raisePlans(IntStream.of(agent), 20)));
+    date.executeRun(date.createRequest(PRICES, 60, false));
+
+    assertThat(date.streamEstimatedAgents().filter(agent -> agent >= 150))
+        .hasSizeLessThanOrEqualTo(32);
+  }
+
+  private static void resubmitSelections(SimulatedDate date, int addedWatts) {
+    date.submitPlans(
+        streamRevising(),
+        agent -> createPlans(addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, addedWatts)));
+  }
+
+  /** Each home can replace an hour of 900 W in the evening by a cheaper one of 1,000 W. */
+  private static SimulatedDate createPricedDate() {
+    return new SimulatedDate(
+        IntStream.range(0, AGENT_COUNT)
+            .mapToObj(
+                agent -> {
+                  int[] baseWatts = addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 200 + agent);
+                  return createPlans(
+                      addLoad(baseWatts, 72, 4, 900), addLoad(baseWatts, agent % 50, 4, 1000));
+                })
+            .toList(),
+        0);
+  }
+
+  private static IntStream streamRevising() {
+    return IntStream.range(0, REVISING_COUNT);
+  }
+}
