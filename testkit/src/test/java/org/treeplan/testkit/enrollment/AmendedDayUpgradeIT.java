@@ -11,13 +11,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts the current code on enrolled homes of commit 0a661ae. Their amendment counts a revision
- * (home-6), an opt-out (home-7) and a late home (home-9), and left a revision out (home-0).
+ * Starts the current code on enrolled homes of an earlier release. Their amendment counts a
+ * revision (home-6), an opt-out (home-7) and a late home (home-9), and left a revision out
+ * (home-0).
  */
+@ParameterizedClass
+@ValueSource(strings = {"commit-0a661ae", "commit-25b67d8"})
 class AmendedDayUpgradeIT {
   private static final int FROZEN_SLOT_COUNT = 13;
+
+  @Parameter private String release;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path root;
@@ -26,7 +34,7 @@ class AmendedDayUpgradeIT {
 
   @BeforeEach
   void copyDeployment() throws IOException {
-    deployment = new StoredDeployment("commit-0a661ae/homes", root);
+    deployment = new StoredDeployment(release + "/homes", root);
   }
 
   @AfterEach
@@ -38,7 +46,7 @@ class AmendedDayUpgradeIT {
 
   @Test
   void storedDataOpensAndOpenRunFinishesWithExactTotal() throws Exception {
-    deployment.startProcesses();
+    deployment.replayLogs();
 
     assertStoredDay(true);
     deployment.advanceToCutoff();

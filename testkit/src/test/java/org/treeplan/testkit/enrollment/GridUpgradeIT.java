@@ -11,9 +11,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts the current code on 2,000 stand-ins of commit 0a661ae, in two enforced feeders. */
+/** Starts the current code on 2,000 stand-ins of an earlier release, in two enforced feeders. */
+@ParameterizedClass
+@ValueSource(strings = {"commit-0a661ae", "commit-25b67d8"})
 class GridUpgradeIT {
+  @Parameter private String release;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path root;
 
@@ -21,7 +28,7 @@ class GridUpgradeIT {
 
   @BeforeEach
   void copyDeployment() throws IOException {
-    deployment = new StoredDeployment("commit-0a661ae/grid", root);
+    deployment = new StoredDeployment(release + "/grid", root);
   }
 
   @AfterEach
@@ -33,7 +40,7 @@ class GridUpgradeIT {
 
   @Test
   void storedResultIsAmendedAndOpenRunFinishesWithExactNodeTotals() throws Exception {
-    deployment.startProcesses();
+    deployment.replayLogs();
     deployment.assertResponses(path -> true);
     assertExactNodeTotals(deployment.finalDate, 1);
 

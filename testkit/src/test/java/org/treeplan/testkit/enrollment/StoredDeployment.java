@@ -80,6 +80,16 @@ final class StoredDeployment implements AutoCloseable {
     }
   }
 
+  /** Starts the processes, whose replicas have no snapshot and thus replay their whole logs. */
+  void replayLogs() throws Exception {
+    for (String replica : replicas) {
+      try (Stream<Path> files = Files.walk(root.resolve(replica))) {
+        assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith("snapshot"));
+      }
+    }
+    startProcesses();
+  }
+
   /** Replaces each replica's data by the fixture's backup archive. */
   void restoreBackupArchive() throws IOException {
     for (String replica : replicas) {
