@@ -1,5 +1,6 @@
 package org.treeplan.protocol.admission;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.function.IntPredicate;
@@ -12,6 +13,9 @@ import org.treeplan.protocol.privacy.SumSize;
  * {@code released} large enough to be opened by itself. See journal/0311-repeated-batches.md.
  */
 public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
+  private static final int ENERGY = Offer.CHANGES_ENERGY;
+  private static final int LOOKAHEAD = Offer.CHANGES_LOOKAHEAD;
+
   public boolean permitsBatch(OfferTable batch) {
     return canOpen(batch) && released.splitGroups(batch).stream().allMatch(this::permitsSplit);
   }
@@ -25,48 +29,98 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
     return canOpen(batch) ? batch : OfferTable.EMPTY;
   }
 
+  /**
+   * Returns whether one zone's {@code offers} for round 0 must omit the lookahead, because too few
+   * change it to hide each other. After an unrecorded release, as many again must stay outside.
+   */
+  public boolean omitsLookahead(OfferTable offers, boolean hasUnrecordedRelease) {
+    // Other offers than the released ones would leave their groups.
+    OfferTable earlier = released.findOffersOf(offers.agents());
+    if (earlier.countTrait(LOOKAHEAD) + earlier.countTrait(Offer.OMITS_LOOKAHEAD) > 0) {
+      return earlier.countTrait(LOOKAHEAD) == 0;
+    }
+    int count = offers.countTrait(LOOKAHEAD) + offers.countTrait(Offer.OMITS_LOOKAHEAD);
+    return count > 0 && count < (hasUnrecordedRelease ? 2 : 1) * policy.minMovers();
+  }
+
   private boolean permitsSplit(ReleasedOffers.Split split) {
     return split.inside().getSize() == 0
         || (canOpen(split.inside())
-            && (split.outside().getSize() == 0 || canOpen(split.outside())));
+            && (split.outside().getSize() == 0 || canOpen(split.outside()))
+            && hidesRepeatedLookahead(split));
   }
 
-  /** Returns the first permitted of: all, those without a lookahead change, the exposed ones. */
+  /** Returns whether the lookahead of {@code split} differs enough from each that was opened. */
+  private boolean hidesRepeatedLookahead(ReleasedOffers.Split split) {
+    OfferTable inside = split.inside();
+    if (inside.countTrait(LOOKAHEAD) == 0
+        || inside.countTrait(Offer.IS_EXPOSED) == inside.getSize()
+        || released.groups().isEmpty()) {
+      return true;
+    }
+    if (split.isReleased()) {
+      // An unrecorded batch may have had all of these lookahead changes and one more.
+      return !split.outside().hasUnknownOffer(0)
+          || split.outside().countTrait(LOOKAHEAD) >= policy.minMovers();
+    }
+    // A released offset that has been revised lacks ENERGY, and may have the same lookahead.
+    return inside.countTrait(ENERGY | LOOKAHEAD) >= policy.minMovers()
+        && !released.hasUnknownOffer(Offer.OMITS_LOOKAHEAD);
+  }
+
+  /** Returns the largest permitted subset of the group's available offers. */
   private OfferTable selectInside(ReleasedOffers.Split split) {
     OfferTable inside = split.inside();
+    if (permitsSplit(split)) {
+      return inside;
+    }
     return Stream.<IntPredicate>of(
             row -> true,
-            row -> !inside.hasTrait(row, Offer.CHANGES_LOOKAHEAD),
-            row -> inside.hasTrait(row, Offer.IS_EXPOSED))
+            row -> !inside.hasTrait(row, LOOKAHEAD),
+            row -> inside.hasTrait(row, Offer.IS_EXPOSED),
+            row -> inside.hasTrait(row, Offer.IS_EXPOSED) && !inside.hasTrait(row, LOOKAHEAD))
         .map(filter -> moveOutside(split, filter.negate()))
-        .map(this::fillOutside)
-        .filter(candidate -> candidate.inside().getSize() > 0 && permitsSplit(candidate))
+        .flatMap(
+            kept ->
+                kept.isReleased()
+                    ? Stream.of(kept, fillOutside(kept, false), fillOutside(kept, true))
+                    : Stream.of(kept))
+        .filter(this::permitsSplit)
         .map(ReleasedOffers.Split::inside)
-        .findFirst()
+        .max(Comparator.comparingInt(OfferTable::getSize))
         .orElse(OfferTable.EMPTY);
   }
 
-  /** Leaves out more offers, until those that a group loses hide each other. */
-  private ReleasedOffers.Split fillOutside(ReleasedOffers.Split split) {
-    if (split.outside().getSize() == 0) {
-      return split;
+  /**
+   * Leaves out more offers, until {@code minMovers} of those outside change their energy, and if
+   * {@code fillsLookahead}, as many change their lookahead. No other choice takes fewer offers, or
+   * fewer with either trait.
+   */
+  private ReleasedOffers.Split fillOutside(ReleasedOffers.Split split, boolean fillsLookahead) {
+    if (!fillsLookahead) {
+      return fillTraits(split, ENERGY, ENERGY);
     }
-    ReleasedOffers.Split filled =
-        split.outside().countTrait(Offer.CHANGES_LOOKAHEAD) == 0
-            ? split
-            : fillTrait(split, Offer.CHANGES_LOOKAHEAD);
-    return fillTrait(filled, Offer.CHANGES_ENERGY);
+    ReleasedOffers.Split filled = fillTraits(split, ENERGY | LOOKAHEAD, ENERGY, LOOKAHEAD);
+    for (int trait : new int[] {LOOKAHEAD, ENERGY}) {
+      filled = fillTraits(fillTraits(filled, trait, trait), ENERGY | LOOKAHEAD, trait);
+    }
+    return filled;
   }
 
-  private ReleasedOffers.Split fillTrait(ReleasedOffers.Split split, int trait) {
+  /**
+   * Leaves out offers with exactly {@code movedTraits}, until {@code minMovers} of those outside
+   * have one of the {@code countedTraits}.
+   */
+  private ReleasedOffers.Split fillTraits(
+      ReleasedOffers.Split split, int movedTraits, int... countedTraits) {
     OfferTable inside = split.inside();
+    int outsideCount =
+        Arrays.stream(countedTraits).map(split.outside()::countTrait).max().orElse(0);
     BitSet rows = new BitSet();
     inside
         .streamRows()
-        .filter(row -> inside.hasTrait(row, trait))
-        .boxed()
-        .sorted(Comparator.comparing(row -> inside.hasTrait(row, Offer.CHANGES_LOOKAHEAD)))
-        .limit(Math.max(0, policy.minMovers() - split.outside().countTrait(trait)))
+        .filter(row -> (inside.traits()[row] & (ENERGY | LOOKAHEAD)) == movedTraits)
+        .limit(Math.max(0, policy.minMovers() - outsideCount))
         .forEach(rows::set);
     return moveOutside(split, rows::get);
   }

@@ -18,6 +18,9 @@ public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) 
   /** It is too large for a sum to hide, and the site has accepted that. */
   public static final int IS_EXPOSED = 4;
 
+  /** It covers only the delivery day of a default plan that would change the lookahead. */
+  public static final int OMITS_LOOKAHEAD = 8;
+
   public boolean hasTrait(int trait) {
     return (traits & trait) != 0;
   }

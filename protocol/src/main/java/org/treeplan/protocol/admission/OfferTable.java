@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 public record OfferTable(int[] agents, long[] ids, byte[] traits) {
   public static final OfferTable EMPTY = new OfferTable(new int[0], new long[0], new byte[0]);
 
+  private static final int UNKNOWN_AGENT = -1;
+
   /** Collects rows. Not thread-safe. */
   public static final class Builder {
     private final IntStream.Builder agents = IntStream.builder();
@@ -46,8 +48,24 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
     return IntStream.range(0, getSize());
   }
 
+  /** Returns whether the offer in {@code row} has every bit of {@code trait}. */
   public boolean hasTrait(int row, int trait) {
-    return (traits[row] & trait) != 0;
+    return (traits[row] & trait) == trait;
+  }
+
+  /**
+   * Adds an offer that stands for the other members of an unrecorded batch. It never returns, so
+   * the next batch must differ from this one.
+   */
+  public OfferTable addUnknownOffer() {
+    int trait = countTrait(Offer.OMITS_LOOKAHEAD) > 0 ? Offer.OMITS_LOOKAHEAD : 0;
+    return appendRows(
+        new OfferTable(
+            new int[] {UNKNOWN_AGENT}, new long[] {agents[0]}, new byte[] {(byte) trait}));
+  }
+
+  boolean hasUnknownOffer(int trait) {
+    return streamRows().anyMatch(row -> agents[row] == UNKNOWN_AGENT && hasTrait(row, trait));
   }
 
   public int countTrait(int trait) {

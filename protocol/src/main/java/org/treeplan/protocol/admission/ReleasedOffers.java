@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -51,6 +52,17 @@ public record ReleasedOffers(List<OfferTable> groups) {
                     !Arrays.stream(group.agents())
                         .allMatch(agent -> agent >= 0 && hasNewAnchor.test(agent)))
             .toList());
+  }
+
+  boolean hasUnknownOffer(int trait) {
+    return groups.stream().anyMatch(group -> group.hasUnknownOffer(trait));
+  }
+
+  OfferTable findOffersOf(int[] agents) {
+    Set<Integer> numbers = Arrays.stream(agents).boxed().collect(Collectors.toSet());
+    return groups.stream()
+        .map(group -> group.filterRows(row -> numbers.contains(group.agents()[row])))
+        .reduce(OfferTable.EMPTY, OfferTable::appendRows);
   }
 
   /** Returns one split per group, and then one for the {@code offers} that are in no group. */

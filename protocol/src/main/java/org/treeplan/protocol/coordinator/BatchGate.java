@@ -69,12 +69,29 @@ final class BatchGate {
                     .forEach(planned::set));
     plannedAgents = planned;
     boolean isFirst = !hasRounds && createRule().released().groups().isEmpty();
-    return agent -> planned.get(agent) || (isFirst && !run.offsets.isAvailable(agent));
+    BitSet dayOnlyZones = isFirst ? findDayOnlyZones() : new BitSet();
+    return agent ->
+        planned.get(agent)
+            || (isFirst
+                && (!run.offsets.isAvailable(agent) || dayOnlyZones.get(run.zones.getZone(agent))));
+  }
+
+  /** Returns the zones whose members join round 0 without their lookahead. */
+  BitSet findDayOnlyZones() {
+    BitSet zones = new BitSet();
+    if (run.spec.request().includesLookahead()) {
+      BatchRule rule = createRule();
+      listOffersByZone(agent -> true)
+          .forEach(
+              (zone, offers) -> zones.set(zone, rule.omitsLookahead(offers, hasUnrecordedRelease)));
+    }
+    return zones;
   }
 
   /** Returns whether round 0 should be attempted again instead of opening {@code checked}. */
   boolean postponesFirstBatch(IterationContext context, List<Batch> checked) {
-    return checked.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
+    return (checked.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
+            || !findDayOnlyZones().equals(context.poll().fixedLookaheadZones()))
         && claimFirstRetry(context.startNanos());
   }
 
@@ -99,7 +116,7 @@ final class BatchGate {
       OfferTable batch = listOffers(pool.streamAgents());
       if (rule.permitsBatch(batch)) {
         permitted.add(pool);
-        batches.add(hasUnrecordedRelease ? addUnknownOffer(batch) : batch);
+        batches.add(hasUnrecordedRelease ? batch.addUnknownOffer() : batch);
       }
     }
     long nowNanos = run.scheduler.getNanoTime();
@@ -115,13 +132,14 @@ final class BatchGate {
     committer.recordRelease(batches, () -> onRecorded.accept(released));
   }
 
-  /** An unrecorded batch may have had any other member, so the next one must differ from this. */
-  private static OfferTable addUnknownOffer(OfferTable batch) {
-    return batch.appendRows(
-        new OfferTable(new int[] {-1}, new long[] {batch.agents()[0]}, new byte[1]));
+  private List<OfferTable> selectBatches(IntPredicate filter) {
+    return listOffersByZone(filter).values().stream()
+        .map(createRule()::selectBatch)
+        .filter(batch -> batch.getSize() > 0)
+        .toList();
   }
 
-  private List<OfferTable> selectBatches(IntPredicate filter) {
+  private Map<Integer, OfferTable> listOffersByZone(IntPredicate filter) {
     Map<Integer, IntStream.Builder> agentsByZone = new TreeMap<>();
     run.offsets
         .streamAvailable()
@@ -131,11 +149,9 @@ final class BatchGate {
                 agentsByZone
                     .computeIfAbsent(run.zones.getZone(agent), unused -> IntStream.builder())
                     .add(agent));
-    BatchRule rule = createRule();
-    return agentsByZone.values().stream()
-        .map(agents -> rule.selectBatch(listOffers(agents.build())))
-        .filter(batch -> batch.getSize() > 0)
-        .toList();
+    Map<Integer, OfferTable> offersByZone = new TreeMap<>();
+    agentsByZone.forEach((zone, agents) -> offersByZone.put(zone, listOffers(agents.build())));
+    return offersByZone;
   }
 
   private OfferTable listOffers(IntStream agents) {

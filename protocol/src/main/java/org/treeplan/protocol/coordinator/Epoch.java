@@ -289,7 +289,7 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal(),
-            findFixedLookaheadZones());
+            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones());
     IterationContext context =
         new IterationContext(
             run,

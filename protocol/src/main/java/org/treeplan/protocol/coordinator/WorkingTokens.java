@@ -112,7 +112,9 @@ final class WorkingTokens {
     for (AddedOffset added : batch.offsets()) {
       Token shift =
           tokens.isJoined(added.agent()) ? tokens.get(added.agent()) : added.offset().withoutTag();
-      tokens.set(added.agent(), shift.withAnchor(added.offset().digest(), added.checksumChange()));
+      tokens.set(
+          added.agent(),
+          shift.withAnchor(added.offset().getAnchorDigest(), added.checksumChange()));
     }
   }
 

@@ -148,6 +148,12 @@ public final class HorizonPlans {
     return false;
   }
 
+  /** Returns the stored plans without their load after midnight. */
+  PlanSet cropToDay() {
+    return stored.withWatts(
+        index -> Arrays.copyOf(stored.getWatts(index), request.getDaySlotCount()));
+  }
+
   /** Returns a hash of the stored default plan, which does not depend on the run. */
   int hashDefaultPlan() {
     return Arrays.hashCode(stored.getWatts(stored.getDefaultIndex()));

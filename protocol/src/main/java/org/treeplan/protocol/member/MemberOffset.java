@@ -16,9 +16,13 @@ import org.treeplan.protocol.token.Token;
  * States and masks a member's offset: its latest default plan minus its anchor. Not thread-safe.
  */
 final class MemberOffset {
-  /** The anchor and the latest plans, for which {@code offer} has been derived. */
+  /** The anchor, the latest plans and the poll, for which {@code offer} has been derived. */
   private record KnownOffer(
-      long anchorDigest, LoadedPlans latest, boolean hasRounds, Optional<Offer> offer) {}
+      long anchorDigest,
+      LoadedPlans latest,
+      boolean hasRounds,
+      boolean isDayOnly,
+      Optional<Offer> offer) {}
 
   private final AgentContext context;
   private final AgentIdentity identity;
@@ -51,9 +55,15 @@ final class MemberOffset {
     if (knownOffer == null
         || knownOffer.anchorDigest() != token.getAnchorDigest()
         || !knownOffer.latest().equals(latest)
-        || knownOffer.hasRounds() != hasRounds) {
+        || knownOffer.hasRounds() != hasRounds
+        || knownOffer.isDayOnly() != isDayOnly(poll)) {
       knownOffer =
-          new KnownOffer(token.getAnchorDigest(), latest, hasRounds, createOffer(poll, token));
+          new KnownOffer(
+              token.getAnchorDigest(),
+              latest,
+              hasRounds,
+              isDayOnly(poll),
+              createOffer(poll, token));
       sentBasis = 0;
     }
     return knownOffer.offer();
@@ -63,8 +73,9 @@ final class MemberOffset {
     if (token.getAnchorDigest() == plans.getLatest().digest()) {
       return Optional.empty();
     }
-    HorizonPlans latest = plans.getLatest().source();
-    long[] words = computeOffset(poll, plans.getLatest().getDefaultIndex());
+    LoadedPlans nextAnchor = selectNextAnchor(poll);
+    HorizonPlans latest = nextAnchor.source();
+    long[] words = computeOffset(poll, nextAnchor, nextAnchor.getDefaultIndex());
     if (token.isAnchored() && !Member.hasWatts(poll, words)) {
       return Optional.empty();
     }
@@ -76,7 +87,9 @@ final class MemberOffset {
     int traits =
         (changesEnergy ? Offer.CHANGES_ENERGY : 0)
             | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
-            | (identity.isExposed(latest.getStored(), context.getRosterPolicy().roster())
+            | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
+            | (identity.isExposed(
+                    plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
                 ? Offer.IS_EXPOSED
                 : 0);
     return Optional.of(
@@ -88,10 +101,28 @@ final class MemberOffset {
             false));
   }
 
+  private boolean isDayOnly(MemberPoll poll) {
+    return !poll.poll().hasRounds()
+        && poll.poll().fixedLookaheadZones().get(context.getAuthority().getZone(context.getIndex()))
+        && context.getRosterPolicy().countsTowardMinMovers(context.getIndex());
+  }
+
+  /** Returns the latest plans, or their delivery day if no batch would hide their lookahead. */
+  private LoadedPlans selectNextAnchor(MemberPoll poll) {
+    LoadedPlans latest = plans.getLatest();
+    return isDayOnly(poll)
+            && latest
+                .source()
+                .changesLookahead(computeOffset(poll, latest, latest.getDefaultIndex()), true)
+        ? LoadedPlans.load(
+            latest.source().cropToDay(), SelectionKey.toDayDigest(latest.digest()), poll.request())
+        : latest;
+  }
+
   /** The coordinator subtracts the standard profile, whose shape a member does not know. */
-  private long[] computeOffset(MemberPoll poll, int index) {
+  private long[] computeOffset(MemberPoll poll, LoadedPlans nextAnchor, int index) {
     long[] words = Member.createWords(poll);
-    plans.getLatest().plans().addTo(words, index, 1);
+    nextAnchor.plans().addTo(words, index, 1);
     plans
         .findAnchor()
         .ifPresent(anchor -> anchor.plans().addTo(words, anchor.getDefaultIndex(), -1));
@@ -137,13 +168,14 @@ final class MemberOffset {
                         search.objective(), latest.plans(), poll.signal().orElseThrow().total()))
             : latest.getDefaultIndex();
     int firstSlot = getFirstOffsetSlot(poll);
+    LoadedPlans nextAnchor = selectNextAnchor(poll);
     long checksumChange =
-        latest.computeChecksum(index, firstSlot)
+        nextAnchor.computeChecksum(index, firstSlot)
             - plans
                 .findAnchor()
                 .map(anchor -> anchor.computeChecksum(anchor.getDefaultIndex(), firstSlot))
                 .orElse(0L);
-    long[] words = computeOffset(poll, index);
+    long[] words = computeOffset(poll, nextAnchor, index);
     long blindingChange = context.getRandom().nextLong();
     ReplyLayout.complete(
         words,
@@ -157,7 +189,7 @@ final class MemberOffset {
         sentBasis,
         words,
         new Token(poll.poll().iteration(), ciphertext, latest.digest(), 0)
-            .withBlindedChecksum(checksumChange + blindingChange),
+            .withAnchor(nextAnchor.digest(), checksumChange + blindingChange),
         offer.hasTrait(Offer.CHANGES_LOOKAHEAD));
   }
 }

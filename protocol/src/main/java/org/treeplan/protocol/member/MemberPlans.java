@@ -194,7 +194,7 @@ final class MemberPlans {
   }
 
   private @Nullable LoadedPlans loadSet(long digest) {
-    return key.findPlans(source.getVersions(identity.getNumber(), request.date()), digest)
+    return key.findPlans(source.getVersions(identity.getNumber(), request.date()), digest, request)
         .map(plans -> LoadedPlans.load(plans, digest, request))
         .orElse(null);
   }

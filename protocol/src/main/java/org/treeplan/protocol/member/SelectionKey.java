@@ -18,6 +18,7 @@ import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -110,8 +111,22 @@ final class SelectionKey {
         .getLong();
   }
 
-  Optional<PlanSet> findPlans(List<PlanSet> versions, long digest) {
-    return versions.stream().filter(plans -> computeDigest(plans) == digest).findFirst();
+  /** Returns the digest that names only the delivery day of the plan set with {@code digest}. */
+  static long toDayDigest(long digest) {
+    return digest ^ 1;
+  }
+
+  /** Returns one of {@code versions}, or its delivery day in {@code request}. */
+  Optional<PlanSet> findPlans(List<PlanSet> versions, long digest, RunRequest request) {
+    for (PlanSet plans : versions) {
+      long ownDigest = computeDigest(plans);
+      if (ownDigest == digest) {
+        return Optional.of(plans);
+      } else if (toDayDigest(ownDigest) == digest) {
+        return Optional.of(new HorizonPlans(plans, request).cropToDay());
+      }
+    }
+    return Optional.empty();
   }
 
   /**

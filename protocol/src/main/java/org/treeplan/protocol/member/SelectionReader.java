@@ -109,7 +109,7 @@ public final class SelectionReader {
     if (token.getAnchorDigest() == token.digest()) {
       return selectPlan(named, namedIndex, counted);
     }
-    if (token.isAnchored()) {
+    if (token.isAnchored() && token.getAnchorDigest() != SelectionKey.toDayDigest(token.digest())) {
       PlanSet anchor = findPlans(token.getAnchorDigest()).orElseThrow();
       boolean isDefault = namedIndex == named.getDefaultIndex();
       long localCost =
@@ -198,7 +198,7 @@ public final class SelectionReader {
             (unused, known) ->
                 known != null && versions.contains(known)
                     ? known
-                    : key.findPlans(versions, digest).orElse(null)));
+                    : key.findPlans(versions, digest, request).orElse(null)));
   }
 
   /** Encrypts the agent's selection in the last round; never call it for another round. */

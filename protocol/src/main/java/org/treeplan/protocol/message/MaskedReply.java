@@ -24,7 +24,7 @@ public record MaskedReply(
   /** Returns the basis of an offset, which no move changes. */
   public static long computeOffsetBasis(long holderSetId, int agent, Token baseToken, Poll poll) {
     return SplitMix.mix(SplitMix.mix(holderSetId, agent), baseToken.getAnchorDigest())
-        + (poll.hasRounds() ? 1 : 0)
+        + (poll.hasRounds() ? 1 : 4L * poll.fixedLookaheadZones().hashCode())
         + (poll.grant().grant().includesLookahead() ? 2 : 0);
   }
 }

@@ -9,7 +9,8 @@ import org.treeplan.protocol.authority.SignedGrant;
  * What all members are told in one iteration.
  *
  * @param hasRounds whether round 0 is committed. Members then answer any poll with a new offset
- * @param fixedLookaheadZones the zones in which no move may change the lookahead
+ * @param fixedLookaheadZones the zones in which no move may change the lookahead; before round 0,
+ *     those in which no offset may
  */
 public record Poll(
     SignedGrant grant,

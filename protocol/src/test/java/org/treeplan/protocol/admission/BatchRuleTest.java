@@ -64,6 +64,63 @@ class BatchRuleTest {
     assertThat(createRule(createOffers(0, 12, ENERGY)).permitsBatch(revised)).isFalse();
   }
 
+  @Test
+  void opensTheRestOfAGroupThatLosesItsOnlyShortPlan() {
+    OfferTable longPlans = createOffers(1, 13, LOOKAHEAD);
+    BatchRule rule = createRule(createOffers(0, 1, ENERGY).appendRows(longPlans));
+
+    assertThat(rule.selectBatch(longPlans).getSize()).isEqualTo(12 - MIN_MOVERS);
+  }
+
+  @Test
+  void leavesOutMinMoversLookaheadChangesAfterAnUnrecordedBatch() {
+    OfferTable offers = createOffers(0, 10, ENERGY).appendRows(createOffers(10, 20, LOOKAHEAD));
+    BatchRule rule = createRule(offers.appendRows(createOffers(-1, 0, 0)));
+
+    assertThat(rule.selectBatch(offers).countTrait(Offer.CHANGES_LOOKAHEAD))
+        .isEqualTo(10 - MIN_MOVERS);
+  }
+
+  @Test
+  void revisionsOfReleasedOffsetsHideNoOtherLookahead() {
+    OfferTable offers = createOffers(0, 5, LOOKAHEAD).appendRows(createOffers(5, 9, ENERGY));
+    Arrays.fill(offers.ids(), 2);
+
+    assertThat(createRule(createOffers(0, 4, LOOKAHEAD)).selectBatch(offers).agents())
+        .containsExactly(5, 6, 7, 8);
+  }
+
+  @Test
+  void selectsAsManyOffersAsAnExhaustiveSearch() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 1500; trial++) {
+      OfferTable all = createOffers(0, 10, 0);
+      double[] shares = {random.nextDouble(), random.nextDouble(), random.nextDouble() - 0.5};
+      for (int row = 0; row < all.getSize(); row++) {
+        for (int bit = 0; bit < shares.length; bit++) {
+          all.traits()[row] |= (byte) (random.nextDouble() < shares[bit] ? 1 << bit : 0);
+        }
+      }
+      OfferTable group = trial % 3 == 0 ? all.appendRows(createOffers(-1, 0, 0)) : all;
+      BatchRule rule =
+          new BatchRule(
+              new OpeningPolicy(2 + trial % 2),
+              ReleasedOffers.NONE.addBatch(trial % 5 == 0 ? createOffers(20, 24, ENERGY) : group));
+      OfferTable available = all.filterRows(row -> random.nextInt(6) > 0);
+      int expectedSize =
+          IntStream.range(0, 1 << available.getSize())
+              .filter(
+                  mask -> rule.permitsBatch(available.filterRows(row -> (mask >> row & 1) == 1)))
+              .map(Integer::bitCount)
+              .max()
+              .orElse(0);
+
+      assertThat(rule.selectBatch(available).getSize())
+          .as("trial %s", trial)
+          .isEqualTo(expectedSize);
+    }
+  }
+
   /** A linear combination of batches is constant on the agents that were in the same batches. */
   @Test
   void agentsThatShareAllBatchesAreNeverFewerThanMinMovers() {

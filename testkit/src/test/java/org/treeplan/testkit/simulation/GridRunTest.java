@@ -96,7 +96,10 @@ class GridRunTest {
 
     RunTruth run = executeFirstRun(request, HEADROOM, isLong.negate());
 
-    assertThat(run.getRounds().get(0).round().standardProfileCount()).isOne();
+    assertThat(run.getRounds().get(0).round().standardProfileCount()).isZero();
+    assertThat(run.getLatestSelection(0).countedWatts())
+        .startsWith(IntStream.range(0, SLOT_COUNT).toArray())
+        .endsWith(IntStream.range(0, 8).toArray());
 
     assertThat(Aggregate.getSlotCount(run.getLatestRound().total())).isEqualTo(SLOT_COUNT + 8);
     assertThat(findViolations(run, run.getLatestRound())).isEmpty();
