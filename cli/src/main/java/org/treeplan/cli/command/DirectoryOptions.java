@@ -28,6 +28,20 @@ final class DirectoryOptions {
     return Objects.requireNonNullElse(dataDirectory, getDefaultDataDirectory(configDirectory));
   }
 
+  /**
+   * Returns the data directory of a process that is started separately. The default applies only to
+   * the layout that {@code init} writes.
+   */
+  Path requireKnownDataDirectory() {
+    if (dataDirectory == null && !configDirectory.toAbsolutePath().normalize().endsWith("config")) {
+      throw new IllegalArgumentException(
+          "--data-dir is required, because "
+              + configDirectory
+              + " is not named 'config'. Pass the data directory with which the replica is started; that of the systemd unit is /var/lib/treeplan/ledger");
+    }
+    return getDataDirectory();
+  }
+
   static Path getDefaultDataDirectory(Path configDirectory) {
     return configDirectory.toAbsolutePath().normalize().resolveSibling("data");
   }

@@ -26,7 +26,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RaftConfig config =
-        RaftConfig.read(directories.getConfigDirectory(), directories.getDataDirectory());
+        RaftConfig.read(directories.getConfigDirectory(), directories.requireKnownDataDirectory());
     long lastIndex = LogBackup.restoreBackup(config, archive);
     System.out.printf(
         Locale.ROOT,

@@ -3,6 +3,7 @@ package org.treeplan.cli.enroll;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -121,7 +122,9 @@ final class JoinCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PendingKeys.requireUnconfigured(configDirectory);
+    if (!PendingKeys.exists(configDirectory)) {
+      PendingKeys.requireUnconfigured(configDirectory);
+    }
     if (apiAddress != null) {
       checkApiAddress(apiAddress);
     }
@@ -130,13 +133,18 @@ final class JoinCommand implements Callable<Integer> {
             tokenText.equals("-")
                 ? new String(System.in.readAllBytes(), StandardCharsets.UTF_8)
                 : tokenText);
+    if (isConfiguredWith(token) && PendingKeys.deleteIfInstalled(configDirectory)) {
+      printNextSteps(HostConfig.read(configDirectory), Optional.empty());
+      return 0;
+    }
+    PendingKeys.requireUnconfigured(configDirectory);
     Optional<ConfigBackup> backup =
         backupDirectory == null
             ? Optional.empty()
             : Optional.of(ConfigBackup.read(backupDirectory));
     HomeEnrollment enrollment = createEnrollment(backup);
 
-    // These precede host.json, after which an interrupted command cannot be repeated.
+    // These precede host.json, after which a repeated command writes nothing.
     if (backup.isPresent()) {
       backup.get().restoreMqttFiles(configDirectory);
     }
@@ -152,6 +160,13 @@ final class JoinCommand implements Callable<Integer> {
             configDirectory);
     printNextSteps(config, backup);
     return 0;
+  }
+
+  private boolean isConfiguredWith(EnrollmentToken token) throws IOException {
+    return Files.exists(configDirectory.resolve(HostConfig.FILE_NAME))
+        && SignInConfig.readIfPresent(configDirectory)
+            .filter(signIn -> signIn.tokenHash().equals(Fingerprints.hashToken(token.secret())))
+            .isPresent();
   }
 
   private HomeEnrollment createEnrollment(Optional<ConfigBackup> backup) throws IOException {

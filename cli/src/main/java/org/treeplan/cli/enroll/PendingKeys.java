@@ -8,6 +8,8 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.config.GatewayConfig;
@@ -36,6 +38,10 @@ record PendingKeys(int version, byte[] tlsPublicKey, byte[] tlsPrivateKey, byte[
     }
   }
 
+  static boolean exists(Path configDirectory) {
+    return Files.exists(configDirectory.resolve(FILE_NAME));
+  }
+
   static PendingKeys readOrCreate(Path configDirectory) throws IOException {
     Path file = configDirectory.resolve(FILE_NAME);
     if (!Files.exists(file)) {
@@ -49,6 +55,23 @@ record PendingKeys(int version, byte[] tlsPublicKey, byte[] tlsPrivateKey, byte[
               Secrets.generateAgentSecret()));
     }
     return ConfigFiles.readFile(file, PendingKeys.class);
+  }
+
+  /**
+   * Deletes keys that are already in use, which a command leaves if it is interrupted at its last
+   * step. Returns whether there were any.
+   */
+  static boolean deleteIfInstalled(Path configDirectory) throws IOException {
+    Optional<PendingKeys> keys =
+        ConfigFiles.readFileIfPresent(configDirectory.resolve(FILE_NAME), PendingKeys.class);
+    if (keys.isEmpty()
+        || !Arrays.equals(
+            keys.get().tlsPublicKey(),
+            Credentials.read(configDirectory).certificate().getPublicKey().getEncoded())) {
+      return false;
+    }
+    deleteFile(configDirectory);
+    return true;
   }
 
   static void deleteFile(Path configDirectory) throws IOException {

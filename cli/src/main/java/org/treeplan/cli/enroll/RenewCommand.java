@@ -44,6 +44,7 @@ final class RenewCommand implements Callable<Integer> {
 
   private void renewHost(HostConfig config, Credentials current)
       throws IOException, InterruptedException, GeneralSecurityException {
+    PendingKeys.deleteIfInstalled(configDirectory);
     PendingKeys keys = PendingKeys.readOrCreate(configDirectory);
     RenewRequest request =
         new RenewRequest(

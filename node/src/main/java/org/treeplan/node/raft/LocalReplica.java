@@ -30,6 +30,7 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -58,6 +59,7 @@ final class LocalReplica implements Closeable {
   private final SyncTracker syncTracker = new SyncTracker(this::getFlushIndex);
   private final ReplicaStorage storage;
   private final SnapshotStore snapshots;
+  private final LogRepair logRepair;
   private final StateMachineAdapter stateMachine;
   private final List<RaftPeer> peers;
   private final RaftGroupId groupId;
@@ -76,12 +78,14 @@ final class LocalReplica implements Closeable {
       UUID group,
       ReplicaStorage storage,
       ReplicaClient client,
-      ReplicatedLog.StateMachine state)
+      ReplicatedLog.StateMachine state,
+      Runnable flushListener)
       throws IOException {
     this.config = config;
     this.storage = storage;
     storedLog = storage.inspectLog(BootstrapMarker.exists(config.credentialsDirectory()));
     snapshots = new SnapshotStore(storage);
+    logRepair = new LogRepair(storage.getLog(), syncTracker::getSyncedIndex);
     stateMachine =
         new StateMachineAdapter(
             state,
@@ -89,6 +93,7 @@ final class LocalReplica implements Closeable {
             new SnapshotDownloader(client, storage, failure::complete),
             storage.getLog(),
             syncTracker,
+            flushListener,
             failure::complete);
     groupId = RaftGroupId.valueOf(group);
     peers = createPeers(config);
@@ -258,6 +263,16 @@ final class LocalReplica implements Closeable {
     return stateMachine;
   }
 
+  LogRepair getLogRepair() {
+    return logRepair;
+  }
+
+  /** Returns whether this replica leads and has applied every entry of the earlier terms. */
+  boolean isLeaderReady() {
+    RaftServer.Division running = division;
+    return running != null && !failure.isDone() && running.getInfo().isLeaderReady();
+  }
+
   void setRecoveryDetail(String detail) {
     recoveryDetail = detail;
   }
@@ -317,17 +332,33 @@ final class LocalReplica implements Closeable {
     if (running == null) {
       return new ReplicaReport(bootNonce, storedLog, getHealth());
     }
-    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
-    LogPosition last =
-        Stream.concat(
-                Stream.ofNullable(running.getRaftLog().getLastEntryTermIndex()),
-                Stream.ofNullable(snapshot).map(SingleFileSnapshotInfo::getTermIndex))
-            .map(LogPosition::of)
-            .max(Comparator.naturalOrder())
-            .orElse(LogPosition.EMPTY);
     ReplicaHealth health = getHealth();
+    boolean isDamaged = logRepair.isDamaged();
+    LogPosition last =
+        isDamaged ? LogPosition.EMPTY : findLastPosition(running.getRaftLog(), health.role());
     return new ReplicaReport(
-        bootNonce, new LogSummary(LogCondition.INTACT, health.term(), last), health);
+        bootNonce,
+        new LogSummary(
+            isDamaged ? LogCondition.CORRUPT : LogCondition.INTACT,
+            running.getInfo().getCurrentTerm(),
+            last,
+            storedLog.history()),
+        health);
+  }
+
+  /**
+   * A leader may still commit its unsynced entries with the acknowledgment of a replica that has
+   * rebooted since. Other replicas omit theirs, which a stalled disk could never provide.
+   */
+  private LogPosition findLastPosition(RaftLog log, Role role) {
+    TermIndex synced = role == Role.LEADER ? null : log.getTermIndex(syncTracker.getSyncedIndex());
+    return Stream.concat(
+            Stream.ofNullable(synced != null ? synced : log.getLastEntryTermIndex()),
+            Stream.ofNullable(snapshots.getLatestSnapshot())
+                .map(SingleFileSnapshotInfo::getTermIndex))
+        .map(LogPosition::of)
+        .max(Comparator.naturalOrder())
+        .orElse(LogPosition.EMPTY);
   }
 
   @Override

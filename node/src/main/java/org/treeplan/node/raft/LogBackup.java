@@ -3,7 +3,12 @@ package org.treeplan.node.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import org.treeplan.node.raft.ReplicaClient.LogSource;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +26,7 @@ import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.node.storage.FileOwners;
 import org.treeplan.node.tls.Credentials;
 import org.treeplan.protocol.ledger.LedgerFormat;
 import org.treeplan.protocol.message.Command;
@@ -34,6 +40,11 @@ public final class LogBackup {
 
   /** Includes class loading and the TLS handshakes in a JVM that has just started. */
   private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long after its first failure a backup waits for an election or for an intact copy. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
 
   /** {@code isCurrent} means that a quorum confirmed that no committed command is missing. */
   public record Summary(int sourceReplica, long lastIndex, boolean isCurrent) {}
@@ -54,50 +65,79 @@ public final class LogBackup {
     Path workDirectory = Files.createTempDirectory(parent, ".backup");
     try (var client = new ReplicaClient(addresses, credentials);
         var storage = ReplicaStorage.open(workDirectory, groupId)) {
-      Collection<ReplicaReport> reports = client.pollReports(FIRST_REPORT_TIMEOUT).join().values();
-      Optional<ReplicaClient.LogSource> confirmed = client.commitBarrier(reports, 0);
-      if (confirmed.isEmpty() && !allowStale) {
-        throw new IOException(
-            "No ledger quorum confirmed the backup: "
-                + reports.size()
-                + " of "
-                + addresses.size()
-                + " replicas answered. Start the others, or pass --allow-stale to accept a backup that may lack committed data");
-      }
-      ReplicaClient.LogSource source =
-          confirmed
-              .or(
-                  () ->
-                      reports.stream()
-                          .filter(report -> report.log().condition() == LogCondition.INTACT)
-                          .map(
-                              report ->
-                                  new ReplicaClient.LogSource(
-                                      report.health().index(), report.log().last()))
-                          .max(Comparator.comparing(ReplicaClient.LogSource::position)))
-              .orElseThrow(() -> new IOException("No reachable replica has an intact log"));
-      LogPosition last = LogTransfer.downloadLog(client, source, storage);
-      // A restore appends one entry. Two barriers keep the live log ahead of it, so that a replica
-      // that is restored alone copies the live log instead of diverging from it.
-      for (int i = 0; i < 2 && confirmed.isPresent(); i++) {
-        if (client.commitBarrier(reports, 0).isEmpty()) {
-          throw new IOException("The leader or the quorum was lost during the backup; repeat it");
-        }
-      }
+      Summary summary = downloadWithRetries(client, addresses.size(), storage, allowStale);
       writeArchive(
-          storage.getStaging(), archive, "treeplan-backup-v1 " + groupId + " " + last.index());
-      return new Summary(source.replica(), last.index(), confirmed.isPresent());
-    } catch (StatusRuntimeException e) {
-      throw new IOException(
-          "The download of the log failed; repeat the backup: " + e.getMessage(), e);
+          storage.getStaging(),
+          archive,
+          "treeplan-backup-v1 " + groupId + " " + summary.lastIndex());
+      return summary;
     } finally {
       DurableFiles.deleteRecursively(workDirectory);
     }
   }
 
+  private static Summary downloadWithRetries(
+      ReplicaClient client, int replicaCount, ReplicaStorage storage, boolean allowStale)
+      throws IOException {
+    OptionalLong deadlineNanos = OptionalLong.empty();
+    while (true) {
+      Collection<ReplicaReport> reports = client.pollReports(FIRST_REPORT_TIMEOUT).join().values();
+      Optional<LogSource> confirmed = client.commitBarrier(reports, 0);
+      long runningCount =
+          reports.stream().filter(report -> report.health().isRunningRaft()).count();
+      boolean hasQuorum = confirmed.isPresent() || 2 * runningCount > replicaCount;
+      String failure =
+          "No ledger quorum confirmed the backup: "
+              + reports.size()
+              + " of "
+              + replicaCount
+              + " replicas answered, and "
+              + runningCount
+              + " have recovered. Start or reconnect the others, or pass --allow-stale to accept a backup that may lack committed data";
+      boolean isLastAttempt =
+          deadlineNanos.isPresent() && System.nanoTime() - deadlineNanos.getAsLong() >= 0;
+      if (confirmed.isPresent() || (allowStale && (!hasQuorum || isLastAttempt))) {
+        LogSource target = confirmed.isPresent() ? confirmed.get() : selectStaleSource(reports);
+        try {
+          LogSource copy = LogTransfer.downloadLog(client, target, reports, storage);
+          return new Summary(copy.replica(), copy.position().index(), confirmed.isPresent());
+        } catch (CorruptLogException | StatusRuntimeException e) {
+          failure = "No replica provided an intact copy of the log: " + e.getMessage();
+        }
+      } else if (!hasQuorum) {
+        throw new IOException(failure);
+      }
+      if (isLastAttempt) {
+        throw new IOException(failure);
+      }
+      if (deadlineNanos.isEmpty()) {
+        deadlineNanos = OptionalLong.of(System.nanoTime() + RETRY_TIMEOUT.toNanos());
+      }
+      LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+    }
+  }
+
+  /** A restored log that has not started only repeats its backup, so any other is preferred. */
+  private static LogSource selectStaleSource(Collection<ReplicaReport> reports) throws IOException {
+    List<ReplicaReport> intact =
+        reports.stream().filter(report -> report.log().condition() == LogCondition.INTACT).toList();
+    if (intact.isEmpty()) {
+      throw new IOException("No reachable replica has an intact log");
+    }
+    List<ReplicaReport> started =
+        intact.stream().filter(report -> !report.log().history().isPending()).toList();
+    if (started.stream().map(report -> report.log().history()).distinct().count() > 1) {
+      throw new IOException(
+          "The replicas' logs belong to different restores "
+              + ColdRecoveryRule.describeHistories(started)
+              + "; stop the replicas whose data directories are outdated");
+    }
+    return ColdRecoveryRule.selectHighestLog(started.isEmpty() ? intact : started);
+  }
+
   /**
-   * Installs {@code archive}, followed by {@link Command.MarkRestored}, in a data directory without
-   * a log. Returns the archive's last index.
+   * Installs {@code archive} with a pending {@link History} in a data directory without a log.
+   * Returns the archive's last index.
    */
   public static long restoreBackup(RaftConfig config, Path archive) throws IOException {
     UUID groupId =
@@ -129,13 +169,18 @@ public final class LogBackup {
         throw new CorruptLogException(
             "the last index is " + last.index() + ", expected " + comment.group(2));
       }
-      staging.appendCommand(last, LedgerFormat.encodeCommand(new Command.MarkRestored()));
+      staging.getHistoryFile().writeHistory(new History(0, List.of(new SecureRandom().nextLong())));
       staging.writeTerm(last.term(), LocalReplica.getPeerId(config.replicaIndex()));
+      // A replica that is started with another data directory must not format a new ledger.
+      BootstrapMarker.delete(config.credentialsDirectory());
       storage.installStaging();
       return last.index();
     } catch (ZipException | CorruptLogException e) {
       throw new IllegalArgumentException(
           archive + " is not an intact Treeplan backup: " + e.getMessage(), e);
+    } finally {
+      FileOwners.transferFromRoot(
+          config.dataDirectory(), ReplicaStorage.ENTRY_NAMES, config.credentialsDirectory());
     }
   }
 

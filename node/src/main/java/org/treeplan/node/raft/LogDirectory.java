@@ -30,6 +30,7 @@ import org.treeplan.node.storage.DurableFiles;
  *
  * <pre>
  * current/raft-meta       term and vote
+ * current/history         the restore that the log continues, if any
  * current/log_*           segments
  * sm/snapshot.TERM_INDEX  state machine snapshot, with its digest in a .md5 file
  * </pre>
@@ -38,7 +39,7 @@ record LogDirectory(Path root) {
   private static final Pattern TERM_LINE = Pattern.compile("(?m)^term=(\\d{1,18})$");
   private static final Pattern DATA_FILE =
       Pattern.compile(
-          "current/"
+          "current/history|current/"
               + SegmentFile.NAME
               + "|sm/"
               + SimpleStateMachineStorage.SNAPSHOT_REGEX
@@ -67,7 +68,7 @@ record LogDirectory(Path root) {
     syncDirectories();
   }
 
-  /** Returns the sorted relative paths of the segments, snapshots and snapshot digests. */
+  /** Returns the sorted relative paths of the history, segments, snapshots and digests. */
   List<String> listDataFiles() {
     return Stream.of(getSegmentDirectory().toFile(), getSnapshotDirectory().toFile())
         .flatMap(
@@ -86,6 +87,10 @@ record LogDirectory(Path root) {
       throw new IOException("'" + name + "' is not the name of a log segment or snapshot");
     }
     return root.resolve(name);
+  }
+
+  HistoryFile getHistoryFile() {
+    return new HistoryFile(getSegmentDirectory().resolve("history"));
   }
 
   /** Returns the stored term, unless the file is missing or malformed. */
@@ -117,8 +122,7 @@ record LogDirectory(Path root) {
   LogPosition verifyAndTrim() throws IOException {
     List<Path> files = listDataFiles().stream().map(root::resolve).toList();
     Map<Path, Long> retainedLengths = new HashMap<>();
-    LogPosition snapshot = verifySnapshot(files, retainedLengths);
-    LogPosition last = verifySegments(files, snapshot, retainedLengths);
+    LogPosition last = verifyFiles(files, retainedLengths);
     for (Path file : files) {
       Long length = retainedLengths.get(file);
       if (length == null) {
@@ -133,11 +137,16 @@ record LogDirectory(Path root) {
     return last;
   }
 
+  /** Returns the last position, or throws as {@link #verifyAndTrim} does. Changes no file. */
+  LogPosition verifyChecksums() throws IOException {
+    return verifyFiles(listDataFiles().stream().map(root::resolve).toList(), new HashMap<>());
+  }
+
   /**
-   * Durably appends {@code command} to a trimmed log that ends at {@code last}. The entry depends
-   * only on the arguments, so equal logs stay equal. Ratis must not be running on this directory.
+   * Durably appends {@code command} to a trimmed log that ends at {@code last}, and returns its
+   * position. Ratis must not be running on this directory.
    */
-  void appendCommand(LogPosition last, byte[] command) throws IOException {
+  LogPosition appendCommand(LogPosition last, byte[] command) throws IOException {
     long index = last.index() + 1;
     var envelope =
         new Envelope(
@@ -161,7 +170,7 @@ record LogDirectory(Path root) {
                         .setCallId(index)
                         .setLogData(envelope.encode()))
                 .build());
-    verifyAndTrim();
+    return verifyAndTrim();
   }
 
   /** Creates any missing subdirectory, and makes all directory entries durable. */
@@ -174,6 +183,15 @@ record LogDirectory(Path root) {
 
   private Path getMetadataFile() {
     return getSegmentDirectory().resolve("raft-meta");
+  }
+
+  private LogPosition verifyFiles(List<Path> files, Map<Path, Long> retainedLengths)
+      throws IOException {
+    HistoryFile history = getHistoryFile();
+    if (!history.readHistory().equals(ReplicaProtocol.History.ORIGINAL)) {
+      retainedLengths.put(history.path(), Files.size(history.path()));
+    }
+    return verifySegments(files, verifySnapshot(files, retainedLengths), retainedLengths);
   }
 
   private static LogPosition verifySnapshot(List<Path> files, Map<Path, Long> retainedLengths)

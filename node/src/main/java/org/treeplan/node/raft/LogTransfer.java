@@ -1,6 +1,16 @@
 package org.treeplan.node.raft;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaClient.LogSource;
+import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
+import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -23,6 +33,7 @@ import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 
 /** Copies a log directory between replicas, without stopping the source's state machine. */
 final class LogTransfer {
+  private static final Logger LOG = LoggerFactory.getLogger(LogTransfer.class);
   private static final int CHUNK_BYTES = 256 << 10;
 
   private LogTransfer() {}
@@ -49,7 +60,12 @@ final class LogTransfer {
           sink.accept(new FileChunk(name, Optional.empty()));
           continue;
         }
-        InputStream input = Channels.newInputStream(file.getValue().position(0));
+        Optional<SegmentFile> openSegment =
+            SegmentFile.parseName(Path.of(name)).filter(segment -> segment.endIndex().isEmpty());
+        InputStream input =
+            openSegment.isPresent()
+                ? readOpenSegment(openSegment.get(), file.getValue())
+                : Channels.newInputStream(file.getValue().position(0));
         byte[] data;
         do {
           data = input.readNBytes(CHUNK_BYTES);
@@ -64,12 +80,54 @@ final class LogTransfer {
   }
 
   /**
-   * Copies the log of {@code source} into the staging directory, reusing identical local files, and
-   * returns its last position. Throws unless the copy is intact and reaches {@code
-   * source.position()}.
+   * Returns the complete entries of a segment that Ratis may be writing. A read beyond them can
+   * return the preallocated zeros followed by newer entries, which looks like corruption.
    */
-  static LogPosition downloadLog(
-      ReplicaClient client, ReplicaClient.LogSource source, ReplicaStorage storage)
+  private static InputStream readOpenSegment(SegmentFile segment, FileChannel channel)
+      throws IOException {
+    byte[] content = Channels.newInputStream(channel.position(0)).readAllBytes();
+    int byteCount = segment.parsePrefix(ByteBuffer.wrap(content)).byteCount();
+    byte[] entries = Channels.newInputStream(channel.position(0)).readNBytes(byteCount);
+    if (!Arrays.equals(content, 0, byteCount, entries, 0, entries.length)) {
+      throw new IOException(segment.path() + " was truncated while it was read");
+    }
+    return new ByteArrayInputStream(entries);
+  }
+
+  /**
+   * Copies a log that reaches {@code target} into the staging directory, reusing identical local
+   * files. If the copy from the target's replica fails, it tries the others in {@code reports}.
+   * Returns the replica that provided the copy and the copy's last position.
+   */
+  static LogSource downloadLog(
+      ReplicaClient client,
+      LogSource target,
+      Collection<ReplicaReport> reports,
+      ReplicaStorage storage)
+      throws IOException {
+    int replica = target.replica();
+    for (ReplicaReport alternative : reports) {
+      if (alternative.health().index() != target.replica() && canProvideLog(alternative, target)) {
+        try {
+          return downloadFromReplica(client, replica, target, storage);
+        } catch (CorruptLogException | StatusRuntimeException e) {
+          LOG.info("The copy from replica {} failed; trying another: {}", replica, e.getMessage());
+          replica = alternative.health().index();
+        }
+      }
+    }
+    return downloadFromReplica(client, replica, target, storage);
+  }
+
+  /** A follower may have reached {@code target} since its report. */
+  private static boolean canProvideLog(ReplicaReport report, LogSource target) {
+    return report.log().condition() == LogCondition.INTACT
+        && report.log().history().equals(target.history())
+        && (report.health().isServing() || report.log().last().compareTo(target.position()) >= 0);
+  }
+
+  private static LogSource downloadFromReplica(
+      ReplicaClient client, int replica, LogSource target, ReplicaStorage storage)
       throws IOException {
     LogDirectory local = storage.getLog();
 
@@ -79,17 +137,16 @@ final class LogTransfer {
         localFiles.add(computeDigest(name, channel));
       }
     }
+    LogDirectory staging = storage.getStaging();
     LogPosition last =
-        receiveFiles(
-            client,
-            source.replica(),
-            new DownloadRequest("", localFiles),
-            local,
-            storage.getStaging());
-    if (last.compareTo(source.position()) < 0) {
-      throw new CorruptLogException("the copy ends at " + last + ", expected " + source.position());
+        receiveFiles(client, replica, new DownloadRequest("", localFiles), local, staging);
+    if (!staging.getHistoryFile().readHistory().equals(target.history())) {
+      throw new CorruptLogException("the copy belongs to another restore");
     }
-    return last;
+    if (last.compareTo(target.position()) < 0) {
+      throw new CorruptLogException("the copy ends at " + last + ", expected " + target.position());
+    }
+    return new LogSource(replica, target.history(), last);
   }
 
   /** Copies the snapshot of {@code replica} into {@code target}, and returns its position. */

@@ -14,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,10 +33,10 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
   static final int MAX_PENDING_BYTES = 128 << 20;
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final int PENDING_OVERHEAD_BYTES = 2048;
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** The lowest replication throughput at which a large command does not time out. */
   private static final int MIN_BYTES_PER_MILLISECOND = 2048;
@@ -73,12 +74,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
    */
   public static RatisLog start(RaftConfig config, ReplicatedLog.StateMachine stateMachine)
       throws IOException {
+    return start(config, stateMachine, () -> {});
+  }
+
+  /** The log thread calls {@code flushListener} before each sync; tests block it to stall the disk. */
+  static RatisLog start(
+      RaftConfig config, ReplicatedLog.StateMachine stateMachine, Runnable flushListener)
+      throws IOException {
     Credentials credentials = Credentials.read(config.credentialsDirectory());
     UUID groupId = ReplicaStorage.deriveGroupId(credentials, config.addresses().size());
     ReplicaStorage storage = ReplicaStorage.open(config.dataDirectory(), groupId);
     var client = new ReplicaClient(config.addresses(), credentials);
     try {
-      var replica = new LocalReplica(config, credentials, groupId, storage, client, stateMachine);
+      var replica = new LocalReplica(config, credentials, groupId, storage, client, stateMachine, flushListener);
       replica.startListening();
       var log = new RatisLog(config, storage, replica, client);
       log.supervisor.setDaemon(true);
@@ -132,7 +140,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public boolean isLeader() {
-    return !closed && replica.getRole() == ReplicaHealth.Role.LEADER;
+    return !closed && replica.isLeaderReady();
   }
 
   /** Completes when a fatal error has stopped the replica. The process should then exit. */
@@ -169,7 +177,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Makes every replica write a snapshot at the same index, so that recovery can reuse it. */
   CompletableFuture<Receipt> requestSnapshot() {
-    return router.submit(new Submission(EntryKind.SNAPSHOT, new byte[0]), Duration.ofMinutes(1));
+    return submitSnapshotEntry(new Submission(EntryKind.SNAPSHOT, new byte[0]));
+  }
+
+  private CompletableFuture<Receipt> submitSnapshotEntry(Submission submission) {
+    return router.submit(submission, Duration.ofMinutes(1));
   }
 
   private <T extends @Nullable Object> CompletableFuture<T> executeRequest(
@@ -208,13 +220,19 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         "Ledger replica " + config.replicaIndex() + " is unavailable: " + detail);
   }
 
-  /** Recovers, starts Raft, and compacts the log until the replica fails or is closed. */
+  /** Recovers, starts Raft, and maintains the log until the replica fails or is closed. */
   private void superviseReplica() {
-    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 1);
+    ScheduledExecutorService watchdogExecutor = createExecutor("raft-watchdog", 2);
     try {
-      var watchdog =
-          new ConnectionWatchdog(
-              replica.startRaft(new Recovery(config, replica, storage, client).recoverLog()));
+      RaftServer.Division division =
+          replica.startRaft(new Recovery(config, replica, storage, client).recoverLog());
+      var unusedFlushTimer =
+          watchdogExecutor.scheduleWithFixedDelay(
+              new FlushWatchdog(division)::checkFlushIndex,
+              0,
+              FlushWatchdog.CHECK_INTERVAL_MILLIS,
+              TimeUnit.MILLISECONDS);
+      var watchdog = new ConnectionWatchdog(division);
       var unusedTimer =
           watchdogExecutor.scheduleWithFixedDelay(
               watchdog::resetStaleConnections,
@@ -232,6 +250,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           requestSnapshot().handle((receipt, error) -> true).get();
         }
         replica.compactLog();
+        replica.getLogRepair().repairIfDamaged(submission -> { var unused = submitSnapshotEntry(submission); });
         Thread.sleep(1000);
       }
     } catch (Throwable e) {

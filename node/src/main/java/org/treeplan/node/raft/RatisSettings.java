@@ -15,6 +15,7 @@ final class RatisSettings {
   private static final long MIN_ELECTION_TIMEOUT_MILLIS = 500;
 
   static final long MAX_ELECTION_TIMEOUT_MILLIS = 800;
+  static final int SEGMENT_BYTES = 8 << 20;
 
   private RatisSettings() {}
 
@@ -48,7 +49,7 @@ final class RatisSettings {
     // With composition, a follower acknowledges a request without storing it if an earlier request
     // with the same first index, even from another term, is still being written.
     Log.setAppendEntriesComposeEnabled(properties, false);
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     Log.Appender.setRetryPolicy(properties, "10ms,5, 200ms," + Integer.MAX_VALUE / 2);

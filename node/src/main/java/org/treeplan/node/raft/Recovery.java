@@ -1,7 +1,15 @@
 package org.treeplan.node.raft;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.stream.Stream;
+import org.treeplan.node.raft.ReplicaClient.LogSource;
+import org.treeplan.node.raft.ReplicaProtocol.History;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -26,8 +34,8 @@ final class Recovery {
   private static final long WARNING_DELAY_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
-  /** The log position and the term that this replica must reach. */
-  private record Target(String mode, ReplicaClient.LogSource source, long term) {}
+  /** The log that this replica must reach, and the reports from which that follows. */
+  private record Target(boolean isWarm, LogSource source, Collection<ReplicaReport> reports) {}
 
   private final RaftConfig config;
   private final LocalReplica replica;
@@ -75,7 +83,7 @@ final class Recovery {
     }
     return client
         .commitBarrier(reports.values(), replica.getReport().bootNonce())
-        .map(source -> new Target("warm", source, getHighestTerm(reports)));
+        .map(source -> new Target(true, source, reports.values()));
   }
 
   /** Cold recovery: the highest log of all replicas, none of which rebooted between two polls. */
@@ -84,14 +92,11 @@ final class Recovery {
     Map<Integer, ReplicaReport> reports =
         firstPoll.size() < replicaCount ? firstPoll : client.pollReports().join();
     List<String> absent = new ArrayList<>();
-    Map<Integer, LogCondition> unusable = new TreeMap<>();
     for (int index = 0; index < replicaCount; index++) {
       ReplicaReport first = firstPoll.get(index);
       ReplicaReport second = reports.get(index);
       if (first == null || second == null || first.bootNonce() != second.bootNonce()) {
         absent.add("replica " + index + " at " + config.addresses().get(index));
-      } else if (second.log().condition() != LogCondition.INTACT) {
-        unusable.put(index, second.log().condition());
       }
     }
     if (!absent.isEmpty()) {
@@ -101,52 +106,93 @@ final class Recovery {
               + " (with an empty data directory if its disk is lost)");
       return Optional.empty();
     }
-    ReplicaReport best =
-        Collections.max(reports.values(), Comparator.comparing(report -> report.log().last()));
-    boolean isNewLedger =
-        best.log().last().equals(LogPosition.EMPTY)
-            && unusable.values().stream().allMatch(LogCondition.NEW::equals);
-    if (!isNewLedger && 2 * unusable.size() > replicaCount) {
+    try {
+      LogSource source = ColdRecoveryRule.selectSource(reports.values());
+      if (!source.history().isPending() || source.replica() == config.replicaIndex()) {
+        return Optional.of(new Target(false, source, reports.values()));
+      }
+      replica.setRecoveryDetail("replica " + source.replica() + " is starting the restored log");
+    } catch (ColdRecoveryRule.BlockedException e) {
       replica.setRecoveryDetail(
-          "a majority of the replicas has no usable log "
-              + unusable
-              + ", so committed data may be lost; mount the original data directories, or run 'treeplan restore' at every replica");
-      return Optional.empty();
+          e.getMessage() + " (this replica's --data-dir is " + config.dataDirectory() + ")");
     }
-    return Optional.of(
-        new Target(
-            "cold",
-            new ReplicaClient.LogSource(best.health().index(), best.log().last()),
-            getHighestTerm(reports)));
+    return Optional.empty();
   }
 
   private LogSummary reachTarget(Target target) throws IOException {
     LogSummary stored = replica.getReport().log();
+    LogSource source = target.source();
     LogPosition last = stored.last();
-    long term = Math.max(stored.term(), target.term());
-    if (last.compareTo(target.source().position()) < 0
+    long term = getHighestTerm(target, stored);
+    if (source.history().isPending()) {
+      last = stageRestoredLog(target);
+      installStaging(term);
+    } else if (!stored.history().equals(source.history())
+        || last.compareTo(source.position()) < 0
+        // No stored log contains this boot's barrier, whatever its position.
+        || target.isWarm()
         || stored.condition() == LogCondition.CORRUPT) {
-      replica.setRecoveryDetail("copying the log from replica " + target.source().replica());
-      last = LogTransfer.downloadLog(client, target.source(), storage);
+      replica.setRecoveryDetail("copying the log from replica " + source.replica());
+      last = LogTransfer.downloadLog(client, source, target.reports(), storage).position();
       term = Math.max(term, last.term());
-      storage.getStaging().writeTerm(term, LocalReplica.getPeerId(config.replicaIndex()));
-      storage.installStaging();
+      if (hasOtherHistory(stored, source.history()) && !stored.history().isPending()) {
+        LOG.warn(
+            "The log belongs to another restore than that of the majority, and was moved to {}",
+            storage.archiveLog());
+      }
+      installStaging(term);
     }
     LOG.info(
         "Replica {} finished {} recovery in {} ms: log was {} with last index {}, now has last index {} in term {}",
         config.replicaIndex(),
-        target.mode(),
+        target.isWarm() ? "warm" : "cold",
         getElapsedMillis(),
         stored.condition(),
         stored.last().index(),
         last.index(),
         term);
     replica.setRecoveryDetail("loading the log");
-    return new LogSummary(LogCondition.INTACT, term, last);
+    return new LogSummary(
+        LogCondition.INTACT, term, last, storage.getLog().getHistoryFile().readHistory());
   }
 
-  private static long getHighestTerm(Map<Integer, ReplicaReport> reports) {
-    return reports.values().stream().mapToLong(report -> report.log().term()).max().orElse(0);
+  /**
+   * Stages the restored log under a new restore id, followed by {@link Command.MarkRestored}, and
+   * returns its last position. The other replicas copy it.
+   */
+  private LogPosition stageRestoredLog(Target target) throws IOException {
+    var history =
+        new History(
+            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            target.reports().stream()
+                .flatMap(report -> report.log().history().restoreNonces().stream())
+                .toList());
+    LogDirectory staging = storage.getStaging();
+    staging.createEmpty();
+    for (String name : storage.getLog().listDataFiles()) {
+      Files.copy(storage.getLog().resolveDataFile(name), staging.resolveDataFile(name));
+    }
+    staging.getHistoryFile().writeHistory(history);
+    return staging.appendCommand(
+        target.source().position(), LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
+  }
+
+  private void installStaging(long term) throws IOException {
+    storage.getStaging().writeTerm(term, LocalReplica.getPeerId(config.replicaIndex()));
+    storage.installStaging();
+  }
+
+  /** A term of another history would only depose the leader. */
+  private static long getHighestTerm(Target target, LogSummary stored) {
+    return Stream.concat(Stream.of(stored), target.reports().stream().map(ReplicaReport::log))
+        .filter(log -> !hasOtherHistory(log, target.source().history()))
+        .mapToLong(LogSummary::term)
+        .max()
+        .orElse(0);
+  }
+
+  private static boolean hasOtherHistory(LogSummary log, History history) {
+    return log.condition() == LogCondition.INTACT && !history.includes(log.history());
   }
 
   private long getElapsedMillis() {

@@ -31,6 +31,7 @@ import org.apache.ratis.util.function.CheckedConsumer;
 import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
 import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.Receipt;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
@@ -55,8 +56,8 @@ final class ReplicaClient implements Closeable {
     GRPC_LOGGER.setLevel(Level.SEVERE);
   }
 
-  /** A replica whose log has reached {@code position}. */
-  record LogSource(int replica, LogPosition position) {}
+  /** A replica whose log has reached {@code position} in {@code history}. */
+  record LogSource(int replica, History history, LogPosition position) {}
 
   private final List<ManagedChannel> channels;
 
@@ -113,14 +114,13 @@ final class ReplicaClient implements Closeable {
     var barrier =
         new Submission(EntryKind.BARRIER, ByteBuffer.allocate(Long.BYTES).putLong(nonce).array());
     return reports.stream()
-        .map(ReplicaReport::health)
-        .filter(health -> health.role() == ReplicaHealth.Role.LEADER)
-        .max(Comparator.comparingLong(ReplicaHealth::term))
+        .filter(report -> report.health().role() == ReplicaHealth.Role.LEADER)
+        .max(Comparator.comparingLong(report -> report.health().term()))
         .flatMap(
             leader ->
-                submit(leader.index(), barrier, BARRIER_TIMEOUT)
+                submit(leader.health().index(), barrier, BARRIER_TIMEOUT)
                     .thenApply(
-                        receipt -> Optional.of(new LogSource(leader.index(), receipt.position())))
+                        receipt -> Optional.of(new LogSource(leader.health().index(), leader.log().history(), receipt.position())))
                     .exceptionally(failure -> Optional.empty())
                     .join());
   }

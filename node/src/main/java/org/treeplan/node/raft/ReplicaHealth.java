@@ -20,4 +20,8 @@ public record ReplicaHealth(
   public boolean isServing() {
     return role == Role.LEADER || role == Role.FOLLOWER;
   }
+
+  boolean isRunningRaft() {
+    return isServing() || role == Role.CANDIDATE;
+  }
 }

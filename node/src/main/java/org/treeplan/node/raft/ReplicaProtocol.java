@@ -50,8 +50,26 @@ public final class ReplicaProtocol {
     INTACT
   }
 
+  /**
+   * Identifies the logs that continue one another. A restore reuses log positions, so it starts a
+   * new history in two steps. {@code treeplan restore} gives each replica a pending history, with
+   * id 0 and one random nonce. One replica then draws the id, and lists the nonces of all.
+   */
+  public record History(long restoreId, List<Long> restoreNonces) {
+    static final History ORIGINAL = new History(0, List.of());
+
+    boolean isPending() {
+      return restoreId == 0 && !restoreNonces.isEmpty();
+    }
+
+    /** Returns whether {@code other} is this history, or a pending one from which it started. */
+    boolean includes(History other) {
+      return equals(other) || (other.isPending() && restoreNonces.containsAll(other.restoreNonces));
+    }
+  }
+
   /** What a replica has stored. {@code last} is empty unless the log is intact. */
-  public record LogSummary(LogCondition condition, long term, LogPosition last) {}
+  public record LogSummary(LogCondition condition, long term, LogPosition last, History history) {}
 
   /** Asks for a {@link ReplicaReport}. */
   public record ReportRequest() {}

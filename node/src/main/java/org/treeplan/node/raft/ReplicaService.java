@@ -39,8 +39,10 @@ final class ReplicaService {
         .addMethod(
             ReplicaProtocol.DOWNLOAD,
             ServerCalls.asyncServerStreamingCall(
-                (request, observer) ->
-                    sendLog(log, request, (ServerCallStreamObserver<FileChunk>) observer)))
+                (request, observer) -> {
+                  replica.getLogRepair().requestVerification();
+                  sendLog(log, request, (ServerCallStreamObserver<FileChunk>) observer);
+                }))
         .build();
   }
 

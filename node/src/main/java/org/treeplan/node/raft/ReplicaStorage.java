@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
@@ -27,9 +29,13 @@ import org.treeplan.node.tls.Credentials;
  * raft/GROUP_ID/  the log that Ratis runs on
  * staging/        an incomplete copy or snapshot, discarded at boot
  * verified/       a complete copy that is replacing the log, installed at boot
+ * superseded/     the last log that was replaced by one of another history; never read
  * </pre>
  */
 final class ReplicaStorage implements Closeable {
+  /** The entries that opening a data directory and installing a log can create in it. */
+  static final Set<String> ENTRY_NAMES = Set.of(DirectoryLock.FILE_NAME, "raft", "staging", "verified");
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
 
   private final DirectoryLock lock;
@@ -90,16 +96,16 @@ final class ReplicaStorage implements Closeable {
     OptionalLong term = log.readTerm();
     if (term.isEmpty() && log.listDataFiles().isEmpty()) {
       return new LogSummary(
-          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING, 0, LogPosition.EMPTY);
+          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING, 0, LogPosition.EMPTY, History.ORIGINAL);
     }
     try {
       LogPosition last = log.verifyAndTrim();
-      return new LogSummary(LogCondition.INTACT, Math.max(term.orElse(0), last.term()), last);
+      return new LogSummary(LogCondition.INTACT, Math.max(term.orElse(0), last.term()), last, log.getHistoryFile().readHistory());
     } catch (CorruptLogException e) {
       LOG.warn(
           "{}. The log will be replaced by another replica's copy. Check this disk.",
           e.getMessage());
-      return new LogSummary(LogCondition.CORRUPT, term.orElse(0), LogPosition.EMPTY);
+      return new LogSummary(LogCondition.CORRUPT, term.orElse(0), LogPosition.EMPTY, History.ORIGINAL);
     }
   }
 
@@ -107,6 +113,14 @@ final class ReplicaStorage implements Closeable {
   void installStaging() throws IOException {
     DurableFiles.moveAtomically(staging.root(), verifiedDirectory);
     finishInstallation();
+  }
+
+  /** Moves the log out of use, and returns its new directory. */
+  Path archiveLog() throws IOException {
+    Path directory = verifiedDirectory.resolveSibling("superseded");
+    DurableFiles.deleteRecursively(directory);
+    DurableFiles.moveAtomically(getGroupParent(), directory);
+    return directory;
   }
 
   private void finishInstallation() throws IOException {

@@ -65,6 +65,18 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
   /** Reads the valid entries, and throws if what follows them cannot be an unfinished write. */
   Prefix readPrefix() throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(Files.readAllBytes(path));
+    Prefix prefix = parsePrefix(buffer);
+    long nextIndex = startIndex + prefix.positions().size();
+    if (endIndex.isPresent()
+        ? endIndex.getAsLong() != nextIndex - 1
+        : provesCommit(buffer.position(prefix.byteCount()), nextIndex)) {
+      throw new CorruptLogException(path + " is corrupt at entry " + nextIndex);
+    }
+    return prefix;
+  }
+
+  /** Returns the valid entries at the start of {@code buffer}, which has this segment's content. */
+  Prefix parsePrefix(ByteBuffer buffer) {
     ByteBuffer header = SegmentedRaftLogFormat.getHeaderBytebuffer();
     List<LogPosition> positions = new ArrayList<>();
     int byteCount = 0;
@@ -77,12 +89,6 @@ record SegmentFile(Path path, long startIndex, OptionalLong endIndex) {
         positions.add(new LogPosition(entry.getTerm(), entry.getIndex()));
         byteCount = buffer.position();
       }
-    }
-    long nextIndex = startIndex + positions.size();
-    if (endIndex.isPresent()
-        ? endIndex.getAsLong() != nextIndex - 1
-        : provesCommit(buffer.position(byteCount), nextIndex)) {
-      throw new CorruptLogException(path + " is corrupt at entry " + nextIndex);
     }
     return new Prefix(positions, byteCount);
   }

@@ -45,6 +45,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private final SnapshotDownloader downloader;
   private final LogDirectory log;
   private final SyncTracker syncTracker;
+  private final Runnable flushListener;
   private final Consumer<Throwable> failureHandler;
   private final NavigableMap<Long, CompletableFuture<@Nullable Void>> appliedFutures =
       new TreeMap<>();
@@ -58,12 +59,14 @@ final class StateMachineAdapter extends BaseStateMachine {
       SnapshotDownloader downloader,
       LogDirectory log,
       SyncTracker syncTracker,
+      Runnable flushListener,
       Consumer<Throwable> failureHandler) {
     this.delegate = delegate;
     this.snapshots = snapshots;
     this.downloader = downloader;
     this.log = log;
     this.syncTracker = syncTracker;
+    this.flushListener = flushListener;
     this.failureHandler = failureHandler;
   }
 
@@ -157,6 +160,7 @@ final class StateMachineAdapter extends BaseStateMachine {
    */
   @Override
   public CompletableFuture<Void> flush(long index) {
+    flushListener.run();
     try {
       if (syncTracker.finishTruncations()) {
         log.syncSegments();

@@ -10,6 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Exclusive use of a data directory. The operating system releases it when the process ends. */
 public final class DirectoryLock implements Closeable {
+  public static final String FILE_NAME = ".lock";
+
   // Closing any descriptor of a file drops the process's POSIX lock, so a second one is never
   // opened.
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
@@ -25,7 +27,7 @@ public final class DirectoryLock implements Closeable {
   /** Creates {@code directory} if needed and locks it, or throws if it is in use. */
   public static DirectoryLock acquire(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
-    Path file = directory.toRealPath().resolve(".lock");
+    Path file = directory.toRealPath().resolve(FILE_NAME);
     synchronized (LOCKED_FILES) {
       if (!LOCKED_FILES.contains(file)) {
         var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -38,6 +38,17 @@ public final class DurableFiles {
    */
   public static void writeAtomically(
       Path file, ContentWriter writer, FileAttribute<?>... attributes) throws IOException {
+    replaceFile(file, writer, /* keepsOwnership= */ false, attributes);
+  }
+
+  /** Like {@link #writeAtomically}, but an existing file keeps its owner, group and permissions. */
+  public static void writeKeepingOwnership(Path file, byte[] content) throws IOException {
+    replaceFile(file, output -> output.write(content), /* keepsOwnership= */ true);
+  }
+
+  private static void replaceFile(
+      Path file, ContentWriter writer, boolean keepsOwnership, FileAttribute<?>... attributes)
+      throws IOException {
     Path directory = getParent(file);
     createDirectories(directory);
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp", attributes);
@@ -46,6 +57,9 @@ public final class DurableFiles {
         var output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
         writer.writeTo(output);
         output.flush();
+        if (keepsOwnership) {
+          FileOwners.copyOwnership(file, temporaryFile);
+        }
         channel.force(true);
       }
       moveAtomically(temporaryFile, file);

@@ -81,7 +81,7 @@ public final class Pem {
 
   /** Writes a file that only its owner can read. */
   static void writeFile(Path file, String text) throws IOException {
-    DurableFiles.writeAtomically(file, text.getBytes(StandardCharsets.US_ASCII));
+    DurableFiles.writeKeepingOwnership(file, text.getBytes(StandardCharsets.US_ASCII));
   }
 
   /** Parses a certificate in PEM or DER. */

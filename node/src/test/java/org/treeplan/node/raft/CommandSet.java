@@ -16,13 +16,18 @@ import org.treeplan.protocol.runtime.ReplicatedLog;
 final class CommandSet implements ReplicatedLog.StateMachine {
   static final int FAILING_ID = -1;
 
-  private static final byte[] RESTORE_COMMAND =
-      LedgerFormat.encodeCommand(new Command.MarkRestored());
+  /** The first byte of the entry that a restore appends; no command id starts with it. */
+  private static final byte LEDGER_FORMAT_VERSION =
+      LedgerFormat.encodeCommand(new Command.MarkRestored())[0];
 
   volatile boolean isRestored;
+  volatile long restoreId;
 
   /** Writing a snapshot blocks until this completes. */
   volatile CompletableFuture<Boolean> snapshotGate = CompletableFuture.completedFuture(true);
+
+  /** Applying a command blocks until this completes. */
+  volatile CompletableFuture<Boolean> applyGate = CompletableFuture.completedFuture(true);
 
   private BitSet ids = new BitSet();
   private long leaderTimeMillis;
@@ -47,7 +52,9 @@ final class CommandSet implements ReplicatedLog.StateMachine {
 
   @Override
   public synchronized byte[] apply(byte[] command, long leaderTimeMillis) {
-    if (Arrays.equals(command, RESTORE_COMMAND)) {
+    applyGate.join();
+    if (command[0] == LEDGER_FORMAT_VERSION) {
+      restoreId = ((Command.MarkRestored) LedgerFormat.decodeCommand(command)).restoreId();
       isRestored = true;
     } else {
       ids.set(ByteBuffer.wrap(command).getInt());

@@ -50,6 +50,27 @@ class RatisLogTest {
   }
 
   @ClusterTest
+  void electedReplicaDoesNotLeadUntilItHasReplayedTheLog() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      cluster.startReplicas();
+      cluster.commitCommands(0);
+      cluster.stopReplicas();
+      var state = new CommandSet();
+      state.applyGate = new CompletableFuture<>();
+      try (RatisLog log = RatisLog.start(cluster.getConfig(0), state)) {
+        try {
+          waitUntil(() -> log.getHealth().role() == ReplicaHealth.Role.LEADER);
+          assertThat(log.isLeader()).isFalse();
+        } finally {
+          state.applyGate.complete(true);
+        }
+        waitUntil(log::isLeader);
+        assertThat(state.getIds()).hasSize(5);
+      }
+    }
+  }
+
+  @ClusterTest
   void everyReplicaAppendsAndReads() throws Exception {
     try (var cluster = new TestCluster(directory, 3)) {
       cluster.startReplicas();

@@ -26,10 +26,7 @@ class RecoveryTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster = new TestCluster(directory, 3);
-    cluster.startReplicas();
-    cluster.commitCommands(0);
-    cluster.assertConfirmedCommands();
+    cluster = TestCluster.startWithCommands(directory);
   }
 
   @AfterEach
@@ -41,7 +38,7 @@ class RecoveryTest {
   @ClusterTest
   void rolledBackReplicaCannotEraseAConfirmedWrite() throws Exception {
     Path backup = directory.resolve("old.zip");
-    createBackup(backup, false);
+    cluster.createBackup(backup, false);
     cluster.stopReplica(2);
     cluster.commitCommands(0);
     cluster.stopReplicas();
@@ -49,7 +46,7 @@ class RecoveryTest {
     LogBackup.restoreBackup(cluster.getConfig(1), backup);
     cluster.startReplica(1);
     cluster.startReplica(2);
-    assertRecoveryBlocks(1, "start or reconnect replica 0");
+    cluster.assertRecoveryBlocks(1, "start or reconnect replica 0");
     cluster.startReplica(0);
     cluster.assertConfirmedCommands();
     assertThat(cluster.getState(1).isRestored).isFalse();
@@ -64,7 +61,7 @@ class RecoveryTest {
     deleteData(1);
     BootstrapMarker.create(cluster.getConfig(1).credentialsDirectory());
     cluster.startReplica(1);
-    assertRecoveryBlocks(1, "start or reconnect replica 2");
+    cluster.assertRecoveryBlocks(1, "start or reconnect replica 2");
     cluster.isolateReplicas();
     waitUntil(() -> cluster.getLog(1).getHealth().role() != ReplicaHealth.Role.RECOVERING);
     cluster.stopReplica(0);
@@ -123,11 +120,11 @@ class RecoveryTest {
     deleteData(0);
     corruptFile(cluster.listFiles(1, "inprogress").get(0));
     cluster.startReplicas();
-    assertRecoveryBlocks(2, "no usable log {0=MISSING, 1=CORRUPT}");
+    cluster.assertRecoveryBlocks(2, "no usable log {0=MISSING, 1=CORRUPT}");
 
     Path backup = directory.resolve("survivor.zip");
-    assertThatThrownBy(() -> createBackup(backup, false)).hasMessageContaining("--allow-stale");
-    assertThat(createBackup(backup, true).isCurrent()).isFalse();
+    assertThatThrownBy(() -> cluster.createBackup(backup, false)).hasMessageContaining("--allow-stale");
+    assertThat(cluster.createBackup(backup, true).isCurrent()).isFalse();
     cluster.stopReplicas();
     assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(2), backup))
         .hasMessageContaining("contains a log");
@@ -151,7 +148,7 @@ class RecoveryTest {
   void aReplicaThatIsRestoredAloneAdoptsTheLiveLog() throws Exception {
     cluster.createSnapshot(0);
     Path backup = directory.resolve("backup.zip");
-    createBackup(backup, false);
+    cluster.createBackup(backup, false);
     cluster.stopReplicas();
     deleteData(1);
     LogBackup.restoreBackup(cluster.getConfig(1), backup);
@@ -167,7 +164,7 @@ class RecoveryTest {
       deleteData(index);
     }
     cluster.startReplicas();
-    assertRecoveryBlocks(0, "treeplan restore");
+    cluster.assertRecoveryBlocks(0, "treeplan restore");
   }
 
   @ClusterTest
@@ -185,21 +182,6 @@ class RecoveryTest {
     cluster.stopReplica(0);
     cluster.commitCommands(2);
     cluster.assertConfirmedCommands();
-  }
-
-  private void assertRecoveryBlocks(int index, String expectedDetail) throws Exception {
-    RatisLog log = cluster.getLog(index);
-    waitUntil(
-        () ->
-            log.getHealth().role() != ReplicaHealth.Role.RECOVERING
-                || log.getHealth().detail().contains(expectedDetail));
-    assertThatThrownBy(log.awaitReadBarrier()::get).hasMessageContaining(expectedDetail);
-  }
-
-  private LogBackup.Summary createBackup(Path archive, boolean allowStale) throws IOException {
-    RaftConfig config = cluster.getConfig(0);
-    return LogBackup.createBackup(
-        config.addresses(), config.credentialsDirectory(), archive, allowStale);
   }
 
   private void deleteData(int index) throws IOException {

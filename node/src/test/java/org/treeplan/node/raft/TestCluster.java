@@ -1,6 +1,7 @@
 package org.treeplan.node.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ final class TestCluster implements Closeable {
   private final Map<Integer, CommandSet> states = new ConcurrentHashMap<>();
   private final List<Integer> confirmedIds = new ArrayList<>();
   private volatile Set<Integer> isolated = Set.of();
+  private volatile Set<Integer> stalled = Set.of();
 
   TestCluster(Path directory, int replicaCount) throws IOException {
     int[] ports = IntStream.generate(TestCluster::allocatePort).limit(replicaCount).toArray();
@@ -54,6 +57,15 @@ final class TestCluster implements Closeable {
           new RaftConfig(
               index, addresses, LOOPBACK, directory.resolve("data-" + index), credentials));
     }
+  }
+
+  /** Returns three running replicas that have applied some commands. */
+  static TestCluster startWithCommands(Path directory) throws Exception {
+    var cluster = new TestCluster(directory, 3);
+    cluster.startReplicas();
+    cluster.commitCommands(0);
+    cluster.assertConfirmedCommands();
+    return cluster;
   }
 
   private static int allocatePort() {
@@ -115,7 +127,7 @@ final class TestCluster implements Closeable {
 
   void startReplica(int index) throws IOException {
     states.put(index, new CommandSet());
-    logs.put(index, RatisLog.start(configs.get(index), states.get(index)));
+    logs.put(index, RatisLog.start(configs.get(index), states.get(index), () -> awaitDisk(index)));
   }
 
   /** Starts the replicas that are not running. */
@@ -146,6 +158,32 @@ final class TestCluster implements Closeable {
     isolated = Set.of(indexes);
   }
 
+  /** Blocks the log syncs of {@code indexes}; no arguments let all of them continue. */
+  void stallDisks(Integer... indexes) {
+    stalled = Set.of(indexes);
+  }
+
+  private void awaitDisk(int index) {
+    while (stalled.contains(index)) {
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  LogBackup.Summary createBackup(Path archive, boolean allowStale) throws IOException {
+    RaftConfig config = getConfig(0);
+    return LogBackup.createBackup(
+        config.addresses(), config.credentialsDirectory(), archive, allowStale);
+  }
+
+  void assertRecoveryBlocks(int index, String expectedDetail) throws Exception {
+    RatisLog log = getLog(index);
+    waitUntil(
+        () ->
+            log.getHealth().role() != ReplicaHealth.Role.RECOVERING
+                || log.getHealth().detail().contains(expectedDetail));
+    assertThatThrownBy(log.awaitReadBarrier()::get).hasMessageContaining(expectedDetail);
+  }
+
   int awaitLeader() throws Exception {
     var leader = new AtomicInteger();
     waitUntil(
@@ -171,6 +209,11 @@ final class TestCluster implements Closeable {
 
   void commitCommands(int index) throws Exception {
     commitCommands(index, 5, 1000);
+  }
+
+  /** Stops expecting the last {@code commandCount} commands, which a restore discards. */
+  void forgetCommands(int commandCount) {
+    confirmedIds.subList(confirmedIds.size() - commandCount, confirmedIds.size()).clear();
   }
 
   /** Checks the first successful linearizable read at every running replica. */
@@ -201,6 +244,7 @@ final class TestCluster implements Closeable {
 
   @Override
   public void close() throws IOException {
+    stallDisks();
     for (TcpProxy proxy : proxies) {
       proxy.close();
     }
