@@ -6,6 +6,8 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,7 @@ final class LocalReplica implements Closeable {
 
   private final RaftConfig config;
   private final SyncTracker syncTracker = new SyncTracker(this::getFlushIndex);
+  private final ShutdownWitness shutdownWitness = new ShutdownWitness(this::mayHaveBarrier);
   private final ReplicaStorage storage;
   private final SnapshotStore snapshots;
   private final LogRepair logRepair;
@@ -327,23 +330,57 @@ final class LocalReplica implements Closeable {
         detail);
   }
 
-  ReplicaReport getReport() {
+  ReplicaProtocol.Boot getBoot() {
+    return new ReplicaProtocol.Boot(config.replicaIndex(), bootNonce);
+  }
+
+  ShutdownWitness getShutdownWitness() {
+    return shutdownWitness;
+  }
+
+  private boolean mayHaveBarrier(long afterIndex, long ignoredBootNonce) {
     RaftServer.Division running = division;
-    if (running == null) {
-      return new ReplicaReport(bootNonce, storedLog, getHealth());
-    }
-    ReplicaHealth health = getHealth();
-    boolean isDamaged = logRepair.isDamaged();
-    LogPosition last =
-        isDamaged ? LogPosition.EMPTY : findLastPosition(running.getRaftLog(), health.role());
+    return running == null
+        || RecoveryBarriers.mayHaveBarrier(running.getRaftLog(), afterIndex, ignoredBootNonce);
+  }
+
+  ReplicaReport getReport(ReplicaProtocol.ReportRequest request) {
     return new ReplicaReport(
         bootNonce,
-        new LogSummary(
-            isDamaged ? LogCondition.CORRUPT : LogCondition.INTACT,
-            running.getInfo().getCurrentTerm(),
-            last,
-            storedLog.history()),
-        health);
+        summarizeLog(),
+        getHealth(),
+        shutdownWitness.getVersion(),
+        request.recoveringBoot().flatMap(shutdownWitness::claimShutdown));
+  }
+
+  LogSummary summarizeLog() {
+    RaftServer.Division running = division;
+    if (running == null) {
+      return storedLog;
+    }
+    boolean isDamaged = logRepair.isDamaged();
+    LogPosition last =
+        isDamaged ? LogPosition.EMPTY : findLastPosition(running.getRaftLog(), getRole());
+    return new LogSummary(
+        isDamaged ? LogCondition.CORRUPT : LogCondition.INTACT,
+        running.getInfo().getCurrentTerm(),
+        last,
+        storedLog.history());
+  }
+
+  /**
+   * Returns the log on disk after {@link #close}, unless it lacks an entry or a term that this
+   * replica may have acknowledged.
+   */
+  Optional<LogSummary> inspectClosedLog() throws IOException {
+    RaftServer.Division closed = Objects.requireNonNull(division);
+    return Optional.of(storage.inspectLog(/* hasBootstrapMarker= */ false))
+        .filter(
+            log ->
+                log.condition() == LogCondition.INTACT
+                    && log.history().equals(storedLog.history())
+                    && log.term() >= closed.getInfo().getCurrentTerm()
+                    && log.last().index() >= syncTracker.getSyncedIndex());
   }
 
   /**

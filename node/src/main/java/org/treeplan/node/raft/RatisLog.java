@@ -47,6 +47,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final ReplicaStorage storage;
   private final LocalReplica replica;
   private final ReplicaClient client;
+  private final ShutdownAnnouncer shutdownAnnouncer;
   private final LeaderRouter router;
   private final BarrierBatcher<Receipt> barriers;
   private final Executor callbackExecutor = createExecutor("raft-callback", CALLBACK_THREAD_COUNT);
@@ -56,7 +57,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private volatile boolean closed;
 
   private RatisLog(
-      RaftConfig config, ReplicaStorage storage, LocalReplica replica, ReplicaClient client) {
+      RaftConfig config, ReplicaStorage storage, LocalReplica replica, ReplicaClient client, Credentials credentials) {
+    shutdownAnnouncer = new ShutdownAnnouncer(config, credentials);
     this.config = config;
     this.storage = storage;
     this.replica = replica;
@@ -88,7 +90,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     try {
       var replica = new LocalReplica(config, credentials, groupId, storage, client, stateMachine, flushListener);
       replica.startListening();
-      var log = new RatisLog(config, storage, replica, client);
+      var log = new RatisLog(config, storage, replica, client, credentials);
       log.supervisor.setDaemon(true);
       log.supervisor.start();
       return log;
@@ -280,12 +282,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   @Override
   public void close() throws IOException {
+    boolean wasRunningRaft = !closed && getHealth().isRunningRaft();
     closed = true;
     client.close();
     supervisor.interrupt();
-    try (storage;
-        replica) {
-      supervisor.join();
+    try (storage) {
+      try (replica) {
+        supervisor.join();
+      }
+      if (wasRunningRaft) {
+        shutdownAnnouncer.announceShutdown(replica);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -13,7 +13,9 @@ import org.treeplan.protocol.message.Command;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import org.treeplan.node.raft.ReplicaProtocol.Shutdown;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -34,8 +36,10 @@ final class Recovery {
   private static final long WARNING_DELAY_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
+  private enum Mode { WARM, COLD, WITNESSED }
+
   /** The log that this replica must reach, and the reports from which that follows. */
-  private record Target(boolean isWarm, LogSource source, Collection<ReplicaReport> reports) {}
+  private record Target(Mode mode, LogSource source, Collection<ReplicaReport> reports) {}
 
   private final RaftConfig config;
   private final LocalReplica replica;
@@ -54,8 +58,8 @@ final class Recovery {
   LogSummary recoverLog() throws IOException, InterruptedException {
     long nextWarningMillis = WARNING_DELAY_MILLIS;
     while (true) {
-      Map<Integer, ReplicaReport> reports = client.pollReports().join();
-      Optional<Target> target = findWarmTarget(reports).or(() -> findColdTarget(reports));
+      Map<Integer, ReplicaReport> reports = client.pollReports(replica.getBoot()).join();
+      Optional<Target> target = findWarmTarget(reports).or(() -> findColdTarget(reports)).or(() -> findWitnessedTarget(reports));
       if (target.isPresent()) {
         try {
           return reachTarget(target.get());
@@ -82,15 +86,15 @@ final class Recovery {
       return Optional.empty();
     }
     return client
-        .commitBarrier(reports.values(), replica.getReport().bootNonce())
-        .map(source -> new Target(true, source, reports.values()));
+        .commitBarrier(reports.values(), replica.getBoot().nonce())
+        .map(source -> new Target(Mode.WARM, source, reports.values()));
   }
 
   /** Cold recovery: the highest log of all replicas, none of which rebooted between two polls. */
   private Optional<Target> findColdTarget(Map<Integer, ReplicaReport> firstPoll) {
     int replicaCount = config.addresses().size();
     Map<Integer, ReplicaReport> reports =
-        firstPoll.size() < replicaCount ? firstPoll : client.pollReports().join();
+        firstPoll.size() < replicaCount ? firstPoll : client.pollReports(replica.getBoot()).join();
     List<String> absent = new ArrayList<>();
     for (int index = 0; index < replicaCount; index++) {
       ReplicaReport first = firstPoll.get(index);
@@ -109,7 +113,7 @@ final class Recovery {
     try {
       LogSource source = ColdRecoveryRule.selectSource(reports.values());
       if (!source.history().isPending() || source.replica() == config.replicaIndex()) {
-        return Optional.of(new Target(false, source, reports.values()));
+        return Optional.of(new Target(Mode.COLD, source, reports.values()));
       }
       replica.setRecoveryDetail("replica " + source.replica() + " is starting the restored log");
     } catch (ColdRecoveryRule.BlockedException e) {
@@ -119,8 +123,25 @@ final class Recovery {
     return Optional.empty();
   }
 
+  /** Witnessed recovery: all witnesses confirm that the stored log is the one of the last shutdown. */
+  private Optional<Target> findWitnessedTarget(Map<Integer, ReplicaReport> reports) {
+    LogSummary stored = replica.summarizeLog();
+    List<Shutdown> shutdowns =
+        reports.values().stream().flatMap(report -> report.callerShutdown().stream()).toList();
+    return shutdowns.stream()
+        .filter(shutdown -> shutdown.log().equals(stored))
+        .filter(shutdown -> Collections.frequency(shutdowns, shutdown) == shutdown.witnesses().size())
+        .findAny()
+        .map(
+            shutdown ->
+                new Target(
+                    Mode.WITNESSED,
+                    new LogSource(config.replicaIndex(), stored.history(), stored.last()),
+                    List.of()));
+  }
+
   private LogSummary reachTarget(Target target) throws IOException {
-    LogSummary stored = replica.getReport().log();
+    LogSummary stored = replica.summarizeLog();
     LogSource source = target.source();
     LogPosition last = stored.last();
     long term = getHighestTerm(target, stored);
@@ -130,7 +151,7 @@ final class Recovery {
     } else if (!stored.history().equals(source.history())
         || last.compareTo(source.position()) < 0
         // No stored log contains this boot's barrier, whatever its position.
-        || target.isWarm()
+        || target.mode() == Mode.WARM
         || stored.condition() == LogCondition.CORRUPT) {
       replica.setRecoveryDetail("copying the log from replica " + source.replica());
       last = LogTransfer.downloadLog(client, source, target.reports(), storage).position();
@@ -145,7 +166,7 @@ final class Recovery {
     LOG.info(
         "Replica {} finished {} recovery in {} ms: log was {} with last index {}, now has last index {} in term {}",
         config.replicaIndex(),
-        target.isWarm() ? "warm" : "cold",
+        target.mode().name().toLowerCase(Locale.ROOT),
         getElapsedMillis(),
         stored.condition(),
         stored.last().index(),

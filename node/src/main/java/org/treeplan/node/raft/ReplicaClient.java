@@ -94,15 +94,31 @@ final class ReplicaClient implements Closeable {
 
   /** Returns the reports by replica index, without the replicas that did not answer. */
   CompletableFuture<Map<Integer, ReplicaReport>> pollReports(Duration timeout) {
+    return pollReports(new ReportRequest(Optional.empty()), timeout);
+  }
+
+  CompletableFuture<Map<Integer, ReplicaReport>> pollReports(ReplicaProtocol.Boot recoveringBoot) {
+    return pollReports(new ReportRequest(Optional.of(recoveringBoot)), REPORT_TIMEOUT);
+  }
+
+  private CompletableFuture<Map<Integer, ReplicaReport>> pollReports(ReportRequest request, Duration timeout) {
     Map<Integer, ReplicaReport> reports = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             IntStream.range(0, channels.size())
                 .mapToObj(
                     replica ->
-                        callUnary(replica, ReplicaProtocol.GET_REPORT, new ReportRequest(), timeout)
+                        callUnary(replica, ReplicaProtocol.GET_REPORT, request, timeout)
                             .thenAccept(report -> reports.put(report.health().index(), report)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((ignored, failure) -> reports);
+  }
+
+  /** Blocks until {@code witness} has the notice, or the call has failed. */
+  void notifyShutdown(int witness, ReplicaProtocol.ShutdownNotice notice) {
+    var unused =
+        callUnary(witness, ReplicaProtocol.NOTIFY_SHUTDOWN, notice, REPORT_TIMEOUT)
+            .handle((reply, failure) -> failure == null)
+            .join();
   }
 
   CompletableFuture<Receipt> submit(int replica, Submission submission, Duration timeout) {
@@ -111,8 +127,7 @@ final class ReplicaClient implements Closeable {
 
   /** Blocks until the leader among {@code reports} has committed a new barrier, if it can. */
   Optional<LogSource> commitBarrier(Collection<ReplicaReport> reports, long nonce) {
-    var barrier =
-        new Submission(EntryKind.BARRIER, ByteBuffer.allocate(Long.BYTES).putLong(nonce).array());
+    Submission barrier = RecoveryBarriers.createBarrier(nonce);
     return reports.stream()
         .filter(report -> report.health().role() == ReplicaHealth.Role.LEADER)
         .max(Comparator.comparingLong(report -> report.health().term()))

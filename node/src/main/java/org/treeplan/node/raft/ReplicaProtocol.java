@@ -19,6 +19,8 @@ public final class ReplicaProtocol {
   static final MethodDescriptor<ReportRequest, ReplicaReport> GET_REPORT =
       defineMethod(
           "GetReport", MethodDescriptor.MethodType.UNARY, ReportRequest.class, ReplicaReport.class);
+  static final MethodDescriptor<ShutdownNotice, ShutdownReply> NOTIFY_SHUTDOWN =
+      defineMethod("NotifyShutdown", MethodDescriptor.MethodType.UNARY, ShutdownNotice.class, ShutdownReply.class);
   static final MethodDescriptor<Submission, Receipt> SUBMIT =
       defineMethod("Submit", MethodDescriptor.MethodType.UNARY, Submission.class, Receipt.class);
   static final MethodDescriptor<DownloadRequest, FileChunk> DOWNLOAD =
@@ -71,11 +73,29 @@ public final class ReplicaProtocol {
   /** What a replica has stored. {@code last} is empty unless the log is intact. */
   public record LogSummary(LogCondition condition, long term, LogPosition last, History history) {}
 
-  /** Asks for a {@link ReplicaReport}. */
-  public record ReportRequest() {}
+  /** One start of a replica's process. */
+  public record Boot(int replica, long nonce) {}
 
-  /** A replica's state during the boot that drew {@code bootNonce}. */
-  public record ReplicaReport(long bootNonce, LogSummary log, ReplicaHealth health) {}
+  /** Asks for a {@link ReplicaReport}. A replica that may start Raft upon it must name its boot. */
+  public record ReportRequest(Optional<Boot> recoveringBoot) {}
+
+  /**
+   * A replica's state during the boot that drew {@code bootNonce}.
+   *
+   * @param witnessVersion must be repeated in a {@link ShutdownNotice} to this replica
+   * @param callerShutdown the shutdown that directly preceded the request's boot, if known
+   */
+  public record ReplicaReport(
+      long bootNonce, LogSummary log, ReplicaHealth health, long witnessVersion, Optional<Shutdown> callerShutdown) {}
+
+  /** What a replica had stored when it left Raft, and the replicas that it has told so. */
+  public record Shutdown(LogSummary log, long appliedIndex, List<Integer> witnesses) {}
+
+  /** The last message of {@code replica} to a {@link ShutdownWitness}. */
+  public record ShutdownNotice(int replica, long witnessVersion, Shutdown shutdown) {}
+
+  /** Confirms that a {@link ShutdownNotice} has arrived. */
+  public record ShutdownReply() {}
 
   /** What a log entry does. */
   public enum EntryKind {

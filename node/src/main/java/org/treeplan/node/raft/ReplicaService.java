@@ -23,7 +23,14 @@ final class ReplicaService {
         .addMethod(
             ReplicaProtocol.GET_REPORT,
             ServerCalls.asyncUnaryCall(
-                (request, observer) -> sendResponse(observer, replica.getReport())))
+                (request, observer) -> sendResponse(observer, replica.getReport(request))))
+        .addMethod(
+            ReplicaProtocol.NOTIFY_SHUTDOWN,
+            ServerCalls.asyncUnaryCall(
+                (notice, observer) -> {
+                  replica.getShutdownWitness().recordShutdown(notice);
+                  sendResponse(observer, new ReplicaProtocol.ShutdownReply());
+                }))
         .addMethod(
             ReplicaProtocol.SUBMIT,
             ServerCalls.asyncUnaryCall(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.raft.ReplicaHealth.Role;
 import org.treeplan.node.raft.ReplicaProtocol.History;
@@ -70,6 +71,6 @@ class ColdRecoveryRuleTest {
     return new ReplicaReport(
         0,
         new LogSummary(LogCondition.INTACT, 1, new LogPosition(1, lastIndex), history),
-        new ReplicaHealth(replica, "", role, 1, -1, ""));
+        new ReplicaHealth(replica, "", role, 1, -1, ""), 0, Optional.empty());
   }
 }

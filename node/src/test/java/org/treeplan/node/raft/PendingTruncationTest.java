@@ -114,7 +114,7 @@ class PendingTruncationTest {
         new LocalReplica(config, credentials, groupId.getUuid(), storage, client, new CommandSet(), () -> {});
     resources.push(replica);
     replica.startListening();
-    return replica.startRaft(replica.getReport().log());
+    return replica.startRaft(replica.summarizeLog());
   }
 
   /** Holds the monitor that Ratis's log thread acquires after its next flush. */
