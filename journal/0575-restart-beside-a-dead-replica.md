@@ -32,4 +32,4 @@ in memory. The next boot starts on its own disk if that has exactly this log, an
 A notice carries a number from the witness's last report, so a delayed one cannot follow a later boot. Accepting any half of the replicas as witnesses was the first design. It is
 wrong: with three replicas, one boot could use S and the next D.
 
-**Tests.** `WitnessedRestartTest`; `crashedReplicaRecoversBesideADeadOne` is the expected failure. **Cost:** a stop polls the other replicas, with a timeout of 1.5 s, and verifies its log if it has witnesses.
+**Tests.** `WitnessedRestartTest`; `crashedReplicaRecoversBesideADeadOne` is the expected failure. **Cost:** a stop polls the other replicas, with a timeout of 1.5 s and 5 s more if too few answer, and verifies its log if it has witnesses.

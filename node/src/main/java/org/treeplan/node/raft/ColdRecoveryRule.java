@@ -59,7 +59,8 @@ final class ColdRecoveryRule {
       History history = candidate.log().history();
       long memberCount =
           intact.stream().filter(report -> history.includes(report.log().history())).count();
-      if (!history.isPending() && (memberCount == intact.size() || 2 * memberCount > reports.size())) {
+      if (!history.isPending()
+          && (memberCount == intact.size() || 2 * memberCount > reports.size())) {
         return requireNoOtherRunningHistory(
             selectHighestLog(
                 intact.stream().filter(report -> report.log().history().equals(history)).toList()),

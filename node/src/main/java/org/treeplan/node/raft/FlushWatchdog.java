@@ -76,8 +76,10 @@ final class FlushWatchdog {
             .getRaftServer()
             .leaderElectionManagementAsync(
                 isPaused
-                    ? LeaderElectionManagementRequest.newPause(clientId, division.getId(), group, ++callId)
-                    : LeaderElectionManagementRequest.newResume(clientId, division.getId(), group, ++callId))
+                    ? LeaderElectionManagementRequest.newPause(
+                        clientId, division.getId(), group, ++callId)
+                    : LeaderElectionManagementRequest.newResume(
+                        clientId, division.getId(), group, ++callId))
             .join();
   }
 

@@ -5,16 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.OptionalLong;
-import java.util.concurrent.locks.LockSupport;
-import org.treeplan.node.raft.ReplicaClient.LogSource;
-import org.treeplan.node.raft.ReplicaProtocol.History;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -22,14 +19,14 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.treeplan.node.raft.ReplicaClient.LogSource;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.node.storage.FileOwners;
 import org.treeplan.node.tls.Credentials;
-import org.treeplan.protocol.ledger.LedgerFormat;
-import org.treeplan.protocol.message.Command;
 
 /**
  * A backup is a ZIP archive of a snapshot and the log segments after it. The archive's comment has

@@ -2,23 +2,17 @@ package org.treeplan.node.raft;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Collection;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.treeplan.node.raft.ReplicaClient.LogSource;
-import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
-import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +20,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaClient.LogSource;
 import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
 import org.treeplan.node.raft.ReplicaProtocol.FileDigest;
+import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
+import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
 
 /** Copies a log directory between replicas, without stopping the source's state machine. */
 final class LogTransfer {

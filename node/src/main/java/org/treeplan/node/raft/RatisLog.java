@@ -57,7 +57,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private volatile boolean closed;
 
   private RatisLog(
-      RaftConfig config, ReplicaStorage storage, LocalReplica replica, ReplicaClient client, Credentials credentials) {
+      RaftConfig config,
+      ReplicaStorage storage,
+      LocalReplica replica,
+      ReplicaClient client,
+      Credentials credentials) {
     shutdownAnnouncer = new ShutdownAnnouncer(config, credentials);
     this.config = config;
     this.storage = storage;
@@ -79,7 +83,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return start(config, stateMachine, () -> {});
   }
 
-  /** The log thread calls {@code flushListener} before each sync; tests block it to stall the disk. */
+  /**
+   * The log thread calls {@code flushListener} before each sync; tests block it to stall the disk.
+   */
   static RatisLog start(
       RaftConfig config, ReplicatedLog.StateMachine stateMachine, Runnable flushListener)
       throws IOException {
@@ -88,7 +94,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     ReplicaStorage storage = ReplicaStorage.open(config.dataDirectory(), groupId);
     var client = new ReplicaClient(config.addresses(), credentials);
     try {
-      var replica = new LocalReplica(config, credentials, groupId, storage, client, stateMachine, flushListener);
+      var replica =
+          new LocalReplica(
+              config, credentials, groupId, storage, client, stateMachine, flushListener);
       replica.startListening();
       var log = new RatisLog(config, storage, replica, client, credentials);
       log.supervisor.setDaemon(true);
@@ -252,7 +260,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           requestSnapshot().handle((receipt, error) -> true).get();
         }
         replica.compactLog();
-        replica.getLogRepair().repairIfDamaged(submission -> { var unused = submitSnapshotEntry(submission); });
+        replica
+            .getLogRepair()
+            .repairIfDamaged(
+                submission -> {
+                  var unused = submitSnapshotEntry(submission);
+                });
         Thread.sleep(1000);
       }
     } catch (Throwable e) {

@@ -5,27 +5,25 @@ import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Stream;
-import org.treeplan.node.raft.ReplicaClient.LogSource;
-import org.treeplan.node.raft.ReplicaProtocol.History;
-import org.treeplan.protocol.ledger.LedgerFormat;
-import org.treeplan.protocol.message.Command;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.treeplan.node.raft.ReplicaProtocol.Shutdown;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.raft.ReplicaClient.LogSource;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogCondition;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
 import org.treeplan.node.raft.ReplicaProtocol.LogSummary;
 import org.treeplan.node.raft.ReplicaProtocol.ReplicaReport;
+import org.treeplan.node.raft.ReplicaProtocol.Shutdown;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
 
 /**
  * Brings the stored log up to date before Raft starts. It runs at every boot, because a replica
@@ -36,7 +34,11 @@ final class Recovery {
   private static final long WARNING_DELAY_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
-  private enum Mode { WARM, COLD, WITNESSED }
+  private enum Mode {
+    WARM,
+    COLD,
+    WITNESSED
+  }
 
   /** The log that this replica must reach, and the reports from which that follows. */
   private record Target(Mode mode, LogSource source, Collection<ReplicaReport> reports) {}
@@ -59,7 +61,10 @@ final class Recovery {
     long nextWarningMillis = WARNING_DELAY_MILLIS;
     while (true) {
       Map<Integer, ReplicaReport> reports = client.pollReports(replica.getBoot()).join();
-      Optional<Target> target = findWarmTarget(reports).or(() -> findColdTarget(reports)).or(() -> findWitnessedTarget(reports));
+      Optional<Target> target =
+          findWarmTarget(reports)
+              .or(() -> findColdTarget(reports))
+              .or(() -> findWitnessedTarget(reports));
       if (target.isPresent()) {
         try {
           return reachTarget(target.get());
@@ -123,14 +128,17 @@ final class Recovery {
     return Optional.empty();
   }
 
-  /** Witnessed recovery: all witnesses confirm that the stored log is the one of the last shutdown. */
+  /**
+   * Witnessed recovery: all witnesses confirm that the stored log is the one of the last shutdown.
+   */
   private Optional<Target> findWitnessedTarget(Map<Integer, ReplicaReport> reports) {
     LogSummary stored = replica.summarizeLog();
     List<Shutdown> shutdowns =
         reports.values().stream().flatMap(report -> report.callerShutdown().stream()).toList();
     return shutdowns.stream()
         .filter(shutdown -> shutdown.log().equals(stored))
-        .filter(shutdown -> Collections.frequency(shutdowns, shutdown) == shutdown.witnesses().size())
+        .filter(
+            shutdown -> Collections.frequency(shutdowns, shutdown) == shutdown.witnesses().size())
         .findAny()
         .map(
             shutdown ->
@@ -195,7 +203,8 @@ final class Recovery {
     }
     staging.getHistoryFile().writeHistory(history);
     return staging.appendCommand(
-        target.source().position(), LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
+        target.source().position(),
+        LedgerFormat.encodeCommand(new Command.MarkRestored(history.restoreId())));
   }
 
   private void installStaging(long term) throws IOException {

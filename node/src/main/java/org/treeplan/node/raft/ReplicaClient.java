@@ -2,7 +2,6 @@ package org.treeplan.node.raft;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +28,6 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.treeplan.node.raft.ReplicaProtocol.DownloadRequest;
-import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
 import org.treeplan.node.raft.ReplicaProtocol.FileChunk;
 import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.LogPosition;
@@ -101,7 +99,8 @@ final class ReplicaClient implements Closeable {
     return pollReports(new ReportRequest(Optional.of(recoveringBoot)), REPORT_TIMEOUT);
   }
 
-  private CompletableFuture<Map<Integer, ReplicaReport>> pollReports(ReportRequest request, Duration timeout) {
+  private CompletableFuture<Map<Integer, ReplicaReport>> pollReports(
+      ReportRequest request, Duration timeout) {
     Map<Integer, ReplicaReport> reports = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
             IntStream.range(0, channels.size())
@@ -114,9 +113,9 @@ final class ReplicaClient implements Closeable {
   }
 
   /** Blocks until {@code witness} has the notice, or the call has failed. */
-  void notifyShutdown(int witness, ReplicaProtocol.ShutdownNotice notice) {
+  void notifyShutdown(int witness, ReplicaProtocol.ShutdownNotice notice, Duration timeout) {
     var unused =
-        callUnary(witness, ReplicaProtocol.NOTIFY_SHUTDOWN, notice, REPORT_TIMEOUT)
+        callUnary(witness, ReplicaProtocol.NOTIFY_SHUTDOWN, notice, timeout)
             .handle((reply, failure) -> failure == null)
             .join();
   }
@@ -135,7 +134,12 @@ final class ReplicaClient implements Closeable {
             leader ->
                 submit(leader.health().index(), barrier, BARRIER_TIMEOUT)
                     .thenApply(
-                        receipt -> Optional.of(new LogSource(leader.health().index(), leader.log().history(), receipt.position())))
+                        receipt ->
+                            Optional.of(
+                                new LogSource(
+                                    leader.health().index(),
+                                    leader.log().history(),
+                                    receipt.position())))
                     .exceptionally(failure -> Optional.empty())
                     .join());
   }

@@ -20,7 +20,11 @@ public final class ReplicaProtocol {
       defineMethod(
           "GetReport", MethodDescriptor.MethodType.UNARY, ReportRequest.class, ReplicaReport.class);
   static final MethodDescriptor<ShutdownNotice, ShutdownReply> NOTIFY_SHUTDOWN =
-      defineMethod("NotifyShutdown", MethodDescriptor.MethodType.UNARY, ShutdownNotice.class, ShutdownReply.class);
+      defineMethod(
+          "NotifyShutdown",
+          MethodDescriptor.MethodType.UNARY,
+          ShutdownNotice.class,
+          ShutdownReply.class);
   static final MethodDescriptor<Submission, Receipt> SUBMIT =
       defineMethod("Submit", MethodDescriptor.MethodType.UNARY, Submission.class, Receipt.class);
   static final MethodDescriptor<DownloadRequest, FileChunk> DOWNLOAD =
@@ -86,7 +90,11 @@ public final class ReplicaProtocol {
    * @param callerShutdown the shutdown that directly preceded the request's boot, if known
    */
   public record ReplicaReport(
-      long bootNonce, LogSummary log, ReplicaHealth health, long witnessVersion, Optional<Shutdown> callerShutdown) {}
+      long bootNonce,
+      LogSummary log,
+      ReplicaHealth health,
+      long witnessVersion,
+      Optional<Shutdown> callerShutdown) {}
 
   /** What a replica had stored when it left Raft, and the replicas that it has told so. */
   public record Shutdown(LogSummary log, long appliedIndex, List<Integer> witnesses) {}

@@ -34,7 +34,8 @@ import org.treeplan.node.tls.Credentials;
  */
 final class ReplicaStorage implements Closeable {
   /** The entries that opening a data directory and installing a log can create in it. */
-  static final Set<String> ENTRY_NAMES = Set.of(DirectoryLock.FILE_NAME, "raft", "staging", "verified");
+  static final Set<String> ENTRY_NAMES =
+      Set.of(DirectoryLock.FILE_NAME, "raft", "staging", "verified");
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaStorage.class);
 
@@ -96,16 +97,24 @@ final class ReplicaStorage implements Closeable {
     OptionalLong term = log.readTerm();
     if (term.isEmpty() && log.listDataFiles().isEmpty()) {
       return new LogSummary(
-          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING, 0, LogPosition.EMPTY, History.ORIGINAL);
+          hasBootstrapMarker ? LogCondition.NEW : LogCondition.MISSING,
+          0,
+          LogPosition.EMPTY,
+          History.ORIGINAL);
     }
     try {
       LogPosition last = log.verifyAndTrim();
-      return new LogSummary(LogCondition.INTACT, Math.max(term.orElse(0), last.term()), last, log.getHistoryFile().readHistory());
+      return new LogSummary(
+          LogCondition.INTACT,
+          Math.max(term.orElse(0), last.term()),
+          last,
+          log.getHistoryFile().readHistory());
     } catch (CorruptLogException e) {
       LOG.warn(
           "{}. The log will be replaced by another replica's copy. Check this disk.",
           e.getMessage());
-      return new LogSummary(LogCondition.CORRUPT, term.orElse(0), LogPosition.EMPTY, History.ORIGINAL);
+      return new LogSummary(
+          LogCondition.CORRUPT, term.orElse(0), LogPosition.EMPTY, History.ORIGINAL);
     }
   }
 

@@ -44,7 +44,9 @@ final class ShutdownWitness {
     }
   }
 
-  /** Records that {@code boot} is recovering, and returns the shutdown that directly preceded it. */
+  /**
+   * Records that {@code boot} is recovering, and returns the shutdown that directly preceded it.
+   */
   Optional<Shutdown> claimShutdown(Boot boot) {
     return assignShutdown(boot)
         .filter(shutdown -> !barriers.mayHaveBarrier(shutdown.appliedIndex(), boot.nonce()));

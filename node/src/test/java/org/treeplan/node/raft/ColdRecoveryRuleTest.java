@@ -18,7 +18,8 @@ class ColdRecoveryRuleTest {
 
   @Test
   void pendingReplicasFollowTheHistoryThatStartedFromTheirRestore() throws Exception {
-    assertThat(selectReplica(createPending(0, 10), createReport(1, STARTED, 6), createPending(2, 12)))
+    assertThat(
+            selectReplica(createPending(0, 10), createReport(1, STARTED, 6), createPending(2, 12)))
         .isEqualTo(1);
   }
 
@@ -32,7 +33,9 @@ class ColdRecoveryRuleTest {
   void restoreDoesNotStartBesideALogThatWasNotRestored() {
     for (History survivor : List.of(History.ORIGINAL, STARTED)) {
       assertThatThrownBy(
-              () -> selectReplica(createPending(0, 20), createPending(1, 21), createReport(2, survivor, 9)))
+              () ->
+                  selectReplica(
+                      createPending(0, 20), createPending(1, 21), createReport(2, survivor, 9)))
           .hasMessageContaining("different restores");
     }
   }
@@ -67,10 +70,13 @@ class ColdRecoveryRuleTest {
     return createReport(replica, history, lastIndex, Role.RECOVERING);
   }
 
-  private static ReplicaReport createReport(int replica, History history, long lastIndex, Role role) {
+  private static ReplicaReport createReport(
+      int replica, History history, long lastIndex, Role role) {
     return new ReplicaReport(
         0,
         new LogSummary(LogCondition.INTACT, 1, new LogPosition(1, lastIndex), history),
-        new ReplicaHealth(replica, "", role, 1, -1, ""), 0, Optional.empty());
+        new ReplicaHealth(replica, "", role, 1, -1, ""),
+        0,
+        Optional.empty());
   }
 }

@@ -6,18 +6,15 @@ import static org.treeplan.node.raft.TestCluster.waitUntil;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.treeplan.node.storage.DurableFiles;
 
 /** Faults of a leader that keeps running, and backups during a fault or a write. */
 @Timeout(120)
@@ -106,7 +103,8 @@ class LeaderFaultTest {
                           chunk.data().orElseThrow(),
                           StandardOpenOption.CREATE,
                           StandardOpenOption.APPEND);
-                      if (chunk.name().contains("inprogress") && chunkCount.incrementAndGet() == 2) {
+                      if (chunk.name().contains("inprogress")
+                          && chunkCount.incrementAndGet() == 2) {
                         cluster.commitCommands(leader, 3, 300_000);
                       }
                     }));

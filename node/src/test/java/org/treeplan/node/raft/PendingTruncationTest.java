@@ -111,7 +111,8 @@ class PendingTruncationTest {
     var client = new ReplicaClient(config.addresses(), credentials);
     resources.push(client);
     var replica =
-        new LocalReplica(config, credentials, groupId.getUuid(), storage, client, new CommandSet(), () -> {});
+        new LocalReplica(
+            config, credentials, groupId.getUuid(), storage, client, new CommandSet(), () -> {});
     resources.push(replica);
     replica.startListening();
     return replica.startRaft(replica.summarizeLog());

@@ -123,7 +123,8 @@ class RecoveryTest {
     cluster.assertRecoveryBlocks(2, "no usable log {0=MISSING, 1=CORRUPT}");
 
     Path backup = directory.resolve("survivor.zip");
-    assertThatThrownBy(() -> cluster.createBackup(backup, false)).hasMessageContaining("--allow-stale");
+    assertThatThrownBy(() -> cluster.createBackup(backup, false))
+        .hasMessageContaining("--allow-stale");
     assertThat(cluster.createBackup(backup, true).isCurrent()).isFalse();
     cluster.stopReplicas();
     assertThatThrownBy(() -> LogBackup.restoreBackup(cluster.getConfig(2), backup))

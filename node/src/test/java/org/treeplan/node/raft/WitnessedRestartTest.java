@@ -77,7 +77,8 @@ class WitnessedRestartTest {
     stopAndCopyDisk();
     cluster.isolateReplicas();
     RaftConfig config = cluster.getConfig(1);
-    try (var client = new ReplicaClient(config.addresses(), Credentials.read(config.credentialsDirectory()))) {
+    try (var client =
+        new ReplicaClient(config.addresses(), Credentials.read(config.credentialsDirectory()))) {
       waitUntil(() -> client.commitBarrier(client.pollReports().join().values(), 1).isPresent());
     }
     cluster.stopReplica(2);

@@ -38,6 +38,9 @@ public interface ReplicatedLog {
    */
   CompletableFuture<@Nullable Void> awaitReadBarrier();
 
-  /** Returns whether this replica believes that it leads, and has applied every command that earlier leaders committed. A hint, never a basis for safety. */
+  /**
+   * Returns whether this replica believes that it leads, and has applied every command that earlier
+   * leaders committed. A hint, never a basis for safety.
+   */
   boolean isLeader();
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.client.ApiClient;
 import org.treeplan.cli.local.ProcessGroup;
 import org.treeplan.node.config.ConfigFiles;
-import java.net.URI;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.GatewayConfig;
 import org.treeplan.node.config.LedgerConfig;
@@ -48,7 +48,8 @@ class ServiceUnitIT {
   @BeforeEach
   void startReplicaAndEnrollHome() throws Exception {
     deployment = new TestDeployment(root);
-    deployment.runCommand(0, "init --output ~ --time-zone UTC --replicas " + deployment.allocateAddress());
+    deployment.runCommand(
+        0, "init --output ~ --time-zone UTC --replicas " + deployment.allocateAddress());
     Path archive = Path.of("../cli/target/treeplan.tar.gz").toAbsolutePath();
     assertThat(
             runShell(
@@ -56,11 +57,17 @@ class ServiceUnitIT {
                     + archive
                     + "' --strip-components=1 -C opt/treeplan && chmod a+rx . && chmod -R a+rX opt etc var"))
         .isZero();
-    hasServiceUser = runShell(SWITCH_USER + " '" + root + "/opt/treeplan/bin/treeplan' --version") == 0;
+    hasServiceUser =
+        runShell(SWITCH_USER + " '" + root + "/opt/treeplan/bin/treeplan' --version") == 0;
     installService("ledger", "ledger-0");
     ledger = ApiClient.createForLedger(root.resolve("operator"));
     startService("ledger", ledger);
-    token = deployment.runAsOperator("enroll invite home --daily-kwh 9").lines().findFirst().orElseThrow();
+    token =
+        deployment
+            .runAsOperator("enroll invite home --daily-kwh 9")
+            .lines()
+            .findFirst()
+            .orElseThrow();
     deployment.joinHome("home", token, "");
   }
 
@@ -79,7 +86,8 @@ class ServiceUnitIT {
     installService("ledger", "ledger-0");
 
     String restore = "restore --config ~/etc/treeplan/ledger --input ~/ledger.zip";
-    assertThat(deployment.runCommand(2, restore)).contains("--data-dir", "/var/lib/treeplan/ledger");
+    assertThat(deployment.runCommand(2, restore))
+        .contains("--data-dir", "/var/lib/treeplan/ledger");
     deployment.runCommand(0, restore + " --data-dir ~/var/lib/treeplan/ledger");
     assertThat(root.resolve("etc/treeplan/ledger/bootstrap")).doesNotExist();
     startService("ledger", ledger);
@@ -99,24 +107,30 @@ class ServiceUnitIT {
   @Test
   void gatewayReachesAMovedReplicaOnceTheDocumentedFilesAreChanged() throws Exception {
     deployment.runAsOperator(
-        "enroll gateway add north --output ~/north/config --address " + deployment.allocateAddress());
+        "enroll gateway add north --output ~/north/config --address "
+            + deployment.allocateAddress());
     installService("gateway", "north");
     services.killProcess(getLogFile("ledger"));
     String guide = Files.readString(Path.of("../docs/ledger.md"));
-    String steps = guide.substring(guide.indexOf("## Replacing a replica"), guide.indexOf("## Backup"));
-    int oldPort = LedgerConfig.read(root.resolve("ledger-0/config")).getReplica().apiAddress().port();
+    String steps =
+        guide.substring(guide.indexOf("## Replacing a replica"), guide.indexOf("## Backup"));
+    int oldPort =
+        LedgerConfig.read(root.resolve("ledger-0/config")).getReplica().apiAddress().port();
     int newPort = URI.create("https://" + deployment.allocateAddress()).getPort();
     for (String unit : List.of("ledger", "gateway")) {
       assertThat(steps).contains("`" + unit + ".json`");
       Path file = root.resolve("etc/treeplan/" + unit + "/" + unit + ".json");
       for (int offset = 0; offset < 3; offset++) {
         Files.writeString(
-            file, Files.readString(file).replace(":" + (oldPort + offset) + "\"", ":" + (newPort + offset) + "\""));
+            file,
+            Files.readString(file)
+                .replace(":" + (oldPort + offset) + "\"", ":" + (newPort + offset) + "\""));
       }
     }
     startService("ledger", deployment.createClient(Endpoint.createLoopback(newPort), ""));
     startService(
-        "gateway", deployment.createClient(GatewayConfig.read(root.resolve("north/config")).apiAddress(), ""));
+        "gateway",
+        deployment.createClient(GatewayConfig.read(root.resolve("north/config")).apiAddress(), ""));
   }
 
   @Test
@@ -140,12 +154,15 @@ class ServiceUnitIT {
     assertThat(Credentials.read(config).privateKey()).isNotEqualTo(first.privateKey());
   }
 
-  /** Copies the configuration as docs/cli.md does, and creates the state directory as systemd does. */
+  /**
+   * Copies the configuration as docs/cli.md does, and creates the state directory as systemd does.
+   */
   private void installService(String unit, String source) throws Exception {
     String directories = " etc/treeplan/" + unit + " var/lib/treeplan/" + unit;
     assertThat(
             runShell(
-                "cp -r %s/config etc/treeplan/%s && mkdir -m 700 var/lib/treeplan/%s".formatted(source, unit, unit)
+                "cp -r %s/config etc/treeplan/%s && mkdir -m 700 var/lib/treeplan/%s"
+                        .formatted(source, unit, unit)
                     + (hasServiceUser ? " && chown -R " + SERVICE_USER_ID + directories : "")))
         .isZero();
   }
@@ -160,7 +177,8 @@ class ServiceUnitIT {
         "TREEPLAN_JAVA_OPTS=-Xmx256m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData -Djava.io.tmpdir="
             + root.resolve("tmp"));
     String execStart =
-        Files.readAllLines(root.resolve("opt/treeplan/systemd/treeplan-" + unit + ".service")).stream()
+        Files.readAllLines(root.resolve("opt/treeplan/systemd/treeplan-" + unit + ".service"))
+            .stream()
             .filter(line -> line.startsWith("ExecStart="))
             .findAny()
             .orElseThrow();
@@ -181,6 +199,7 @@ class ServiceUnitIT {
   }
 
   private int runShell(String script) throws Exception {
-    return TestProcesses.startProcess(List.of("sh", "-c", script), root.resolve("shell.log")).waitFor();
+    return TestProcesses.startProcess(List.of("sh", "-c", script), root.resolve("shell.log"))
+        .waitFor();
   }
 }
