@@ -109,7 +109,10 @@ public final class StandardProfile {
     long previous = 0;
     for (int i = 0; i < values.length; i++) {
       prefixSum += values[i];
-      long current = divideCeiling(Math.multiplyExact(prefixSum, numerator), denominator);
+      // The undivided product overflows if a shape was fitted to agents with far less energy.
+      long current =
+          prefixSum * (numerator / denominator)
+              + divideCeiling(prefixSum * (numerator % denominator), denominator);
       scaled[i] =
           (int) Math.max(-PlanSet.MAX_WATTS, Math.min(PlanSet.MAX_WATTS, current - previous));
       previous = current;

@@ -6,24 +6,39 @@ import org.treeplan.protocol.ledger.Ledger;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.registry.Registry;
 
-/** Has the ledger erase removed homes, whether or not runs still open. */
+/**
+ * Reports this replica's clock, and has the ledger erase removed homes, whether or not runs still
+ * open.
+ */
 final class ErasureScheduler {
   private static final Duration INTERVAL = Duration.ofHours(1);
 
   private final Ledger ledger;
-  private Instant dueAt = Instant.MIN;
+  private final int replicaIndex;
+  private final int replicaCount;
+  private Instant reportedAt = Instant.EPOCH;
 
-  ErasureScheduler(Ledger ledger) {
+  ErasureScheduler(Ledger ledger, int replicaIndex, int replicaCount) {
     this.ledger = ledger;
+    this.replicaIndex = replicaIndex;
+    this.replicaCount = replicaCount;
   }
 
   /** Must be called periodically once the log is replayed. The next interval repeats a failure. */
   void eraseIfDue(Instant now) {
-    if (ledger.isLeader() && now.isAfter(dueAt)) {
-      dueAt = now.plus(INTERVAL);
-      if (ledger.getLocalState().readRegistry(Registry::hasErasableAgents)) {
-        var unused = ledger.execute(new Command.EraseRemovedAgents());
-      }
+    if (Duration.between(reportedAt, now).abs().compareTo(INTERVAL) >= 0) {
+      reportedAt = now;
+      var unused =
+          ledger
+              .execute(new Command.ReportClock(replicaIndex, replicaCount, now.toEpochMilli()))
+              .thenRun(this::eraseRemovedAgents);
+    }
+  }
+
+  /** Runs at every replica, since its report may be the one that completes a majority. */
+  private void eraseRemovedAgents() {
+    if (ledger.getLocalState().readRegistry(Registry::hasErasableAgents)) {
+      var unused = ledger.execute(new Command.EraseRemovedAgents());
     }
   }
 }

@@ -2,6 +2,7 @@ package org.treeplan.node.ledgerapi;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.List;
@@ -94,9 +95,12 @@ record InputRoutes(
     schedule.ifPresentOrElse(
         daily -> scheduler.createRequest(state, daily, date, inputs),
         () -> validateInputs(date, inputs));
+    LocalDate confirmedToday =
+        LocalDate.ofInstant(
+            Instant.ofEpochMilli(state.getConfirmedMillis(clock.millis())), cluster.timeZone());
     Stream<Command.PutSetting> expired =
         StoredSettings.streamInputDates(state)
-            .filter(getToday()::isAfter)
+            .filter(confirmedToday::isAfter)
             .map(past -> StoredSettings.encodeInputs(past, null));
     return new Command.Reconfigure(
         state.getRevision(),

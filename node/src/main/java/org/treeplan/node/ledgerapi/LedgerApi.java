@@ -51,6 +51,7 @@ public final class LedgerApi implements HttpApi, Closeable {
   public LedgerApi(
       Ledger ledger,
       ClusterConfig cluster,
+      int replicaIndex,
       CertificateAuthority authority,
       Supplier<CompletableFuture<List<ReplicaHealth>>> pollReplicas,
       InstantSource clock) {
@@ -60,7 +61,7 @@ public final class LedgerApi implements HttpApi, Closeable {
     this.runRoutes = new RunRoutes(ledger, cluster, clock);
     this.enrollmentRoutes = new EnrollmentRoutes(ledger, cluster, authority, clock);
     this.scheduler = new RunScheduler(ledger, cluster, clock);
-    this.erasureScheduler = new ErasureScheduler(ledger);
+    this.erasureScheduler = new ErasureScheduler(ledger, replicaIndex, cluster.replicas().size());
     this.runLogger = new RunLogger(clock.instant());
     this.metrics = new LedgerMetrics(ledger, scheduler, clock);
     this.pollReplicas = pollReplicas;

@@ -154,7 +154,14 @@ final class RunViews {
         listLimits(limits.upperWatts()),
         replacement.orElse(null),
         countStatuses(attendance),
-        RunWarnings.listWarnings(run, attendance, replacement, violations, nodes, offsetCount),
+        RunWarnings.listWarnings(
+            run,
+            attendance,
+            replacement,
+            violations,
+            nodes,
+            offsetCount,
+            state.getOmittedHomeCount(run.id())),
         nodes,
         run.runGrid().omittedNodeIds(),
         run.runGrid().listUncheckedNodeIds());

@@ -38,7 +38,8 @@ final class RunWarnings {
       Optional<String> replacement,
       List<Limits.Violation> violations,
       List<NodeView> nodes,
-      int offsetCount) {
+      int offsetCount,
+      int omittedHomeCount) {
     if (replacement.isPresent()) {
       return List.of(
           new Warning(
@@ -57,6 +58,7 @@ final class RunWarnings {
         violations.stream().filter(slot -> slot.totalWatts() < slot.limitWatts()).toList(),
         "below the lower");
     finder.warnings.addAll(UncheckedLimits.listWarnings(run));
+    finder.checkRoster(omittedHomeCount);
     finder.checkDevices();
     finder.checkParticipation(offsetCount);
     return finder.warnings;
@@ -64,6 +66,19 @@ final class RunWarnings {
 
   static boolean isSearching(RunStatus run) {
     return run.phase().isActive() && !run.health().converged();
+  }
+
+  private void checkRoster(int omittedHomeCount) {
+    if (omittedHomeCount > 0) {
+      warnings.add(
+          new Warning(
+              "homes_not_in_roster",
+              "Homes that enrolled after this date's first result and cannot take part in it: "
+                  + omittedHomeCount
+                  + ". One with a new device is counted as before; one with a new fallback curve is not counted.",
+              "Nothing: they take part from the next date.",
+              null));
+    }
   }
 
   private void checkResult() {

@@ -28,7 +28,7 @@ final class UncheckedLimits {
                   .formatted(
                       InputErrors.quoteItems(grid.omittedNodeIds()),
                       request.findBase().isPresent()
-                          ? "the amended result lacks the node, or "
+                          ? "the amended result lacks the node or counts other homes there, or "
                           : ""),
               "For later days, connect every home to a node that is large enough; see 'treeplan grid show'.",
               null));

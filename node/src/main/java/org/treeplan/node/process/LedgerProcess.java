@@ -87,7 +87,13 @@ public final class LedgerProcess {
 
     LedgerApi api =
         process.addService(
-            new LedgerApi(ledger, config.cluster(), authority, log::pollHealth, clock));
+            new LedgerApi(
+                ledger,
+                config.cluster(),
+                config.replicaIndex(),
+                authority,
+                log::pollHealth,
+                clock));
     process.startHttpServer(
         settings.getApiBindAddress(replica.apiAddress()),
         credentials,

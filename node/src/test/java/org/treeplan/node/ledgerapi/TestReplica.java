@@ -201,6 +201,7 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
         new LedgerApi(
             ledger,
             CLUSTER,
+            0,
             CertificateAuthority.create(),
             () -> CompletableFuture.completedFuture(List.of(health)),
             () -> now);

@@ -67,9 +67,42 @@ public final class GridPlanner {
   }
 
   /**
-   * Returns the grid of an amendment: the nodes of {@code base}, with their current limits. Only
-   * the totals of its zones are known, so a zone can be merged, but no agent can leave it. A new
-   * node is added only if it holds every agent.
+   * Returns the current grid, as far as the zone totals of {@code base} determine its nodes'
+   * totals. A node of {@code base} that has gained or lost a part of a zone is enforced for its
+   * earlier agents, and listed as omitted too.
+   */
+  public RunGrid planContinuation(RunSpec base, IntPredicate isRemovedNumber) {
+    RosterIndex baseRoster = base.createRosterIndex();
+    Grid baseGrid = base.getGrid();
+    var placement =
+        new ZonePlacement(
+            nodes,
+            agentNodes,
+            IntStream.range(0, agentNodes.length)
+                .map(agent -> baseRoster.findIndex(policy.roster().getAgentNumber(agent)))
+                .map(baseIndex -> baseIndex < 0 ? -1 : base.getZone(baseIndex))
+                .toArray(),
+            mapToAncestors(
+                baseGrid.nodes(),
+                baseGrid.zoneNodes().stream().mapToInt(Integer::intValue).toArray(),
+                nodes),
+            agent -> isRemovedNumber.test(policy.roster().getAgentNumber(agent)));
+    Set<String> baseIds = indexById(baseGrid.nodes()).keySet();
+    int[] leaves = placement.getAgentNodes();
+    NodeSelector selection =
+        selectNodes(
+            nodes,
+            leaves,
+            node -> placement.isExact(node) || baseIds.contains(nodes.get(node).id()));
+    return createGrid(nodes, leaves, selection)
+        .addOmittedNodes(
+            listOtherIds(Set.of(), node -> selection.isEnforced(node) && !placement.isExact(node)));
+  }
+
+  /**
+   * Returns the grid of an amendment before ledger format 6: the nodes of {@code base}, with their
+   * current limits. Only the totals of its zones are known, so a zone can be merged, but no agent
+   * can leave it. A new node is added only if it holds every agent.
    */
   public RunGrid planAmendment(RunSpec base) {
     Map<String, Integer> indexes = indexById(nodes);

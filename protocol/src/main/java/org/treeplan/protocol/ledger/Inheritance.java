@@ -2,9 +2,11 @@ package org.treeplan.protocol.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.SearchSettings;
@@ -25,7 +27,8 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
 
   /**
    * Returns the current roster, plus the removed agents that {@code base} counts at a plan. Only
-   * they know that plan, and a total without it would reveal it.
+   * they know that plan, and a total without it would reveal it. From ledger format 6 on, {@link
+   * ContinuedRoster} applies instead.
    */
   static Roster createRoster(RunRecord base, Registry registry) {
     RosterIndex baseRoster = base.getSpec().createRosterIndex();
@@ -107,17 +110,59 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
       RunRecord parent = chain.get(age - 1);
       if (request.dropsShifts()) {
         earlier.replaceAll(
-            step -> new EarlierTokens(step.tokens().withoutShifts(), step.frozenSlotCount()));
+            step ->
+                new EarlierTokens(
+                    step.tokens().withoutShifts(), step.frozenSlotCount(), step.addedRows()));
       }
       if (request.getFrozenSlotCount() > 0 || !earlier.isEmpty() || age == chain.size() - 1) {
         TokenTable tokens = selectTokens(parent, parent.getTokens(), agents);
         earlier.add(
             new EarlierTokens(
                 request.dropsShifts() ? tokens.withoutShifts() : tokens,
-                request.getFrozenSlotCount()));
+                request.getFrozenSlotCount(),
+                findAddedRows(parent, chain.get(age), agents)));
       }
     }
     return earlier;
+  }
+
+  private static BitSet findAddedRows(RunRecord parent, RunRecord run, int[] agents) {
+    RosterIndex before = parent.getSpec().createRosterIndex();
+    RosterIndex after = run.getSpec().createRosterIndex();
+    return IntStream.range(0, agents.length)
+        .filter(row -> before.findIndex(agents[row]) < 0 && after.findIndex(agents[row]) >= 0)
+        .collect(BitSet::new, BitSet::set, BitSet::or);
+  }
+
+  /**
+   * Returns the number of leading slots in which the total of {@code result} lacks a change of
+   * plans or agents, because they were frozen when it was counted. No later sum can add that
+   * change.
+   */
+  static int countOutdatedSlots(RunCatalog runs, RunRecord result) {
+    int count = 0;
+    for (Optional<RunRecord> next = Optional.of(result); next.isPresent(); ) {
+      RunRecord run = next.get();
+      next =
+          run.getRequest()
+              .findParent()
+              .map(parent -> runs.getByKey(parent.run()))
+              .filter(RunRecord::hasSelections);
+      if (run.getRequest().getFrozenSlotCount() > count && hasChangedPlans(run, next)) {
+        count = run.getRequest().getFrozenSlotCount();
+      }
+    }
+    return count;
+  }
+
+  private static boolean hasChangedPlans(RunRecord run, Optional<RunRecord> parent) {
+    int[] agents = run.getSpec().roster().streamAgents().toArray();
+    return parent.filter(base -> !findAddedRows(base, run, agents).isEmpty()).isPresent()
+        || parent
+            .map(base -> selectTokens(base, base.getTokens(), agents))
+            .or(run.getAnchors()::firstTokens)
+            .filter(start -> hasNewPlans(start, run.getTokens()))
+            .isPresent();
   }
 
   private static TokenTable selectTokens(RunRecord run, TokenTable tokens, int[] agents) {
@@ -150,6 +195,10 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
 
   /** Returns whether {@code next} has a shift or an anchor from other plans. */
   boolean hasNewPlansIn(TokenTable next) {
+    return hasNewPlans(tokens, next);
+  }
+
+  private static boolean hasNewPlans(TokenTable tokens, TokenTable next) {
     return IntStream.range(0, tokens.getSize())
         .anyMatch(
             index ->

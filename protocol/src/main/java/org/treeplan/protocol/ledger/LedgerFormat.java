@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
@@ -37,7 +38,9 @@ public final class LedgerFormat {
       boolean isRestored,
       GridDefinition grid,
       long restoreId,
-      WriteOutcomes.Snapshot writeOutcomes) {}
+      WriteOutcomes.Snapshot writeOutcomes,
+      Optional<RestoreGuard> restoreGuard,
+      ClockReadings clocks) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}

@@ -58,6 +58,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private RunCatalog runs;
   private GridDefinition grid = GridDefinition.NONE;
   private long restoreId;
+  private ClockReadings clocks = ClockReadings.NONE;
   private WriteOutcomes writeOutcomes = new WriteOutcomes();
   private volatile int revocationCount;
 
@@ -72,7 +73,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false);
+    runs = new RunCatalog(bufferFactory, false, Optional.empty());
   }
 
   @Override
@@ -100,7 +101,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             runs.isRestored(),
             grid,
             restoreId,
-            writeOutcomes.createSnapshot()),
+            writeOutcomes.createSnapshot(),
+            runs.getRestoreGuard(),
+            clocks),
         runs.getAll());
   }
 
@@ -112,7 +115,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
+    runs =
+        new RunCatalog(bufferFactory, snapshot.head().isRestored(), snapshot.head().restoreGuard());
+    clocks = snapshot.head().clocks();
     restoreId = snapshot.head().restoreId();
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
     grid = snapshot.head().grid();
@@ -295,6 +300,16 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return writeOutcomes.findOutcome(id).orElse(false);
   }
 
+  /** Returns the time by which data may be deleted when one clock reads {@code nowMillis}. */
+  public synchronized long getConfirmedMillis(long nowMillis) {
+    return clocks.computeConfirmedMillis(nowMillis);
+  }
+
+  /** Returns {@link RunSpec#omittedHomeCount} of run {@code id}. */
+  public synchronized int getOmittedHomeCount(String id) {
+    return runs.getById(id).getSpec().omittedHomeCount();
+  }
+
   synchronized <T> T readRuns(Function<RunCatalog, T> reader) {
     return reader.apply(runs);
   }
@@ -344,13 +359,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       runs.getByKey(claim.run()).claimEpoch(claim);
     } else if (command instanceof Command.RecordAttendance report) {
       runs.getByKey(report.run()).recordAttendance(report.update(), nowMillis);
+    } else if (command instanceof Command.ReportClock report) {
+      clocks = clocks.addReport(report);
     } else if (command instanceof Command.EraseRemovedAgents) {
-      runs.applyRetention(nowMillis);
+      applyRetention(lifecycle);
       grid = grid.withoutAgents(registry.eraseRemovedAgents(runs.findListedAgents()));
     } else if (command instanceof Command.MarkRestored restore) {
       restoreId = restore.restoreId();
       writeOutcomes = new WriteOutcomes();
-      runs.markRestored();
+      runs.markRestored(lifecycle.usesFormat6());
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {
@@ -378,7 +395,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       lifecycle.validateRequest(request);
       lifecycle.openRun(request);
     }
-    runs.applyRetention(lifecycle.nowMillis());
+    applyRetention(lifecycle);
     return new Reply.Opened(runs.findByNonce(request.nonce()).orElseThrow().getSpec().id());
   }
 
@@ -392,12 +409,17 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         getRunRevision());
     GridDefinition nextGrid = change.grid().orElse(grid);
     change.requests().forEach(request -> RunLifecycle.requireGridSupport(request, nextGrid));
-    change.requests().forEach(lifecycle::validateRequest);
+    RunLifecycle next = lifecycle.withGrid(nextGrid);
+    change.requests().forEach((lifecycle.usesFormat6() ? next : lifecycle)::validateRequest);
     grid = nextGrid;
-    change.requests().forEach(createLifecycle(lifecycle.version(), lifecycle.nowMillis())::openRun);
-    runs.applyRetention(lifecycle.nowMillis());
+    change.requests().forEach(next::openRun);
+    applyRetention(lifecycle);
     change.settings().forEach(this::putSetting);
     settings.put(REVISION_KEY, Long.toString(change.revision() + 1));
+  }
+
+  private void applyRetention(RunLifecycle lifecycle) {
+    runs.applyRetention(getConfirmedMillis(lifecycle.nowMillis()), lifecycle.usesFormat6());
   }
 
   private void putSetting(Command.PutSetting setting) {

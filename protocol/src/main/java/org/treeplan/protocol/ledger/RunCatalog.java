@@ -39,7 +39,14 @@ final class RunCatalog {
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
+  /** Present after a restore of ledger format 6 or later. */
+  private Optional<RestoreGuard> restoreGuard;
+
+  RunCatalog(
+      Supplier<AppendBuffer> bufferFactory,
+      boolean isRestored,
+      Optional<RestoreGuard> restoreGuard) {
+    this.restoreGuard = restoreGuard;
 
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
@@ -49,7 +56,14 @@ final class RunCatalog {
     return isRestored;
   }
 
-  void markRestored() {
+  Optional<RestoreGuard> getRestoreGuard() {
+    return restoreGuard;
+  }
+
+  void markRestored(boolean usesFormat6) {
+    if (usesFormat6) {
+      restoreGuard = Optional.of(new RestoreGuard(runsByKey.size()));
+    }
     isRestored = true;
     listUnfinished().forEach(RunRecord::abandonRun);
   }
@@ -63,10 +77,12 @@ final class RunCatalog {
   }
 
   RunRecord createRun(RunSpec spec, AttendanceTable attendance, Registry registry) {
-    RunRecord run = new RunRecord(spec, attendance, new BackupTable(bufferFactory), registry);
+    return new RunRecord(spec, attendance, new BackupTable(bufferFactory), registry);
+  }
+
+  void addOpenedRun(RunRecord run) {
     add(run);
     isRestored = false;
-    return run;
   }
 
   /** Returns the id of the next run for {@code date}. */
@@ -130,13 +146,16 @@ final class RunCatalog {
   }
 
   /** Discards old details of final runs. Every final round is kept. */
-  void applyRetention(long nowMillis) {
+  void applyRetention(long nowMillis, boolean usesFormat6) {
     List<RunRecord> newestFirst = new ArrayList<>(getAll());
     Collections.reverse(newestFirst);
     long retainedBytes = 0;
     Set<Long> retainedAncestors = new HashSet<>();
     for (RunRecord run : newestFirst) {
       if (run.getPhase() != RunPhase.FINAL) {
+        if (usesFormat6 && run.getPhase().isActive()) {
+          retainAncestors(run, retainedAncestors);
+        }
         continue;
       }
       long ageMillis = nowMillis - run.getExpiryMillis();
@@ -146,9 +165,6 @@ final class RunCatalog {
       if (!inUse) {
         run.getBackupTable().clear();
       }
-      if (ageMillis > BACKUP_RETENTION_MILLIS) {
-        run.discardCheckpoint();
-      }
       if (overBudget || ageMillis > ROUND_RETENTION_MILLIS) {
         run.getRoundLog().discardEarlierRounds();
       }
@@ -156,9 +172,17 @@ final class RunCatalog {
           && ((overBudget && !inUse) || ageMillis > SELECTION_RETENTION_MILLIS)) {
         run.discardSelections();
       } else {
-        run.getRequest().getAncestors().forEach(ancestor -> retainedAncestors.add(ancestor.run()));
+        retainAncestors(run, retainedAncestors);
+      }
+      // A run that continues this one must know which totals have been revealed.
+      if (ageMillis > BACKUP_RETENTION_MILLIS && !(usesFormat6 && run.hasSelections())) {
+        run.discardCheckpoint();
       }
     }
+  }
+
+  private static void retainAncestors(RunRecord run, Set<Long> retainedKeys) {
+    run.getRequest().getAncestors().forEach(ancestor -> retainedKeys.add(ancestor.run()));
   }
 
   /** Returns the numbers of the agents in any retained roster. */

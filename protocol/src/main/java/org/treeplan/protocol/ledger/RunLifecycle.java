@@ -13,7 +13,6 @@ import org.treeplan.protocol.privacy.RosterPolicy;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.JoinPeriod;
-import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
@@ -40,6 +39,10 @@ record RunLifecycle(
     return version >= LedgerFormat.FORMAT_6_VERSION;
   }
 
+  RunLifecycle withGrid(GridDefinition other) {
+    return new RunLifecycle(runs, registry, firstEnrolledHost, other, version, nowMillis);
+  }
+
   /** Throws {@link RefusedException} unless {@link #openRun} may open {@code request}. */
   void validateRequest(RunRequest request) {
     Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
@@ -64,7 +67,10 @@ record RunLifecycle(
     Optional<RunRecord> base = findBase(request);
     base.ifPresent(result -> validateBase(result, request));
     runs.findResult(request.date()).ifPresent(result -> requireEnrolledHomes(result, request));
-    if (base.isPresent() || request.getFrozenSlotCount() > 0 || opensPlansOnce(request)) {
+    if (base.isPresent()
+        || request.getFrozenSlotCount() > 0
+        || opensPlansOnce(request)
+        || hasUnfinishedEnrolledRun(request.date())) {
       runs.findNewest(request.date(), RunPhase::isActive)
           .ifPresent(
               other ->
@@ -82,6 +88,19 @@ record RunLifecycle(
     }
   }
 
+  /**
+   * Another run beside this one could become the result, and the next would open its plans again.
+   */
+  private boolean hasUnfinishedEnrolledRun(String date) {
+    return usesFormat6()
+        && runs.streamByDate(date)
+            .anyMatch(run -> run.getPhase().isActive() && includesEnrolledHomes(run.getSpec()));
+  }
+
+  private boolean includesEnrolledHomes(RunSpec spec) {
+    return createPolicy(spec.roster(), spec.request().tree()).includesEnrolledHomes();
+  }
+
   static void requireGridSupport(RunRequest request, GridDefinition grid) {
     INVALID.require(
         !request.search().isClassic() || grid.nodes().isEmpty(),
@@ -95,8 +114,8 @@ record RunLifecycle(
     CONFLICT.require(
         version < LedgerFormat.ANCHOR_VERSION
             || findBase(request).isPresent()
-            || !countsPlans(result)
-            || !createPolicy(spec.roster(), spec.request().tree()).includesEnrolledHomes(),
+            || !result.countsPlans()
+            || !includesEnrolledHomes(spec),
         "a fresh run that leaves out the enrolled homes cannot replace run %s, which counts their plans; amend it instead",
         spec.id());
   }
@@ -118,7 +137,17 @@ record RunLifecycle(
         spec.request().getSlotCount(),
         slotCount,
         remedy);
-    if (request.amendment().isEmpty()) {
+    // Homes whose floor is above the lower value would be the only ones that do not move again.
+    CONFLICT.require(
+        !usesFormat6()
+            || !base.countsPlans()
+            || !includesEnrolledHomes(spec)
+            || request.tree().minMovers() >= spec.request().tree().minMovers(),
+        "min_movers is %d, expected at least the %d of run %s, which counts the enrolled homes' plans",
+        request.tree().minMovers(),
+        spec.request().tree().minMovers(),
+        spec.id());
+    if (request.amendment().isEmpty() || (usesFormat6() && request.dropsShifts())) {
       RunGrid current = planGrid(request, spec.roster(), Optional.empty());
       RunGrid inherited = planGrid(request, spec.roster(), Optional.of(spec));
       boolean keepsZones =
@@ -145,25 +174,73 @@ record RunLifecycle(
     Optional<RunRecord> base = findBase(request);
     Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
     Optional<Anchors> replacedAnchors = replaced.map(RunRecord::getAnchors);
-    replaced.ifPresent(RunRecord::abandonRun);
     int number = runs.getAll().size() + 1;
     RunSpec spec =
         new RunSpec(
-            (nowMillis << 20) + number,
+            createKey(request.date(), number),
             number,
             replaced.map(run -> run.getSpec().id()).orElse(runs.createId(request.date())),
-            replaced.map(RunRecord::hasUnrecordedRelease).orElse(isRepeat(request)),
-            nowMillis,
-            resolveAmendment(request, base).withAgentCount(roster.getAgentCount()),
+            replaced.map(RunRecord::isRepeatWhenReopened).orElse(isRepeat(request)),
+            selectOpeningMillis(request.date(), replaced),
+            resolveAmendment(freezeOutdatedSlots(request, base), base)
+                .withAgentCount(roster.getAgentCount()),
             roster,
-            planGrid(request, roster, base.map(RunRecord::getSpec)));
+            planGrid(request, roster, base.map(RunRecord::getSpec)),
+            usesFormat6() ? nowMillis : 0,
+            usesFormat6() ? countOmittedHomes(roster) : 0);
     AttendanceTable attendance =
-        runs.findNewest(RunRecord::hasSelections)
+        runs.findNewest(other -> other.hasSelections() && !replaced.equals(Optional.of(other)))
             .map(earlier -> AttendanceTable.inherit(roster, earlier.getAttendance(), nowMillis))
             .orElse(AttendanceTable.EMPTY);
     RunRecord run = runs.createRun(spec, attendance, registry);
-    base.ifPresent(run::inheritResult);
+    base.ifPresent(result -> run.inheritResult(result, usesFormat6()));
     replacedAnchors.ifPresent(run::inheritReleases);
+    if (runs.getRestoreGuard()
+        .filter(guard -> guard.protectsRun(runs, request, nowMillis))
+        .isPresent()) {
+      run.markLostBatch();
+    }
+    replaced.ifPresent(RunRecord::abandonRun);
+    runs.addOpenedRun(run);
+  }
+
+  /**
+   * Hosts order the runs of a date by key. If the clock is behind an earlier key, the increment
+   * still depends on it, so that a run after a restore does not get the key of a lost one.
+   */
+  private long createKey(String date, int number) {
+    long key = (nowMillis << 20) + number;
+    long latestKey = runs.streamByDate(date).mapToLong(run -> run.getSpec().key()).max().orElse(0);
+    return key > latestKey || !usesFormat6()
+        ? key
+        : latestKey + 1 + Math.floorMod(nowMillis, 1L << 30);
+  }
+
+  /** Hosts compare this time with that of the run after which plans were to take effect. */
+  private long selectOpeningMillis(String date, Optional<RunRecord> replaced) {
+    if (!usesFormat6()) {
+      return nowMillis;
+    }
+    return replaced
+        .map(run -> run.getSpec().openedAtMillis())
+        .orElseGet(
+            () ->
+                runs.streamByDate(date)
+                    .mapToLong(run -> run.getSpec().openedAtMillis() + 1)
+                    .reduce(nowMillis, Math::max));
+  }
+
+  private int countOmittedHomes(Roster roster) {
+    return registry.getAgentCount()
+        - (int) roster.streamAgents().filter(number -> !registry.isRemoved(number)).count();
+  }
+
+  private RunRequest freezeOutdatedSlots(RunRequest request, Optional<RunRecord> base) {
+    return base.filter(unused -> usesFormat6())
+        .map(result -> Inheritance.countOutdatedSlots(runs, result))
+        .filter(count -> count > request.getFrozenSlotCount())
+        .map(request::withFrozenSlotCount)
+        .orElse(request);
   }
 
   /** Finalizes {@code run}, which freezes its date in an amendment of the previous date. */
@@ -198,7 +275,7 @@ record RunLifecycle(
     return runs.findResult(request.date())
         .filter(
             run ->
-                request.amendment().isPresent() || (opensPlansOnce(request) && countsPlans(run)));
+                request.amendment().isPresent() || (opensPlansOnce(request) && run.countsPlans()));
   }
 
   GridPlanner createGridPlanner(Roster roster, TreeSettings tree) {
@@ -211,7 +288,12 @@ record RunLifecycle(
       return RunGrid.NONE;
     }
     GridPlanner planner = createGridPlanner(roster, request.tree());
-    return base.map(planner::planAmendment).orElseGet(planner::planRun);
+    return base.map(
+            spec ->
+                usesFormat6()
+                    ? planner.planContinuation(spec, registry::isRemoved)
+                    : planner.planAmendment(spec))
+        .orElseGet(planner::planRun);
   }
 
   private RunRequest resolveAmendment(RunRequest request, Optional<RunRecord> base) {
@@ -228,7 +310,12 @@ record RunLifecycle(
 
   private Roster createRoster(RunRequest request) {
     return findBase(request)
-        .map(base -> Inheritance.createRoster(base, registry))
+        .map(
+            base ->
+                usesFormat6()
+                    ? ContinuedRoster.create(
+                        base, freezeOutdatedSlots(request, Optional.of(base)), registry)
+                    : Inheritance.createRoster(base, registry))
         .orElseGet(registry::createRoster);
   }
 
@@ -243,12 +330,7 @@ record RunLifecycle(
     return run.getPhase() != RunPhase.FINAL
         || run.hasUnrecordedRelease()
         || run.hasReleasedBatches()
-        || countsPlans(run);
-  }
-
-  private static boolean countsPlans(RunRecord result) {
-    Round round = result.findLatestRound().orElseThrow();
-    return round.standardProfileCount() < round.agentCount();
+        || run.countsPlans();
   }
 
   /** Returns whether a second sum of the date's default plans could isolate an enrolled home. */

@@ -58,7 +58,8 @@ final class RunRecord {
       AttendanceTable attendance,
       boolean isClosed,
       Optional<Inheritance> inheritance,
-      Anchors anchors) {
+      Anchors anchors,
+      boolean mayRepeatLostBatch) {
     RunState getState() {
       if (isAbandoned) {
         return RunState.ABANDONED;
@@ -91,6 +92,9 @@ final class RunRecord {
   private long homeSeedShare;
   private boolean hasOpenedJoins;
 
+  /** Whether a restore may have lost a release of this date, and none has been recorded since. */
+  private boolean mayRepeatLostBatch;
+
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
 
@@ -119,17 +123,23 @@ final class RunRecord {
     homeSeedShare = snapshot.homeSeedShare();
     hasOpenedJoins = snapshot.hasOpenedJoins();
     limitWatts = snapshot.limitWatts();
+    mayRepeatLostBatch = snapshot.mayRepeatLostBatch();
     state = snapshot.getState();
   }
 
   /** Makes this newly opened run start from the result of {@code base}. */
-  void inheritResult(RunRecord base) {
+  void inheritResult(RunRecord base, boolean usesFormat6) {
+    int keptSlotCount = usesFormat6 ? getRequest().getFrozenSlotCount() : 0;
     tokens = Inheritance.mapTokens(base, spec);
-    List<long[]> totals = mapTotals(base, base.getLatestTotals());
+    List<long[]> totals = mapTotals(base, base.getLatestTotals(), keptSlotCount);
     ZoneTotals anchorTotals =
         base.anchors.hasTotals()
-            ? ZoneTotals.of(mapTotals(base, base.anchors.totals().splitTotal(totals.get(0))))
+            ? ZoneTotals.of(
+                mapTotals(base, base.anchors.totals().splitTotal(totals.get(0)), keptSlotCount))
             : ZoneTotals.NONE;
+    if (usesFormat6 && !base.countsPlans()) {
+      anchorTotals = ZoneTotals.of(totals);
+    }
     if (getRequest().dropsShifts()) {
       totals = anchorTotals.splitTotal(Aggregate.sum(totals));
       tokens = tokens.withoutShifts();
@@ -145,10 +155,17 @@ final class RunRecord {
     guard = base.guard;
   }
 
-  /** Converts {@code baseTotals} from the roster and the zones of {@code base} to this run's. */
-  private List<long[]> mapTotals(RunRecord base, List<long[]> baseTotals) {
+  /**
+   * Converts {@code baseTotals} from the roster and the zones of {@code base} to this run's. The
+   * first {@code keptSlotCount} slots get no profile of a new agent.
+   */
+  private List<long[]> mapTotals(RunRecord base, List<long[]> baseTotals, int keptSlotCount) {
     List<long[]> plans = base.profiles.subtractProfiles(base.spec, base.tokens, baseTotals);
     List<long[]> totals = profiles.sumUnanchored(spec, tokens);
+    totals.forEach(total -> Arrays.fill(total, 0, keptSlotCount, 0));
+    for (int zone = 0; zone < plans.size(); zone++) {
+      System.arraycopy(baseTotals.get(zone), 0, plans.get(zone), 0, keptSlotCount);
+    }
     Inheritance.mapZones(base.spec, spec)
         .forEach((baseZone, zone) -> Aggregate.add(totals.get(zone), plans.get(baseZone)));
     return totals;
@@ -165,6 +182,22 @@ final class RunRecord {
 
   void releaseBatches(List<OfferTable> batches) {
     anchors = anchors.addBatches(batches);
+    mayRepeatLostBatch = false;
+  }
+
+  void markLostBatch() {
+    mayRepeatLostBatch = true;
+  }
+
+  boolean mayRepeatLostBatch() {
+    return mayRepeatLostBatch;
+  }
+
+  /** Returns whether the latest round counts any agent by its plans. */
+  boolean countsPlans() {
+    return findLatestRound()
+        .filter(round -> round.standardProfileCount() < round.agentCount())
+        .isPresent();
   }
 
   /** A round of ledger format 4 has not stated its offsets. */
@@ -203,7 +236,8 @@ final class RunRecord {
         attendance,
         state == RunState.CLOSED,
         inheritance,
-        anchors);
+        anchors,
+        mayRepeatLostBatch);
   }
 
   RoundLog getRoundLog() {
@@ -485,12 +519,17 @@ final class RunRecord {
         tokens,
         homeSeedShare,
         spec.request().includesLookahead(),
-        hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches());
+        mayRepeatLostBatch
+            || (hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches()));
   }
 
   /** Returns whether default plans of this date may have been opened without a record of whose. */
   boolean hasUnrecordedRelease() {
-    return hasOpenedJoins || spec.repeat() || !rounds.joinBatches().isEmpty();
+    return isRepeatWhenReopened() || !rounds.joinBatches().isEmpty();
+  }
+
+  boolean isRepeatWhenReopened() {
+    return hasOpenedJoins || spec.repeat();
   }
 
   boolean hasReleasedBatches() {

@@ -41,7 +41,18 @@ public final class SelectionReader {
   /** The agent's tokens in {@code earlier}, which is oldest first, are in {@code row}. */
   public Selection resolve(
       Token token, long dailyWattHours, int[] fallbackWatts, List<EarlierTokens> earlier, int row) {
-    Supplier<int[]> profile = () -> request.computeProfile(dailyWattHours, fallbackWatts);
+    int firstCountedSlot =
+        earlier.stream()
+            .filter(run -> run.addedRows().get(row))
+            .mapToInt(EarlierTokens::frozenSlotCount)
+            .findFirst()
+            .orElse(0);
+    Supplier<int[]> profile =
+        () -> {
+          int[] watts = request.computeProfile(dailyWattHours, fallbackWatts);
+          Arrays.fill(watts, 0, firstCountedSlot, 0);
+          return watts;
+        };
     if (!token.isJoined()) {
       return new Selection(
           agent, Selection.Kind.STANDARD_PROFILE, -1, profile.get(), Optional.empty());

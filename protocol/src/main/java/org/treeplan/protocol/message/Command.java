@@ -167,6 +167,9 @@ public sealed interface Command extends Request {
     }
   }
 
+  /** The wall clock of the replica with index {@code replica}. */
+  record ReportClock(int replica, int replicaCount, long millis) implements Command {}
+
   /** Applies the retention periods, and erases the removed agents that no retained run lists. */
   record EraseRemovedAgents() implements Command {}
 

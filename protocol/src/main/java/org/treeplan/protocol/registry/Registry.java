@@ -173,9 +173,14 @@ public final class Registry {
 
   /** Returns the agents that are not removed, and those whose number {@code isRetained}. */
   public Roster createRoster(IntPredicate isRetained) {
+    return selectRoster(number -> !isRemoved(number) || isRetained.test(number));
+  }
+
+  /** Returns the agents, removed or not, whose number {@code isIncluded}. */
+  public Roster selectRoster(IntPredicate isIncluded) {
     BitSet omitted =
-        removedAgents.stream()
-            .filter(isRetained.negate())
+        IntStream.range(0, nextAgent)
+            .filter(isIncluded.negate())
             .collect(BitSet::new, BitSet::set, BitSet::or);
     List<Roster.Range> ranges = new ArrayList<>();
     BitSet unreachableHosts = new BitSet();

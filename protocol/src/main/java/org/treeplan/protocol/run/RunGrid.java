@@ -12,7 +12,7 @@ import org.treeplan.core.grid.Grid;
  * @param zoneBits the zone of each roster index, in the fewest bits that hold every zone index,
  *     least significant first. Every host downloads it
  * @param omittedNodeIds nodes that have enough homes, but whose totals would reveal a smaller group
- *     or are not part of the amended result
+ *     or do not follow from the amended result
  * @param smallNodeIds the other nodes that are not enforced
  */
 public record RunGrid(
@@ -78,6 +78,15 @@ public record RunGrid(
   /** Returns what a host needs. A grid can have thousands of unchecked nodes. */
   RunGrid withoutUncheckedNodes() {
     return new RunGrid(grid, zoneSizes, zoneBits, List.of(), List.of());
+  }
+
+  public RunGrid addOmittedNodes(List<String> ids) {
+    return new RunGrid(
+        grid,
+        zoneSizes,
+        zoneBits,
+        Stream.concat(omittedNodeIds.stream(), ids.stream()).toList(),
+        smallNodeIds);
   }
 
   RunGrid withoutAgents() {

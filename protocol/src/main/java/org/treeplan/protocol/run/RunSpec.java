@@ -13,6 +13,11 @@ import org.treeplan.protocol.topology.ZoneIndex;
  * @param key identifies the run in messages and key derivation; unlike {@code id}, it is not reused
  *     after the ledger is restored from a backup
  * @param repeat whether an earlier run exists for the same date, or a restore may have lost one
+ * @param openedAtMillis rises with each run of a date, like {@code key}, whatever the clock says. A
+ *     reopened run keeps it
+ * @param windowStartMillis the leader's time when this was created; 0 stands for {@code
+ *     openedAtMillis}
+ * @param omittedHomeCount the enrolled agents that the roster lacks
  */
 public record RunSpec(
     long key,
@@ -22,7 +27,23 @@ public record RunSpec(
     long openedAtMillis,
     RunRequest request,
     Roster roster,
-    RunGrid runGrid) {
+    RunGrid runGrid,
+    long windowStartMillis,
+    int omittedHomeCount) {
+
+  /** Creates a run whose window starts when it opens, and that has every enrolled home. */
+  public RunSpec(
+      long key,
+      int number,
+      String id,
+      boolean repeat,
+      long openedAtMillis,
+      RunRequest request,
+      Roster roster,
+      RunGrid runGrid) {
+    this(key, number, id, repeat, openedAtMillis, request, roster, runGrid, 0, 0);
+  }
+
   private static final long MAX_BACKUP_TIMEOUT_MILLIS = 8_000;
 
   /** Returns the enforced nodes and their zones. */
@@ -44,21 +65,12 @@ public record RunSpec(
   }
 
   public RunSpec withoutUncheckedNodes() {
-    return new RunSpec(
-        key, number, id, repeat, openedAtMillis, request, roster, runGrid.withoutUncheckedNodes());
+    return copyWith(request, roster, runGrid.withoutUncheckedNodes());
   }
 
   /** Returns this without the parts that grow with the roster. */
   public RunSpec withoutAgents() {
-    return new RunSpec(
-        key,
-        number,
-        id,
-        repeat,
-        openedAtMillis,
-        request,
-        new Roster(List.of(), new BitSet()),
-        runGrid.withoutAgents());
+    return copyWith(request, new Roster(List.of(), new BitSet()), runGrid.withoutAgents());
   }
 
   /** Returns when the ledger finalizes the run: early enough to survive a leader election. */
@@ -76,8 +88,12 @@ public record RunSpec(
     return getFinalizeAtMillis() - getBackupTimeoutMillis();
   }
 
+  public long getWindowStartMillis() {
+    return windowStartMillis == 0 ? openedAtMillis : windowStartMillis;
+  }
+
   private long getMarginMillis() {
-    long window = request.cutoffMillis() - openedAtMillis;
+    long window = request.cutoffMillis() - getWindowStartMillis();
     return Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, 60_000));
   }
 
@@ -92,7 +108,21 @@ public record RunSpec(
   }
 
   public RunSpec withRequest(RunRequest other) {
-    return new RunSpec(key, number, id, repeat, openedAtMillis, other, roster, runGrid);
+    return copyWith(other, roster, runGrid);
+  }
+
+  private RunSpec copyWith(RunRequest newRequest, Roster newRoster, RunGrid newGrid) {
+    return new RunSpec(
+        key,
+        number,
+        id,
+        repeat,
+        openedAtMillis,
+        newRequest,
+        newRoster,
+        newGrid,
+        windowStartMillis,
+        omittedHomeCount);
   }
 
   public RunSpec withLookaheadIncluded(boolean isIncluded) {

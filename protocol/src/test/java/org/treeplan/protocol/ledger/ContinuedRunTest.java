@@ -1,0 +1,191 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.protocol.ledger.TestLedger.DATE;
+import static org.treeplan.protocol.ledger.TestLedger.HOME_COUNT;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
+
+/** Runs that continue a result after the roster, the plans or the clock have changed. */
+class ContinuedRunTest {
+  private final TestLedger ledger = new TestLedger();
+  private final RunRecord base =
+      ledger.completeFirstRun(
+          ledger.createRequest(DATE), 20_000_000, 20_000_000, 20_000_000, 20_000_000);
+
+  @Test
+  void countsAHomeWithANewDeviceOnce() {
+    ledger.removeAgent(0);
+    ledger.enrollHome("home0", 10_000);
+
+    for (int amendment = 0; amendment < 2; amendment++) {
+      RunRecord run = amendResult(0);
+      assertThat(getTotal(run)).isEqualTo(getTotal(base));
+      assertThat(run.getSpec().roster().ranges()).isEqualTo(base.getSpec().roster().ranges());
+      assertThat(run.getSpec().omittedHomeCount()).isOne(); // NEW
+    }
+  }
+
+  @Test
+  void takesTheNewDeviceOfAHomeThatHadNotJoined() {
+    ledger.removeAgent(HOME_COUNT - 1);
+    ledger.enrollHome("home" + (HOME_COUNT - 1), 10_000);
+
+    assertThat(amendResult(0).getSpec().roster().streamAgents())
+        .hasSize(HOME_COUNT)
+        .endsWith(HOME_COUNT);
+  }
+
+  @Test
+  void keepsFrozenSlotsAfterARemoval() {
+    ledger.removeAgent(HOME_COUNT - 1);
+
+    assertThat(getTotal(amendResult(2))).startsWith(Arrays.copyOf(getTotal(base), 2));
+  }
+
+  @Test
+  void countsANewHomeFromTheFirstUnfrozenSlot() {
+    ledger.enrollHome("new", 10_000);
+
+    for (int frozenSlotCount : List.of(2, 3)) {
+      RunRecord run = amendResult(frozenSlotCount);
+      int[] watts =
+          new SelectionReader(
+                  new AgentIdentity(HOME_COUNT, new byte[32], 2, 10_000, false),
+                  null,
+                  run.getSpec().key(),
+                  run.getRequest())
+              .resolve(
+                  Token.STANDARD_PROFILE,
+                  10_000,
+                  new int[0],
+                  ledger.state.readRuns(
+                      runs -> Inheritance.listEarlierTokens(runs, run, new int[] {HOME_COUNT})),
+                  0)
+              .countedWatts();
+      assertThat(IntStream.of(watts).mapToObj(value -> value > 0))
+          .containsExactly(false, false, true, true);
+      assertThat(getTotal(run))
+          .startsWith(
+              IntStream.range(0, 4)
+                  .mapToLong(slot -> getTotal(base)[slot] + watts[slot])
+                  .toArray());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,2"})
+  void addsFallbackCurvesOnlyAsASumOfMinMovers(int homeCount, int expectedAddedCount) {
+    int[] curve = IntStream.range(400, 424).toArray();
+    IntStream.range(0, homeCount).forEach(home -> ledger.enrollHome("new" + home, 10_000, curve));
+
+    assertThat(amendResult(0).getTokens().getSize()).isEqualTo(HOME_COUNT + expectedAddedCount);
+  }
+
+  @Test
+  void scalesAFittedShapeToTheLargestEnergy() {
+    ledger.enrollHome("large", 20_000_000_000L);
+
+    assertThat(getTotal(amendResult(0))[0]).isGreaterThan(getTotal(base)[0]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsSlotsFrozenOnlyIfTheyLackARevision(boolean isRevision) {
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(3));
+    TokenTable tokens = run.getTokens().copy();
+    tokens.set(0, new Token(2, (byte) 1, isRevision ? 8 : 7, 0));
+    var content = TestRounds.createContent(getTotal(base), tokens, 0);
+    ledger.execute(
+        TestRounds.createCommit(
+            run.getSpec().key(),
+            0,
+            3,
+            0,
+            new Command.RoundContent(
+                content.total(),
+                run.getHead().baseline().round().blinding(),
+                content.updates(),
+                0,
+                content.zoneTotals(),
+                content.zoneBlindings(),
+                content.addedOffsets())));
+    ledger.finalizeRun(run);
+
+    assertThat(amendResult(1).getRequest().getFrozenSlotCount()).isEqualTo(isRevision ? 3 : 1);
+    assertThat(ledger.openRun(ledger.createFreshRequest(DATE, 2)).getRequest().getFrozenSlotCount())
+        .isEqualTo(isRevision ? 3 : 0);
+  }
+
+  @Test
+  void ordersRunsAfterAFastClock() {
+    ledger.advanceClock(Duration.ofHours(-1));
+
+    RunRecord run = amendResult(0);
+
+    assertThat(run.getSpec().key()).isGreaterThan(base.getSpec().key());
+    assertThat(run.getSpec().openedAtMillis()).isGreaterThan(base.getSpec().openedAtMillis());
+    assertThat(run.getPhase()).as("phase before the cutoff").isEqualTo(RunPhase.FINAL);
+  }
+
+  @Test
+  void keepsTheOpeningTimeOfAReopenedRun() {
+    RunRequest request = ledger.createRequest(DATE);
+    RunSpec first = ledger.openRun(request).getSpec();
+    ledger.advanceClock(Duration.ofSeconds(1));
+
+    ledger.execute(new Command.Reconfigure(0, List.of(), List.of(request)));
+
+    assertThat(ledger.getRun(first.id()).getSpec().openedAtMillis())
+        .isEqualTo(first.openedAtMillis());
+  }
+
+  @Test
+  void refusesALowerMinMovers() {
+    String date = "2027-01-20";
+    ledger.completeFirstRun(ledger.createFreshRequest(date, 6), 9, 9, 9, 9);
+
+    ledger.assertRefused(
+        new Command.OpenRun(ledger.createFreshRequest(date, 5)), "expected at least the 6");
+  }
+
+  @Test
+  void opensAFreshRunAfterTheAmendmentOfARunThatNobodyJoined() {
+    String date = "2027-01-20";
+    ledger.finalizeRun(ledger.openRun(ledger.createRequest(date)));
+
+    assertThat(ledger.openRun(ledger.createRequest(date)).getAnchors().hasTotals()).isTrue();
+  }
+
+  @Test
+  void refusesARunBesideThatOfEnrolledHomes() {
+    TestLedger mixed = new TestLedger(10);
+    mixed.openRun(mixed.createRequest(DATE));
+
+    mixed.assertRefused(new Command.OpenRun(mixed.createFreshRequest(DATE, 4)), "is unfinished");
+  }
+
+  private RunRecord amendResult(int frozenSlotCount) {
+    return ledger.finalizeRun(
+        ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(frozenSlotCount)));
+  }
+
+  private static long[] getTotal(RunRecord run) {
+    return run.findLatestRound().orElseThrow().total();
+  }
+}

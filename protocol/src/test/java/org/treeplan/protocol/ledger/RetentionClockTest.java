@@ -1,0 +1,70 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.protocol.ledger.TestLedger.DATE;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.privacy.PublicationGuard;
+
+class RetentionClockTest {
+  private final TestLedger ledger = new TestLedger();
+  private final String id =
+      ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getSpec().id();
+
+  @Test
+  void deletesSelectionsOnlyByTheClocksOfAMajority() {
+    reportClocks(3, 0, 1, 2);
+    ledger.advanceClock(Duration.ofDays(40));
+    reportClocks(3, 0);
+    ledger.openRun(ledger.createRequest("2027-02-21"));
+    assertThat(ledger.getRun(id).hasSelections()).isTrue();
+
+    reportClocks(3, 2);
+    ledger.openRun(ledger.createRequest("2027-02-22"));
+    assertThat(ledger.getRun(id).hasSelections()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a single replica has no second clock",
+      withExceptions = AssertionError.class)
+  void keepsSelectionsAfterAClockStepAtTheOnlyReplica() {
+    reportClocks(1, 0);
+    ledger.advanceClock(Duration.ofDays(40));
+    reportClocks(1, 0);
+    ledger.openRun(ledger.createRequest("2027-02-21"));
+
+    assertThat(ledger.getRun(id).hasSelections()).isTrue();
+  }
+
+  @Test
+  void keepsTheResultThatAnUnfinishedRunContinues() {
+    ledger.advanceClock(Duration.ofDays(37));
+
+    ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS));
+
+    assertThat(ledger.getRun(id).hasSelections()).isTrue();
+  }
+
+  @Test
+  void keepsThePublicationGuardOfAPastDate() {
+    RunRecord amendment = ledger.openRun(ledger.createRequest(DATE));
+    ledger.execute(new Command.RecordSketches(amendment.getSpec().key(), 0, new long[] {1, 2}));
+    PublicationGuard expected = ledger.finalizeRun(amendment).createSnapshot().guard();
+    ledger.advanceClock(Duration.ofDays(3));
+    ledger.openRun(ledger.createRequest("2027-01-15"));
+
+    RunRecord repeat = ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS));
+
+    assertThat(repeat.createSnapshot().guard()).usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  private void reportClocks(int replicaCount, int... replicas) {
+    for (int replica : replicas) {
+      ledger.execute(new Command.ReportClock(replica, replicaCount, ledger.nowMillis)); // NEW
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
+
+/**
+ * The state of a ledger with enrolled homes from {@code home0} on, runs of four slots and a manual
+ * clock. It is loaded from a snapshot after each command.
+ */
+final class TestLedger {
+  static final int HOME_COUNT = 16;
+  static final int MIN_MOVERS = 2;
+  static final String DATE = "2027-01-12";
+
+  final LedgerState state;
+  long nowMillis = Instant.parse("2027-01-11T12:00:00Z").toEpochMilli();
+  private long nonce;
+
+  TestLedger() {
+    this(0);
+  }
+
+  /** The first {@code standInCount} homes are stand-ins. */
+  TestLedger(int standInCount) {
+    state = new LedgerState(new Registry(), standInCount);
+    IntStream.range(0, HOME_COUNT).forEach(home -> enrollHome("home" + home, 10_000));
+  }
+
+  void enrollHome(String id, long dailyWattHours, int... fallbackWatts) {
+    execute(
+        new Command.Administer(
+            new RegistryCommand.AddHost(
+                id,
+                Optional.empty(),
+                "key" + nonce++,
+                new AgentTable(
+                    List.of(id),
+                    AgentIdentity.derivePublicKey(new byte[1]),
+                    new long[] {dailyWattHours},
+                    fallbackWatts))));
+  }
+
+  void removeAgent(int number) {
+    execute(new Command.Administer(new RegistryCommand.RemoveAgent(number)));
+  }
+
+  void advanceClock(Duration duration) {
+    nowMillis += duration.toMillis();
+  }
+
+  /** Returns a request that amends the result of {@code date}, if there is one. */
+  RunRequest createRequest(String date) {
+    return createFreshRequest(date, MIN_MOVERS).withAmendment(Amendment.REQUESTED);
+  }
+
+  RunRequest createFreshRequest(String date, int minMovers) {
+    return new RunRequest(
+        nonce++,
+        date,
+        "UTC",
+        Duration.ofDays(LocalDate.parse(date).toEpochDay()).toMillis(),
+        21_600,
+        StandardProfile.createShape(4),
+        nowMillis + 10_000,
+        nowMillis + 60_000,
+        true,
+        TreeSettings.create(4, 512, minMovers, 1),
+        SearchSettings.create(Objective.of("peak")));
+  }
+
+  RunRecord openRun(RunRequest request) {
+    return getRun(((Reply.Opened) execute(new Command.OpenRun(request))).id());
+  }
+
+  /** Returns a final first run in which all homes but the last have joined. */
+  RunRecord completeFirstRun(RunRequest request, long... joinedWatts) {
+    RunRecord run = openRun(request);
+    TokenTable tokens = TokenTable.create(HOME_COUNT);
+    IntStream.range(0, HOME_COUNT - 1)
+        .forEach(home -> tokens.set(home, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(home)));
+    execute(
+        new Command.CommitJoins(
+            run.getSpec().key(),
+            0,
+            TestRounds.createContent(
+                TestRounds.createTotal(joinedWatts), tokens, Integer.MAX_VALUE)));
+    return finalizeRun(run);
+  }
+
+  RunRecord finalizeRun(RunRecord run) {
+    nowMillis = run.getRequest().cutoffMillis() - 1;
+    execute(new Command.FinalizeIfDue(run.getSpec().key()));
+    return getRun(run.getSpec().id());
+  }
+
+  RunRecord getRun(String id) {
+    return state.readRuns(runs -> runs.getById(id));
+  }
+
+  /** Applies {@code command}, which must not be refused. */
+  Reply execute(Command command) {
+    Reply reply = apply(command);
+    if (reply instanceof Reply.Refused refused) {
+      throw refused.toException();
+    }
+    return reply;
+  }
+
+  void assertRefused(Command command, String expectedCause) {
+    assertThat(apply(command))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class, refused -> assertThat(refused.message()).contains(expectedCause));
+  }
+
+  private Reply apply(Command command) {
+    byte[] reply = state.apply(LedgerFormat.encodeCommand(command), nowMillis);
+    var snapshot = new ByteArrayOutputStream();
+    try {
+      state.captureSnapshot().writeTo(snapshot);
+      state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return LedgerFormat.REPLY.decode(reply);
+  }
+}
