@@ -44,7 +44,8 @@ record RunLifecycle(
   }
 
   /** Throws {@link RefusedException} unless {@link #openRun} may open {@code request}. */
-  void validateRequest(RunRequest request) {
+  void validateRequest(RunRequest requested) {
+    RunRequest request = inheritMinMovers(requested);
     Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
     CONFLICT.require(
         replaced.filter(run -> run.getPhase() != RunPhase.JOINING).isEmpty(),
@@ -137,16 +138,6 @@ record RunLifecycle(
         spec.request().getSlotCount(),
         slotCount,
         remedy);
-    // Homes whose floor is above the lower value would be the only ones that do not move again.
-    CONFLICT.require(
-        !usesFormat6()
-            || !base.countsPlans()
-            || !includesEnrolledHomes(spec)
-            || request.tree().minMovers() >= spec.request().tree().minMovers(),
-        "min_movers is %d, expected at least the %d of run %s, which counts the enrolled homes' plans",
-        request.tree().minMovers(),
-        spec.request().tree().minMovers(),
-        spec.id());
     if (request.amendment().isEmpty() || (usesFormat6() && request.dropsShifts())) {
       RunGrid current = planGrid(request, spec.roster(), Optional.empty());
       RunGrid inherited = planGrid(request, spec.roster(), Optional.of(spec));
@@ -167,7 +158,22 @@ record RunLifecycle(
    * the same nonce is abandoned, and its id passes to a run with a new key.
    */
   void openRun(RunRequest request) {
-    openRun(request, createRoster(request));
+    RunRequest resolved = inheritMinMovers(request);
+    openRun(resolved, createRoster(resolved));
+  }
+
+  /**
+   * Replaces a tree with a lower {@code minMovers} by that of the base. Homes whose floor is above
+   * the lower value would be the only ones that do not move again.
+   */
+  private RunRequest inheritMinMovers(RunRequest request) {
+    return findBase(request)
+        .filter(
+            base -> usesFormat6() && base.countsPlans() && includesEnrolledHomes(base.getSpec()))
+        .map(base -> base.getRequest().tree())
+        .filter(tree -> tree.minMovers() > request.tree().minMovers())
+        .map(request::withTree)
+        .orElse(request);
   }
 
   private void openRun(RunRequest request, Roster roster) {

@@ -75,6 +75,24 @@ public record RunRequest(
         Optional.empty());
   }
 
+  public RunRequest withTree(TreeSettings other) {
+    return new RunRequest(
+        nonce,
+        date,
+        timeZone,
+        dayStartMillis,
+        slotSeconds,
+        profileShape,
+        startAtMillis,
+        cutoffMillis,
+        finalizeWhenConverged,
+        other,
+        search,
+        waitsForStart,
+        lookahead,
+        amendment);
+  }
+
   public RunRequest withFixedStart() {
     return copyWith(startAtMillis, profileShape, search, true);
   }

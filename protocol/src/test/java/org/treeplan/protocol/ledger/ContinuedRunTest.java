@@ -37,7 +37,7 @@ class ContinuedRunTest {
       RunRecord run = amendResult(0);
       assertThat(getTotal(run)).isEqualTo(getTotal(base));
       assertThat(run.getSpec().roster().ranges()).isEqualTo(base.getSpec().roster().ranges());
-      assertThat(run.getSpec().omittedHomeCount()).isOne(); // NEW
+      assertThat(run.getSpec().omittedHomeCount()).isOne();
     }
   }
 
@@ -156,16 +156,16 @@ class ContinuedRunTest {
   }
 
   @Test
-  void refusesALowerMinMovers() {
+  void keepsTheHigherMinMoversOfTheResult() {
     String date = "2027-01-20";
     ledger.completeFirstRun(ledger.createFreshRequest(date, 6), 9, 9, 9, 9);
 
-    ledger.assertRefused(
-        new Command.OpenRun(ledger.createFreshRequest(date, 5)), "expected at least the 6");
+    assertThat(ledger.openRun(ledger.createFreshRequest(date, 5)).getRequest().tree().minMovers())
+        .isEqualTo(6);
   }
 
   @Test
-  void opensAFreshRunAfterTheAmendmentOfARunThatNobodyJoined() {
+  void knowsTheAnchorsAfterARunThatNobodyJoined() {
     String date = "2027-01-20";
     ledger.finalizeRun(ledger.openRun(ledger.createRequest(date)));
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.privacy.SelectionSketch;
 
 class RetentionClockTest {
   private final TestLedger ledger = new TestLedger();
@@ -52,7 +54,9 @@ class RetentionClockTest {
   @Test
   void keepsThePublicationGuardOfAPastDate() {
     RunRecord amendment = ledger.openRun(ledger.createRequest(DATE));
-    ledger.execute(new Command.RecordSketches(amendment.getSpec().key(), 0, new long[] {1, 2}));
+    ledger.execute(
+        new Command.RecordSketches(
+            amendment.getSpec().key(), 0, LongStream.range(0, SelectionSketch.WIDTH).toArray()));
     PublicationGuard expected = ledger.finalizeRun(amendment).createSnapshot().guard();
     ledger.advanceClock(Duration.ofDays(3));
     ledger.openRun(ledger.createRequest("2027-01-15"));
@@ -64,7 +68,7 @@ class RetentionClockTest {
 
   private void reportClocks(int replicaCount, int... replicas) {
     for (int replica : replicas) {
-      ledger.execute(new Command.ReportClock(replica, replicaCount, ledger.nowMillis)); // NEW
+      ledger.execute(new Command.ReportClock(replica, replicaCount, ledger.nowMillis));
     }
   }
 }
