@@ -7,10 +7,14 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Setpoints;
 import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.run.RunRequest;
 
 /**
@@ -38,20 +42,9 @@ record DayPlan(
         round,
         version,
         plan.watts(),
-        version.map(stored -> readSetpoints(stored, plan.planIndex(), day)).orElse(Setpoints.NONE));
-  }
-
-  private static Setpoints readSetpoints(PlanVersion version, int planIndex, DeliveryDay day) {
-    int slotCount =
-        Math.max(version.getPlans().getSlotCount(), version.getSubmitted().plans().getSlotCount());
-    return Setpoints.parsePayload(
-            version.getAnnotation(planIndex).payload(), day.getSlotCount(), slotCount)
-        .keepFixedSlots(
-            Setpoints.parsePayload(
-                version.findFixedPayload(),
-                day.getSlotCount(),
-                version.getFixedLoad().watts().length),
-            version.getFixedLoad());
+        version
+            .map(stored -> stored.readSetpoints(plan.planIndex(), day.getSlotCount()))
+            .orElse(Setpoints.NONE));
   }
 
   /**
@@ -59,16 +52,103 @@ record DayPlan(
    * for a moment, or for as long as the disk is full.
    */
   DayPlan continueFrom(DayPlan previous) {
+    int[] continued =
+        version
+            .map(previous::carryInto)
+            .map(carried -> carried.getPlans().getWatts(instruction.plan().planIndex()))
+            .orElse(watts);
+    int[] carriedWatts = previous.getWattsAfterMidnight();
+    int[] missingWatts =
+        IntStream.range(0, Math.min(carriedWatts.length, continued.length))
+            .map(slot -> carriedWatts[slot] - continued[slot])
+            .toArray();
     return new DayPlan(
         day,
         instruction,
         round,
         version,
-        version
-            .map(previous::carryInto)
-            .map(carried -> carried.getPlans().getWatts(instruction.plan().planIndex()))
-            .orElse(watts),
-        setpoints.addDeferrableLoads(previous.setpoints, previous.day.getSlotCount()));
+        continued,
+        setpoints.addDeferrableLoads(
+            previous.setpoints, previous.day.getSlotCount(), missingWatts));
+  }
+
+  /** Returns this plan with the power and the setpoints of {@code served} in its elapsed slots. */
+  DayPlan keepElapsedSlots(ServedPlan served) {
+    return new DayPlan(
+        day,
+        instruction,
+        round,
+        version,
+        served.keepElapsedSlots(watts),
+        setpoints.keepSlots(
+            Setpoints.parseSeries(served.setpoints()), served.toFixedLoad()::isFixed));
+  }
+
+  /**
+   * Returns {@link #watts} with the load of {@code previous} after midnight wherever all candidates
+   * agree.
+   */
+  int[] overwriteCommonSlots(DayPlan previous) {
+    int[] carried = previous.getWattsAfterMidnight();
+    int[] result = watts.clone();
+    instruction
+        .plan()
+        .plans()
+        .ifPresent(
+            plans ->
+                IntStream.range(0, Math.min(carried.length, plans.getSlotCount()))
+                    .filter(
+                        slot ->
+                            IntStream.range(0, plans.getPlanCount())
+                                .allMatch(index -> plans.getWatts(index)[slot] == watts[slot]))
+                    .forEach(slot -> result[slot] = carried[slot]));
+    return result;
+  }
+
+  /** Returns {@code served} with this plan's values in the first {@code slotCount} slots. */
+  ServedPlan overwriteFirstSlots(ServedPlan served, int slotCount) {
+    return new DayPlan(
+            day,
+            instruction,
+            round,
+            version,
+            served.watts(),
+            version.isEmpty() ? Setpoints.NONE : Setpoints.parseSeries(served.setpoints()))
+        .keepElapsedSlots(toServedPlan(slotCount))
+        .toServedPlan(served.elapsedSlotCount());
+  }
+
+  ServedPlan toServedPlan(int elapsedSlotCount) {
+    int agent = instruction.plan().agent();
+    return new ServedPlan(
+        agent,
+        watts,
+        setpoints.formatSeries(),
+        elapsedSlotCount,
+        round.map(KnownRound::run).orElse(0L),
+        round.flatMap(known -> known.findRoundNumber(agent)).orElse(0));
+  }
+
+  /** Returns whether {@link #watts} have a carry-over that no run has been offered. */
+  boolean hasUnstoredCarryOver() {
+    return !Arrays.equals(watts, instruction.plan().watts());
+  }
+
+  Instruction.Source getSource() {
+    return instruction.source() == Instruction.Source.SELECTION && hasUnstoredCarryOver()
+        ? Instruction.Source.NEAREST
+        : instruction.source();
+  }
+
+  /** Returns the carry-over of plans for the next day that include this instruction. */
+  CarryOver createCarryOver(int powerLimitWatts) {
+    int[] deviceWatts =
+        instruction
+            .plan()
+            .plans()
+            .map(plans -> estimateDeviceWatts(plans, day.getSlotCount()))
+            .orElse(new int[0]);
+    return new CarryOver(getWattsAfterMidnight(), new int[0], powerLimitWatts, true, deviceWatts);
   }
 
   /** Returns the next day's {@code next} with this instruction's load after midnight. */
@@ -76,9 +156,38 @@ record DayPlan(
     int[] defaultWatts =
         instruction.plan().plans().map(set -> set.getWatts(set.getDefaultIndex())).orElse(watts);
     return next.findCarryOver()
-        .map(stored -> stored.withInstruction(getWattsAfterMidnight(), dropDaySlots(defaultWatts)))
+        .map(
+            stored ->
+                stored.withInstruction(
+                    getWattsAfterMidnight(),
+                    dropDaySlots(defaultWatts),
+                    estimateDeviceWatts(next.getSubmitted().plans(), 0)))
         .map(next::withCarryOver)
         .orElse(next);
+  }
+
+  /**
+   * Returns the deferrable loads after midnight. Without such setpoints, those are the power above
+   * the lowest of {@code plans}, in which that midnight is at {@code midnightSlot}.
+   */
+  private int[] estimateDeviceWatts(PlanSet plans, int midnightSlot) {
+    int[] carried = getWattsAfterMidnight();
+    return setpoints
+        .sumDeferrableLoads(day.getSlotCount(), watts.length)
+        .orElseGet(
+            () -> {
+              int[] excess = new int[carried.length];
+              for (int slot = 0;
+                  slot < Math.min(carried.length, plans.getSlotCount() - midnightSlot);
+                  slot++) {
+                for (int index = 0; index < plans.getPlanCount(); index++) {
+                  excess[slot] =
+                      Math.max(
+                          excess[slot], carried[slot] - plans.getWatts(index)[midnightSlot + slot]);
+                }
+              }
+              return excess;
+            });
   }
 
   int[] getWattsAfterMidnight() {

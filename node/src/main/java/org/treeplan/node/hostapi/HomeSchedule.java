@@ -5,34 +5,110 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Requests;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
+import org.treeplan.node.plans.ServedFiles;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Derives a home's load and setpoints for any instant from the committed rounds and the stored
  * submissions. Every route and MQTT read it. May block on disk I/O, but never on the network.
+ *
+ * <p>From the start of a day, each derived instruction is recorded before it is returned, and the
+ * next one takes its elapsed slots from that record. See journal/0500-served-instructions.md.
  */
 record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, RoundFiles rounds) {
+  private static final Logger LOG = LoggerFactory.getLogger(HomeSchedule.class);
+
   Instant getNow() {
     return Instant.ofEpochMilli(host.getLedgerTimeMillis().orElseGet(System::currentTimeMillis));
   }
 
   /** Returns the instruction of {@code day}, with what the previous day's carries into it. */
   Optional<DayPlan> findPlan(AgentConfig agent, DeliveryDay day) {
-    return findOwnPlan(agent, day)
-        .map(plan -> findPreviousPlan(agent, day).map(plan::continueFrom).orElse(plan));
+    Optional<DayPlan> plan = recordPlan(agent, day);
+    rounds.getServed().syncChanges();
+    return plan;
+  }
+
+  /**
+   * Records the instructions that depend on the plans and rounds of {@code date}. Call it before
+   * and after each change of those, since a device follows its instruction without reading it
+   * again.
+   */
+  void recordPlans(List<AgentConfig> agents, LocalDate date) {
+    for (DeliveryDay day : List.of(createDay(date), createDay(date.plusDays(1)))) {
+      for (AgentConfig agent : isInProgress(day) ? agents : List.<AgentConfig>of()) {
+        try {
+          recordPlan(agent, day);
+        } catch (RefusedException unreadable) {
+          LOG.warn("Cannot record the instruction for {}: {}", day.date(), unreadable.getMessage());
+        }
+      }
+    }
+    rounds.getServed().syncChanges();
+  }
+
+  /**
+   * Records what a home has done before its first plans for a day that has begun: their default
+   * plan, unless a round has committed another, and the previous day's load after midnight.
+   */
+  void recordFirstPlan(AgentConfig agent, DeliveryDay day) {
+    if (!isInProgress(day) || !host.hasEnrolledSecret(agent.number())) {
+      return;
+    }
+    Optional<DayPlan> previous = findPreviousPlan(agent, day);
+    synchronized (rounds.getServed().getLock(agent.number())) {
+      Optional<DayPlan> derived =
+          derivePlan(agent, day, findRound(day), ServedPlan.NONE, previous)
+              .filter(DayPlan::hasCalendarSlots);
+      if (derived.isEmpty()) {
+        return;
+      }
+      DayPlan followed =
+          derived
+              .filter(plan -> plan.getSource() != Instruction.Source.RECOMMENDATION)
+              .or(() -> derivePlan(agent, day, Optional.empty(), ServedPlan.NONE, previous))
+              .orElseThrow();
+      ServedPlan current = derived.get().toServedPlan(countElapsedSlots(day, getNow()));
+      rounds
+          .getServed()
+          .putPlan(
+              day.date().toString(),
+              new ServedPlan(
+                  agent.number(),
+                  previous.map(followed::overwriteCommonSlots).orElse(followed.watts()),
+                  followed.setpoints().formatSeries(),
+                  current.elapsedSlotCount(),
+                  current.run(),
+                  current.round()));
+    }
+  }
+
+  ServedPlan getServedPlan(AgentConfig agent, DeliveryDay day) {
+    return rounds.getServedPlan(agent.number(), day.date().toString());
+  }
+
+  boolean isFinal(LocalDate date) {
+    return rounds.getRounds(date.toString()).rounds().stream().anyMatch(KnownRound::isFinal);
   }
 
   /**
@@ -55,28 +131,44 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     long slot =
         Math.floorDiv(
             Duration.between(day.getStart(), getNow()).toMillis(), 1000L * day.slotSeconds());
-    boolean isNextDayFinal =
-        rounds.getRounds(day.date().plusDays(1).toString()).rounds().stream()
-            .anyMatch(KnownRound::isFinal);
+    boolean isNextDayFinal = isFinal(day.date().plusDays(1));
     if (slot < 0 && !isNextDayFinal) {
       return FollowedPlan.createEmpty(day);
     }
     Optional<DayPlan> plan = findPlan(agent, day).filter(DayPlan::hasCalendarSlots);
-    int[] watts = plan.map(DayPlan::watts).orElse(new int[0]);
+    ServedPlan served = getServedPlan(agent, day);
+    int[] watts = plan.map(DayPlan::watts).orElse(served.watts());
     return slot >= Math.max(day.getSlotCount(), watts.length)
         ? FollowedPlan.createEmpty(day)
         : new FollowedPlan(
             day,
             watts,
-            plan.flatMap(followed -> followed.setpoints().payload()),
+            plan.flatMap(followed -> followed.setpoints().payload()).or(served::setpoints),
             slot < 0 ? OptionalInt.empty() : OptionalInt.of((int) slot),
             isNextDayFinal);
   }
 
-  /** Returns the previous day's instruction, if it continues into {@code day}. */
+  /**
+   * Returns the previous day's instruction. Its load after midnight does not depend on the day
+   * before it.
+   */
   Optional<DayPlan> findPreviousPlan(AgentConfig agent, DeliveryDay day) {
-    return findOwnPlan(agent, createDay(day.date().minusDays(1)))
-        .filter(plan -> plan.hasCalendarSlots() && plan.watts().length > plan.day().getSlotCount());
+    DeliveryDay previous = createDay(day.date().minusDays(1));
+    synchronized (rounds.getServed().getLock(agent.number())) {
+      return continueServedPlan(
+              agent, previous, countElapsedSlots(agent, previous), Optional.empty())
+          .filter(
+              plan -> plan.hasCalendarSlots() && plan.watts().length >= previous.getSlotCount());
+    }
+  }
+
+  /** Returns {@code version} of {@code day} with the current change of the previous day's load. */
+  PlanVersion addCarryOver(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return version
+        .findCarryOver()
+        .flatMap(unused -> findPreviousPlan(agent, day))
+        .map(previous -> previous.carryInto(version))
+        .orElse(version);
   }
 
   DeliveryDay createDay(LocalDate date) {
@@ -85,7 +177,11 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   DeliveryDay parseDay(String date) {
     try {
-      return createDay(Requests.parseDate("date", date));
+      LocalDate parsed = Requests.parseDate("date", date);
+      if (parsed.getYear() < 1 || parsed.getYear() > 9999) {
+        throw new IllegalArgumentException("expected a year from 1 to 9999");
+      }
+      return createDay(parsed);
     } catch (IllegalArgumentException | DateTimeException e) {
       throw new RefusedException(
           RefusedException.Reason.INVALID, "date " + date + " is not supported: " + e.getMessage());
@@ -93,14 +189,74 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   }
 
   InstructionFinder createFinder(AgentConfig agent, DeliveryDay day) {
-    String date = day.date().toString();
-    return new InstructionFinder(agent.toIdentity(), store, date, rounds.getRounds(date));
+    return createFinder(agent, day, getServedPlan(agent, day));
   }
 
-  private Optional<DayPlan> findOwnPlan(AgentConfig agent, DeliveryDay day) {
-    InstructionFinder finder = createFinder(agent, day);
-    Optional<KnownRound> round = finder.rounds().findInForce(getNow().toEpochMilli());
-    return finder
+  private InstructionFinder createFinder(AgentConfig agent, DeliveryDay day, ServedPlan served) {
+    String date = day.date().toString();
+    return new InstructionFinder(agent.toIdentity(), store, date, rounds.getRounds(date), served);
+  }
+
+  private Optional<DayPlan> recordPlan(AgentConfig agent, DeliveryDay day) {
+    String date = day.date().toString();
+    ServedFiles served = rounds.getServed();
+    synchronized (served.getLock(agent.number())) {
+      int elapsedCount = countElapsedSlots(agent, day);
+      Optional<DayPlan> plan =
+          continueServedPlan(agent, day, elapsedCount, findPreviousPlan(agent, day));
+      if (plan.filter(DayPlan::hasCalendarSlots).isPresent()
+          && host.hasEnrolledSecret(agent.number())) {
+        served.recordServedSlot(date, elapsedCount);
+        if (isInProgress(day) || getServedPlan(agent, day).isPresent()) {
+          served.putPlan(date, plan.get().toServedPlan(elapsedCount));
+        }
+      }
+      return plan;
+    }
+  }
+
+  private Optional<DayPlan> continueServedPlan(
+      AgentConfig agent, DeliveryDay day, int elapsedCount, Optional<DayPlan> previous) {
+    Optional<KnownRound> round = findRound(day);
+    ServedPlan stored = getServedPlan(agent, day);
+    ServedPlan served = stored.withElapsedSlotCount(elapsedCount);
+    Optional<KnownRound> newRound =
+        round.filter(
+            known ->
+                stored.isPresent()
+                    && (known.run() != stored.run()
+                        || known.findRoundNumber(agent.number()).orElse(0) != stored.round()));
+    if (newRound
+        .filter(known -> known.replansElapsedSlots() && known.run() >= stored.run())
+        .isPresent()) {
+      served = ServedPlan.NONE;
+    } else if (newRound.filter(known -> known.wasFollowedBy(agent.number())).isPresent()) {
+      // Until this process began to serve the day, a disk that is lost served this round.
+      int firstSlot = rounds.getServed().recordServedSlot(day.date().toString(), elapsedCount);
+      served =
+          derivePlan(agent, day, round, ServedPlan.NONE, previous)
+              .map(lost -> lost.overwriteFirstSlots(stored, firstSlot))
+              .orElse(stored)
+              .withElapsedSlotCount(elapsedCount);
+    } else if (newRound.filter(known -> !known.isFinal()).isPresent()) {
+      // A round that is not final comes into force at its cutoff, without any event.
+      served =
+          stored.withElapsedSlotCount(
+              Math.min(
+                  elapsedCount,
+                  Math.max(stored.elapsedSlotCount(), newRound.get().countElapsedSlots())));
+    }
+    return derivePlan(agent, day, round, served, previous);
+  }
+
+  private Optional<DayPlan> derivePlan(
+      AgentConfig agent,
+      DeliveryDay day,
+      Optional<KnownRound> round,
+      ServedPlan served,
+      Optional<DayPlan> previous) {
+    long openedAtMillis = round.map(KnownRound::openedAtMillis).orElse(Long.MAX_VALUE);
+    return createFinder(agent, day, served)
         .findInstruction(round)
         .map(
             instruction ->
@@ -112,6 +268,36 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                         .plan()
                         .plans()
                         .flatMap(
-                            plans -> store.findVersion(agent.number(), finder.date(), plans))));
+                            plans ->
+                                store.findVersion(
+                                    agent.number(), day.date().toString(), plans, openedAtMillis))))
+        .map(plan -> previous.map(plan::continueFrom).orElse(plan).keepElapsedSlots(served));
+  }
+
+  private Optional<KnownRound> findRound(DeliveryDay day) {
+    return rounds.getRounds(day.date().toString()).findInForce(getNow().toEpochMilli());
+  }
+
+  /** A plan can go on until the end of the next day. */
+  private boolean isInProgress(DeliveryDay day) {
+    LocalDate today = LocalDate.ofInstant(getNow(), cluster.timeZone());
+    return day.date().equals(today) || day.date().equals(today.minusDays(1));
+  }
+
+  /**
+   * Only the ledger's clock can lower the recorded count, and by more than the one slot that the
+   * delay of its messages explains. A host that starts without a connection may have any time.
+   */
+  private int countElapsedSlots(AgentConfig agent, DeliveryDay day) {
+    int count = countElapsedSlots(day, getNow());
+    int recordedCount = getServedPlan(agent, day).elapsedSlotCount();
+    return host.getLedgerTimeMillis().isPresent() && count < recordedCount - 1
+        ? count
+        : Math.max(count, recordedCount);
+  }
+
+  private static int countElapsedSlots(DeliveryDay day, Instant time) {
+    long count = Duration.between(day.getStart(), time).toSeconds() / day.slotSeconds();
+    return (int) Math.max(0, Math.min(count, PlanSet.MAX_SLOT_COUNT));
   }
 }

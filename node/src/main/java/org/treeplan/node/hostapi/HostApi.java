@@ -6,10 +6,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -61,7 +61,8 @@ public final class HostApi implements HttpApi {
     selections = new SelectionRoutes(config.agents(), host, store);
     instructions = new InstructionReader(schedule);
     planning = new PlanningViews(schedule);
-    rounds.setListener(date -> updateNextDay(LocalDate.parse(date)));
+    editor.followRounds(agents);
+    store.verifyDates(instructions.getCurrentTime().toLocalDate().minusDays(1));
   }
 
   public InstructionReader getInstructions() {
@@ -117,6 +118,7 @@ public final class HostApi implements HttpApi {
 
   private void getSchedule(Context context) {
     AgentConfig agent = access.authorizeAgent(context);
+    QueryParameters.requireKnownNames(context, List.of("date"));
     String date = context.queryParam("date");
     context.json(
         Map.of(
@@ -124,10 +126,6 @@ public final class HostApi implements HttpApi {
             date == null
                 ? instructions.listSlots(agent, instructions.getCurrentTime())
                 : instructions.listSlots(agent, instructions.parseDay(date).date())));
-  }
-
-  private void updateNextDay(LocalDate date) {
-    agents.forEach(agent -> editor.updateNextDay(agent, date));
   }
 
   /** Serves a GET of {@link #OPT_OUT_PATH}. */
@@ -183,21 +181,21 @@ public final class HostApi implements HttpApi {
     store.unloadIdleDates();
     rounds.retryWrites();
     // Repeats an update that a crash or a full disk has prevented.
-    updateNextDay(instructions.getCurrentTime().toLocalDate());
+    editor.updateAdjacentDays(agents, instructions.getCurrentTime().toLocalDate());
     // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
-    host.getLedgerTimeMillis()
-        .ifPresent(
-            ledgerMillis -> {
-              try {
-                Instant now =
-                    Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis()));
-                store.pruneDates(now);
-                rounds.pruneDates(now);
-              } catch (IOException | UncheckedIOException e) {
-                LOG.error(
-                    "Cannot delete expired plans; check the data directory's disk: {}",
-                    e.toString());
-              }
-            });
+    // A revoked host never learns the ledger's time again.
+    OptionalLong ledgerTime =
+        host.isRevoked() ? OptionalLong.of(Long.MAX_VALUE) : host.getLedgerTimeMillis();
+    ledgerTime.ifPresent(
+        ledgerMillis -> {
+          try {
+            Instant now = Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis()));
+            store.pruneDates(now);
+            rounds.pruneDates(now);
+          } catch (IOException | UncheckedIOException e) {
+            LOG.error(
+                "Cannot delete expired plans; check the data directory's disk: {}", e.toString());
+          }
+        });
   }
 }

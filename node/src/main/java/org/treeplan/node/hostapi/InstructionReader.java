@@ -141,12 +141,14 @@ public final class InstructionReader {
     Optional<Confirmation> confirmation = round.flatMap(KnownRound::confirmation);
     return new InstructionView(
         agent.id(),
-        instruction.source().name().toLowerCase(Locale.ROOT),
+        plan.getSource().name().toLowerCase(Locale.ROOT),
         confirmation.map(Confirmation::timeMillis).map(Instant::ofEpochMilli).orElse(null),
         round.map(KnownRound::runId).orElse(null),
         round.flatMap(known -> known.findRoundNumber(agent.number())).orElse(null),
         round.filter(KnownRound::isFinal).isPresent(),
-        round.isPresent() ? HostSelections.formatKind(instruction.countedAs()) : null,
+        round.flatMap(known -> known.findToken(agent.number())).isPresent()
+            ? HostSelections.formatKind(instruction.countedAs())
+            : null,
         SelectedPlan.describe(plan, schedule.store()));
   }
 }

@@ -2,6 +2,7 @@ package org.treeplan.node.hostapi;
 
 import io.javalin.http.Context;
 import java.time.LocalDate;
+import java.util.List;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.PlanVersion;
@@ -27,6 +28,7 @@ record OptOutRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes)
 
   void setOptOut(Context context, AgentConfig agent, boolean isOptedOut) {
     writes.checkRate(context, agent);
+    QueryParameters.requireKnownNames(context, List.of());
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
     LocalDate today = LocalDate.ofInstant(schedule.getNow(), day.timeZone());
     LocalDate lastDate = today.plusDays(MAX_OPT_OUT_DAYS_AHEAD);
@@ -47,6 +49,7 @@ record OptOutRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes)
   /** Opts out until the agent's next submission. */
   void deletePlans(Context context, AgentConfig agent) {
     writes.checkRate(context, agent);
+    QueryParameters.requireKnownNames(context, List.of());
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
     PlanVersion stored =
         PlanWrites.storePlans(day, () -> editor.withdrawPlans(agent, day))

@@ -2,8 +2,9 @@ package org.treeplan.node.hostapi;
 
 import java.io.IOException;
 import java.time.LocalDate;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -14,7 +15,7 @@ import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.host.HostQueries;
-import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Stores each change of a home's plans as a version that continues its instruction, and carries a
@@ -27,123 +28,213 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   PlanVersion submitPlans(
       AgentConfig agent, DeliveryDay day, Submission received, long reservedAfterMillis)
       throws IOException {
-    PlanVersion stored =
-        store.submitPlans(
-            agent.number(),
-            day.date().toString(),
-            reservedAfterMillis,
-            latest ->
-                latest
-                    .filter(known -> known.getSubmitted().plans().hasSameContent(received.plans()))
-                    .map(
-                        known ->
-                            updateVersion(
-                                agent, day, known.withAnnotations(received.annotations())))
-                    .orElseGet(() -> createVersion(agent, day, received)));
-    announceChange(agent, day);
-    return stored;
+    return changePlans(
+        agent,
+        day,
+        () ->
+            store.submitPlans(
+                agent.number(),
+                day.date().toString(),
+                reservedAfterMillis,
+                latest ->
+                    markRequested(
+                        latest
+                            .filter(
+                                known ->
+                                    known.getSubmitted().plans().hasSameContent(received.plans()))
+                            .map(
+                                known ->
+                                    repeatVersion(
+                                        agent, day, known.withAnnotations(received.annotations())))
+                            .orElseGet(() -> createVersion(agent, day, received)))));
   }
 
   /** See {@link PlanStore#setOptOut}. */
   Optional<PlanVersion> setOptOut(AgentConfig agent, DeliveryDay day, boolean isOptedOut)
       throws IOException {
-    Optional<PlanVersion> stored =
-        store.setOptOut(
-            agent.number(),
-            day.date().toString(),
-            isOptedOut,
-            latest -> updateVersion(agent, day, latest));
-    announceChange(agent, day);
-    return stored;
+    return changePlans(
+        agent,
+        day,
+        () ->
+            store.setOptOut(
+                agent.number(),
+                day.date().toString(),
+                isOptedOut,
+                latest -> markRequested(updateVersion(agent, day, latest))));
   }
 
   /** Opts out until the agent's next submission. Empty without plans. */
   Optional<PlanVersion> withdrawPlans(AgentConfig agent, DeliveryDay day) throws IOException {
-    Optional<PlanVersion> stored =
-        store.revisePlans(
-            agent.number(),
-            day.date().toString(),
-            latest ->
-                latest.isOptedOut()
-                    ? latest
-                    : updateVersion(agent, day, latest)
-                        .withOptOut(PlanVersion.OptOut.UNTIL_NEXT_SUBMISSION));
-    announceChange(agent, day);
+    return changePlans(
+        agent,
+        day,
+        () ->
+            store.revisePlans(
+                agent.number(),
+                day.date().toString(),
+                latest ->
+                    markRequested(
+                        latest.isOptedOut()
+                            ? latest
+                            : updateVersion(agent, day, latest)
+                                .withOptOut(PlanVersion.OptOut.UNTIL_NEXT_SUBMISSION))));
+  }
+
+  /**
+   * Makes each update of the rounds also update the instructions and the plans of {@code agents}.
+   */
+  void followRounds(List<AgentConfig> agents) {
+    schedule
+        .rounds()
+        .setInterceptor(
+            (dateText, update) -> {
+              LocalDate date = LocalDate.parse(dateText);
+              try {
+                schedule.recordPlans(agents, date);
+              } finally {
+                update.run();
+              }
+              updateAdjacentDays(agents, date);
+            });
+  }
+
+  /** Applies the instruction and the result of {@code date} to the plans of the adjacent days. */
+  void updateAdjacentDays(List<AgentConfig> agents, LocalDate date) {
+    DeliveryDay previous = schedule.createDay(date.minusDays(1));
+    DeliveryDay next = schedule.createDay(date.plusDays(1));
+    for (AgentConfig agent : agents) {
+      try {
+        if (!schedule.isFinal(date)
+            && !schedule.rounds().getRounds(date.toString()).lostRounds().isEmpty()) {
+          reviseOutdatedPlans(agent, previous, PlanVersion::freezesNextDay);
+        }
+        reviseOutdatedPlans(
+            agent,
+            next,
+            latest -> !latest.hasPlans(schedule.addCarryOver(agent, next, latest).getPlans()));
+      } catch (IOException | RefusedException e) {
+        LOG.error(
+            "Cannot update the plans of the days next to {}; check the data directory's disk: {}",
+            date,
+            e.toString());
+      }
+    }
+    schedule.recordPlans(agents, date);
+  }
+
+  private void reviseOutdatedPlans(
+      AgentConfig agent, DeliveryDay day, Predicate<PlanVersion> isOutdated) throws IOException {
+    String date = day.date().toString();
+    if (store.listLatest(agent.number(), date).stream().anyMatch(isOutdated)
+        && host.hasEnrolledSecret(agent.number())
+        && !followsBackup(agent, day)) {
+      pinCountedVersions(agent, day);
+      store.revisePlans(agent.number(), date, latest -> updateVersion(agent, day, latest));
+      host.notifyPlans(agent.number(), date);
+    }
+  }
+
+  /** Throws nothing once {@code writer} has returned, because the request is then in force. */
+  private <T> T changePlans(AgentConfig agent, DeliveryDay day, PlanWrites.PlanWriter<T> writer)
+      throws IOException {
+    schedule.recordPlans(List.of(agent), day.date());
+    boolean isFirst =
+        !schedule.getServedPlan(agent, day).isPresent()
+            && store.findLatest(agent.number(), day.date().toString()).isEmpty();
+    pinCountedVersions(agent, day);
+    T stored = writer.writePlans();
+    try {
+      if (isFirst) {
+        schedule.recordFirstPlan(agent, day);
+      }
+    } catch (RefusedException e) {
+      LOG.warn("Cannot record the first instruction for {}: {}", day.date(), e.getMessage());
+    }
+    host.notifyPlans(agent.number(), day.date().toString());
+    updateAdjacentDays(List.of(agent), day.date());
     return stored;
   }
 
-  /** Carries the instruction of {@code date} into the next day's plans, and tells its run. */
-  void updateNextDay(AgentConfig agent, LocalDate date) {
-    DeliveryDay next = schedule.createDay(date.plusDays(1));
-    String nextDate = next.date().toString();
-    boolean isOutdated =
-        store
-            .findLatest(agent.number(), nextDate)
-            .filter(latest -> !latest.hasPlans(addCarryOver(agent, next, latest).getPlans()))
-            .isPresent();
-    if (isOutdated && host.hasEnrolledSecret(agent.number()) && findBackup(agent, next).isEmpty()) {
-      try {
-        store.revisePlans(agent.number(), nextDate, latest -> updateVersion(agent, next, latest));
-        host.notifyPlans(agent.number(), nextDate);
-      } catch (IOException e) {
-        LOG.error(
-            "Cannot update the plans for {}; check the data directory's disk: {}",
-            nextDate,
-            e.toString());
+  /**
+   * No member has pinned plans that were submitted again after a loss. A disconnected host cannot
+   * tell whether a date's first plans are such plans.
+   */
+  private void pinCountedVersions(AgentConfig agent, DeliveryDay day) {
+    String date = day.date().toString();
+    boolean mayBeCounted =
+        !host.isConnected() && store.getVersions(agent.number(), date).size() == 1;
+    for (PlanVersion version : store.listLatest(agent.number(), date)) {
+      if (mayBeCounted || new VersionRestorer(schedule, agent, day).isCounted(version)) {
+        store.pinVersion(agent.number(), date, version.getPlans());
       }
     }
   }
 
-  private void announceChange(AgentConfig agent, DeliveryDay day) {
-    host.notifyPlans(agent.number(), day.date().toString());
-    updateNextDay(agent, day.date());
-  }
-
   private PlanVersion createVersion(AgentConfig agent, DeliveryDay day, Submission received) {
-    FollowedPlan followed = findInstructedPlan(agent, day);
-    // Plans that are submitted again after a loss must keep their digest.
-    boolean isRestored =
-        findBackup(agent, day)
-            .filter(backup -> backup.planIndex() < received.plans().getPlanCount())
-            .filter(
-                backup ->
-                    Arrays.equals(backup.watts(), received.plans().getWatts(backup.planIndex())))
-            .isPresent();
-    int[] includedWatts =
-        schedule
-            .findPreviousPlan(agent, day)
-            .map(DayPlan::getWattsAfterMidnight)
-            .orElse(new int[0]);
-    return (followed.watts().length == 0 || isRestored
-            ? PlanVersion.of(received)
-            : PlanVersion.createAligned(received, followed))
-        .withCarryOver(new CarryOver(includedWatts, new int[0], agent.powerLimitWatts()));
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    CarryOver carryOver = createCarryOver(agent, day);
+    return new VersionRestorer(schedule, agent, day)
+        .findCountedVersion(received, carryOver, followed)
+        .orElseGet(
+            () ->
+                (followed.watts().length == 0
+                        ? PlanVersion.of(received)
+                        : PlanVersion.createAligned(received, followed))
+                    .withCarryOver(carryOver));
   }
 
-  private PlanVersion updateVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    return addCarryOver(agent, day, version).continueFrom(findInstructedPlan(agent, day));
+  private PlanVersion repeatVersion(AgentConfig agent, DeliveryDay day, PlanVersion known) {
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    PlanVersion carried = refreshVersion(agent, day, known);
+    if (awaitsRun(agent, day, known)) {
+      followed.checkNearestPlan(
+          new Submission(
+              carried.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
+              known.getSubmitted().annotations()));
+    }
+    return new VersionRestorer(schedule, agent, day)
+        .findCountedVersion(known.getSubmitted(), createCarryOver(agent, day), followed)
+        .orElseGet(() -> carried.continueFrom(followed));
   }
 
-  private PlanVersion addCarryOver(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    return version
-        .findCarryOver()
-        .flatMap(unused -> schedule.findPreviousPlan(agent, day))
-        .map(previous -> previous.carryInto(version))
-        .orElse(version);
-  }
-
-  /** Without a run, nothing was instructed. */
-  private FollowedPlan findInstructedPlan(AgentConfig agent, DeliveryDay day) {
-    return schedule.rounds().getRounds(day.date().toString()).rounds().isEmpty()
-        ? FollowedPlan.createEmpty(day)
-        : schedule.findFollowedPlan(agent, day);
-  }
-
-  /** Returns the instruction if it comes from a backup at the ledger. */
-  private Optional<Selection> findBackup(AgentConfig agent, DeliveryDay day) {
+  private CarryOver createCarryOver(AgentConfig agent, DeliveryDay day) {
     return schedule
-        .findPlan(agent, day)
-        .filter(plan -> plan.version().isEmpty())
-        .map(plan -> plan.instruction().plan());
+        .findPreviousPlan(agent, day)
+        .map(previous -> previous.createCarryOver(agent.powerLimitWatts()))
+        .orElseGet(
+            () ->
+                new CarryOver(new int[0], new int[0], agent.powerLimitWatts(), false, new int[0]));
+  }
+
+  /**
+   * A version that awaits its run keeps its own values, which show whether it can continue the day.
+   */
+  private PlanVersion updateVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    PlanVersion carried = refreshVersion(agent, day, version);
+    return awaitsRun(agent, day, version)
+        ? carried
+        : carried.continueFrom(schedule.findFollowedPlan(agent, day));
+  }
+
+  private PlanVersion refreshVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return schedule.addCarryOver(
+        agent, day, schedule.isFinal(day.date().plusDays(1)) ? version : version.releaseNextDay());
+  }
+
+  private boolean awaitsRun(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return version.isReserved()
+        && schedule
+            .findPlan(agent, day)
+            .flatMap(plan -> plan.instruction().plan().plans())
+            .filter(version::hasPlans)
+            .isEmpty();
+  }
+
+  private PlanVersion markRequested(PlanVersion version) {
+    return version.withRequestMillis(schedule.getNow().toEpochMilli());
+  }
+
+  private boolean followsBackup(AgentConfig agent, DeliveryDay day) {
+    return schedule.findPlan(agent, day).filter(plan -> plan.version().isEmpty()).isPresent();
   }
 }

@@ -41,6 +41,7 @@ final class PlanRoutes {
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
     byte[] body = Requests.readBody(context, MAX_BODY_BYTES);
     int byteCount = body.length;
+    boolean isForNextRun = QueryParameters.parseBoolean(context, "next_run");
     Submission submission =
         parser.parseSubmission(
             context, body, schedule.findFollowedPlan(agent, day), agent.powerLimitWatts());
@@ -54,7 +55,7 @@ final class PlanRoutes {
                         + MAX_PENDING_BYTES
                         + " bytes; retry"));
           }
-          return submitPlans(context, agent, day, submission)
+          return submitPlans(context, agent, day, submission, isForNextRun)
               .whenComplete((unused, failure) -> pendingBytes.release(byteCount));
         });
   }
@@ -78,11 +79,15 @@ final class PlanRoutes {
    * Stores the plans before it asks what the run does with them, so that no join can come between.
    */
   private CompletableFuture<?> submitPlans(
-      Context context, AgentConfig agent, DeliveryDay day, Submission submission) {
+      Context context,
+      AgentConfig agent,
+      DeliveryDay day,
+      Submission submission,
+      boolean isForNextRun) {
     String date = day.date().toString();
     Executor executor = context.req().getAsyncContext()::start;
     CompletableFuture<Long> reservation =
-        "true".equals(context.queryParam("next_run"))
+        isForNextRun
             ? schedule
                 .host()
                 .findOpeningMillis(agent.number(), date)

@@ -20,7 +20,7 @@ record PlanView(
     double cost,
     @JsonProperty("default") boolean isDefault,
     OffsetDateTime start,
-    Duration duration,
+    String duration,
     String unit,
     int[] values,
     @JsonRawValue @Nullable String payload) {
@@ -40,10 +40,19 @@ record PlanView(
                         (double) plans.getLocalCost(index) / Aggregate.LOCAL_COST_SCALE,
                         index == plans.getDefaultIndex(),
                         OffsetDateTime.ofInstant(day.getStart(), day.timeZone()),
-                        Duration.ofSeconds((long) day.slotSeconds() * plans.getSlotCount()),
+                        formatDuration(day, plans.getSlotCount()),
                         "W",
                         plans.getWatts(index),
                         submission.getAnnotation(index).payload().orElse(null)))
             .toList());
+  }
+
+  /** A submission cannot have {@code PT24H} on a day with a transition. */
+  private static String formatDuration(DeliveryDay day, int slotCount) {
+    Duration slot = Duration.ofSeconds(day.slotSeconds());
+    Duration duration = slot.multipliedBy(slotCount);
+    return duration.equals(Duration.ofDays(1)) && slotCount > day.getSlotCount()
+        ? "P1D" + slot.multipliedBy(slotCount - day.getSlotCount()).toString().substring(1)
+        : duration.toString();
   }
 }

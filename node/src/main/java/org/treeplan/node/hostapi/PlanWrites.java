@@ -24,6 +24,7 @@ import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.protocol.host.Admission;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** What all requests that change plans share: the rate limit, disk errors and the receipt. */
 final class PlanWrites {
@@ -86,7 +87,10 @@ final class PlanWrites {
   static <T> T storePlans(DeliveryDay day, PlanWriter<T> writer) {
     try {
       return writer.writePlans();
-    } catch (IOException e) {
+    } catch (IOException | RefusedException e) {
+      if (e instanceof RefusedException refused && !(refused.getCause() instanceof IOException)) {
+        throw refused;
+      }
       LOG.error(
           "Cannot store plans for {}; check the data directory's disk: {}",
           day.date(),

@@ -29,14 +29,18 @@ public record SelectedPlan(
     int[] values,
     @JsonRawValue @Nullable String payload) {
   /** Describes what a round counts. Values that are none of the agent's plans have no index. */
-  static SelectedPlan describe(Selection resolved, PlanStore store, RunRequest request) {
+  static SelectedPlan describe(
+      Selection resolved, PlanStore store, RunRequest request, long openedAtMillis) {
     Selection selection =
         resolved.kind() == Selection.Kind.PLAN
             ? resolved
             : new Selection(
                 resolved.agent(), resolved.kind(), -1, resolved.countedWatts(), Optional.empty());
     Optional<PlanVersion> version =
-        selection.plans().flatMap(set -> store.findVersion(selection.agent(), request.date(), set));
+        selection
+            .plans()
+            .flatMap(
+                set -> store.findVersion(selection.agent(), request.date(), set, openedAtMillis));
     return create(
         selection,
         version,
@@ -53,7 +57,8 @@ public record SelectedPlan(
     return create(
         selection,
         plan.version(),
-        hasNewerPlans(selection, store, plan.day().date().toString()),
+        plan.hasUnstoredCarryOver()
+            || hasNewerPlans(selection, store, plan.day().date().toString()),
         plan.getStart(),
         plan.getSlotSeconds(),
         plan.watts(),

@@ -118,6 +118,6 @@ final class SelectionRoutes {
         round.round(),
         round.isFinal(),
         HostSelections.formatKind(selection.kind()),
-        SelectedPlan.describe(selection, store, request));
+        SelectedPlan.describe(selection, store, request, round.openedAtMillis()));
   }
 }

@@ -9,10 +9,7 @@ import org.treeplan.node.plans.CsvPlans;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.Submission;
-import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.host.HostQueries;
-import org.treeplan.protocol.runtime.RefusedException;
-import org.treeplan.protocol.runtime.RefusedException.Reason;
 
 /** Reads the plans of a request, as JSON or CSV. */
 final class SubmissionParser {
@@ -30,18 +27,10 @@ final class SubmissionParser {
       Context context, byte[] body, FollowedPlan followed, int maxWatts) {
     Horizon horizon = host.getHorizon(followed.day());
     if (!String.valueOf(context.contentType()).toLowerCase(Locale.ROOT).startsWith("text/csv")) {
+      QueryParameters.requireKnownNames(context, List.of("next_run"));
       return new JsonPlans(horizon, followed, maxWatts).parseSubmission(body);
     }
-    for (String name : context.queryParamMap().keySet()) {
-      if (!CSV_PARAMETERS.contains(name)) {
-        throw new RefusedException(
-            Reason.INVALID,
-            "unknown parameter "
-                + InputErrors.quoteText(name)
-                + ", expected one of "
-                + CSV_PARAMETERS);
-      }
-    }
+    QueryParameters.requireKnownNames(context, CSV_PARAMETERS);
     var options =
         new CsvPlans.Options(
             Optional.ofNullable(context.queryParam("unit")),

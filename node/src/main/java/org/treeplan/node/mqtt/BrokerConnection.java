@@ -1,6 +1,7 @@
 package org.treeplan.node.mqtt;
 
 import com.hivemq.client.mqtt.MqttClientSslConfig;
+import com.hivemq.client.mqtt.MqttClientState;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.lifecycle.MqttClientDisconnectedContext;
 import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
@@ -71,9 +72,12 @@ final class BrokerConnection implements AutoCloseable {
             .buildAsync();
   }
 
-  /** Does not wait for the broker. */
+  /** Does not wait for the broker. Has no effect unless the connection is new or closed. */
   void connect() {
-    var unused = client.connect();
+    isClosed = false;
+    if (client.getState() == MqttClientState.DISCONNECTED) {
+      var unused = client.connect();
+    }
   }
 
   boolean isConnected() {

@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.hostapi.InstructionReader;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
@@ -15,6 +16,9 @@ import org.treeplan.protocol.runtime.RefusedException;
 
 /** The current payloads of one agent's entities. An entity without a value is unavailable. */
 final class EntityStates {
+  /** Home Assistant reads these as the absence of a state. */
+  private static final Set<String> RESERVED_STATES = Set.of("None", "unknown", "unavailable");
+
   private final AgentConfig agent;
   private final Map<String, String> payloadsByTopic = new LinkedHashMap<>();
 
@@ -68,7 +72,9 @@ final class EntityStates {
 
   private static String formatPlanName(SelectedPlan plan) {
     String id = plan.id();
-    return id == null || id.isEmpty() ? "plan " + plan.planIndex() : id;
+    return id == null || id.isEmpty() || RESERVED_STATES.contains(id.strip())
+        ? "plan " + plan.planIndex()
+        : id;
   }
 
   private static String formatBoolean(boolean value) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -81,11 +82,13 @@ public final class MqttPublisher implements AutoCloseable {
       throws IOException {
     var publisher =
         new MqttPublisher(config, configDirectory, dataDirectory, hostConfig, host, instructions);
-    // Home Assistant announces each of its restarts there.
-    var unusedSubscription =
-        publisher.broker.subscribeTopic(
-            config.discoveryPrefix() + "/status", payload -> publisher.needsDiscovery.set(true));
-    publisher.broker.connect();
+    // Home Assistant announces each of its restarts there, by default whatever its prefix is.
+    for (String prefix : new TreeSet<>(List.of("homeassistant", config.discoveryPrefix()))) {
+      var unusedSubscription =
+          publisher.broker.subscribeTopic(
+              prefix + "/status", payload -> publisher.needsDiscovery.set(true));
+    }
+    publisher.updateConnection();
     var unused =
         publisher.timer.scheduleWithFixedDelay(
             publisher::pollInstructions, POLL_SECONDS, POLL_SECONDS, TimeUnit.SECONDS);
@@ -98,7 +101,23 @@ public final class MqttPublisher implements AutoCloseable {
     broker.close();
   }
 
+  /** A revoked device leaves the broker, where it shares topics with its replacement. */
+  private synchronized void updateConnection() {
+    if (host.isRevoked() || timer.isShutdown()) {
+      broker.close();
+    } else {
+      broker.connect();
+    }
+  }
+
+  private List<AgentConfig> listEnrolledAgents() {
+    return agents.stream()
+        .filter(agent -> !host.isRevoked() && !host.isRemoved(agent.number()))
+        .toList();
+  }
+
   private synchronized void pollInstructions() {
+    updateConnection();
     if (!broker.isConnected()) {
       return;
     }
@@ -123,7 +142,7 @@ public final class MqttPublisher implements AutoCloseable {
   }
 
   private void publishDiscovery() {
-    for (AgentConfig agent : agents) {
+    for (AgentConfig agent : listEnrolledAgents()) {
       List<String> discoveredIds = deviceIds.takeDiscoveredIds(agent);
       String deviceId = deviceIds.chooseId(agent, discoveredIds);
       for (Entity entity : Entity.values()) {
@@ -146,7 +165,7 @@ public final class MqttPublisher implements AutoCloseable {
       publishedPayloads.clear();
       pollsUntilRepeat = POLLS_PER_REPEAT;
     }
-    for (AgentConfig agent : agents) {
+    for (AgentConfig agent : listEnrolledAgents()) {
       EntityStates.readPayloads(agent, instructions, host.isConnected())
           .forEach(
               (topic, payload) -> {

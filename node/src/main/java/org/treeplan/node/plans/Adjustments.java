@@ -16,6 +16,8 @@ import org.treeplan.core.plan.PlanSet;
  * @param fixedLoad what an instruction from this version must continue
  * @param fixedPayload has the setpoints of {@code fixedLoad}
  * @param keptIndex the submitted plan that an opt-out keeps
+ * @param requestMillis when the home requested the version; 0 for imported plans and those of
+ *     earlier releases
  */
 record Adjustments(
     Optional<CarryOver> carryOver,
@@ -23,7 +25,8 @@ record Adjustments(
     BitSet alignedPlans,
     FixedLoad fixedLoad,
     Optional<String> fixedPayload,
-    int keptIndex) {
+    int keptIndex,
+    long requestMillis) {
   static Adjustments createNeutral(PlanSet submitted) {
     return new Adjustments(
         Optional.empty(),
@@ -31,31 +34,53 @@ record Adjustments(
         new BitSet(),
         FixedLoad.NONE,
         Optional.empty(),
-        submitted.getDefaultIndex());
+        submitted.getDefaultIndex(),
+        0);
   }
 
   Adjustments withCarryOver(CarryOver other) {
     return new Adjustments(
-        Optional.of(other), alignment, alignedPlans, fixedLoad, fixedPayload, keptIndex);
+        Optional.of(other),
+        alignment,
+        alignedPlans,
+        fixedLoad,
+        fixedPayload,
+        keptIndex,
+        requestMillis);
+  }
+
+  Adjustments withRequestMillis(long millis) {
+    return new Adjustments(
+        carryOver, alignment, alignedPlans, fixedLoad, fixedPayload, keptIndex, millis);
+  }
+
+  Adjustments releaseNextDay() {
+    var load = new FixedLoad(fixedLoad.watts(), fixedLoad.elapsedSlotCount(), Optional.empty());
+    return new Adjustments(
+        carryOver, alignment, alignedPlans, load, fixedPayload, keptIndex, requestMillis);
   }
 
   /**
-   * Returns the adjustments with which {@code submitted} continues {@code followed}. The alignment
+   * Returns the adjustments with which {@code submission} continues {@code followed}. The alignment
    * stays while one plan does so exactly, which keeps the digest that a run has committed.
    */
-  Adjustments continueFrom(FollowedPlan followed, PlanSet submitted) {
+  Adjustments continueFrom(FollowedPlan followed, Submission submission) {
+    PlanSet submitted = submission.plans();
     FixedLoad load = followed.toFixedLoad();
     PlanSet current = applyTo(submitted);
     PlanSet carried = addCarryOver(submitted);
-    BitSet continuing = followed.findContinuingPlans(carried);
+    BitSet continuing =
+        followed.findContinuingPlans(new Submission(carried, submission.annotations()));
     int kept =
         continuing.get(submitted.getDefaultIndex())
             ? submitted.getDefaultIndex()
             : followed.findNearestPlan(carried, continuing);
     return IntStream.range(0, current.getPlanCount())
             .anyMatch(index -> load.computeDistanceWatts(current.getWatts(index)) == 0)
-        ? new Adjustments(carryOver, alignment, alignedPlans, load, followed.payload(), kept)
-        : new Adjustments(carryOver, load, continuing, load, followed.payload(), kept);
+        ? new Adjustments(
+            carryOver, alignment, alignedPlans, load, followed.payload(), kept, requestMillis)
+        : new Adjustments(
+            carryOver, load, continuing, load, followed.payload(), kept, requestMillis);
   }
 
   /**
@@ -67,7 +92,7 @@ record Adjustments(
     BitSet all = new BitSet();
     all.set(0, submitted.getPlanCount());
     return new Adjustments(
-        Optional.empty(), load, all, load, followed.payload(), submitted.getDefaultIndex());
+        Optional.empty(), load, all, load, followed.payload(), submitted.getDefaultIndex(), 0);
   }
 
   /** Returns all plans of {@code submitted}, in their order. */

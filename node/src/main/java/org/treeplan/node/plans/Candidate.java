@@ -89,7 +89,13 @@ record Candidate(
             candidates.stream().mapToLong(Candidate::localCost).toArray(),
             defaultIndex,
             beta),
-        candidates.stream().map(Candidate::annotation).toList());
+        candidates.stream().map(candidate -> candidate.fillAnnotation(followed)).toList());
+  }
+
+  private Submission.Annotation fillAnnotation(FollowedPlan followed) {
+    return new Submission.Annotation(
+        annotation.id(),
+        Setpoints.fillPayload(annotation.payload(), followed, series.firstSlot(), watts.length));
   }
 
   /** Names a plan in an error message. */

@@ -4,22 +4,44 @@ import java.util.Arrays;
 
 /**
  * The change of the previous day's instruction after midnight since a day's plans were submitted.
- * Both arrays start with the first slot of that day.
+ * All arrays start with the first slot of that day.
  *
  * @param includedWatts the previous day's instruction at the submission, which the plans include
  * @param addedWatts what each plan lacks; empty while that instruction is unchanged
+ * @param hasInstruction whether that instruction existed, even if it ended at midnight
+ * @param includedDeviceWatts the part of {@code includedWatts} that is no base load
  */
-public record CarryOver(int[] includedWatts, int[] addedWatts, int powerLimitWatts) {
+public record CarryOver(
+    int[] includedWatts,
+    int[] addedWatts,
+    int powerLimitWatts,
+    boolean hasInstruction,
+    int[] includedDeviceWatts) {
   /**
    * Returns the change to {@code instructedWatts}. Where no instruction existed at the submission,
-   * the plans are taken to include {@code defaultWatts}. Later slots keep their last change.
+   * the plans are taken to include {@code defaultWatts}. In slots that only one of the two
+   * instructions has, the plans keep their base load, and only {@code deviceWatts} come or go.
    */
-  public CarryOver withInstruction(int[] instructedWatts, int[] defaultWatts) {
-    int[] added = Arrays.copyOf(addedWatts, Math.max(addedWatts.length, instructedWatts.length));
-    for (int slot = 0; slot < instructedWatts.length; slot++) {
-      added[slot] =
-          instructedWatts[slot]
-              - (slot < includedWatts.length ? includedWatts : defaultWatts)[slot];
+  public CarryOver withInstruction(int[] instructedWatts, int[] defaultWatts, int[] deviceWatts) {
+    int[] added =
+        Arrays.copyOf(
+            addedWatts,
+            Math.max(
+                addedWatts.length, Math.max(instructedWatts.length, includedDeviceWatts.length)));
+    for (int slot = 0; slot < added.length; slot++) {
+      if (slot >= instructedWatts.length) {
+        added[slot] =
+            slot < includedDeviceWatts.length
+                ? -includedDeviceWatts[slot]
+                : Math.min(0, added[slot]);
+      } else if (slot < includedWatts.length) {
+        added[slot] = instructedWatts[slot] - includedWatts[slot];
+      } else {
+        added[slot] =
+            hasInstruction || slot >= defaultWatts.length
+                ? deviceWatts[slot]
+                : instructedWatts[slot] - defaultWatts[slot];
+      }
     }
     int length = added.length;
     while (length > 0 && added[length - 1] == 0) {
@@ -27,7 +49,25 @@ public record CarryOver(int[] includedWatts, int[] addedWatts, int powerLimitWat
     }
     return Arrays.equals(addedWatts, 0, addedWatts.length, added, 0, length)
         ? this
-        : new CarryOver(includedWatts, Arrays.copyOf(added, length), powerLimitWatts);
+        : new CarryOver(
+            includedWatts,
+            Arrays.copyOf(added, length),
+            powerLimitWatts,
+            hasInstruction,
+            includedDeviceWatts);
+  }
+
+  /**
+   * Returns the carry-over of plans that lack {@code missingWatts} of the instruction in {@link
+   * #includedWatts}.
+   */
+  public CarryOver withMissingWatts(int[] missingWatts) {
+    int[] included = new int[includedWatts.length];
+    int[] missing = Arrays.copyOf(missingWatts, included.length);
+    Arrays.setAll(included, slot -> includedWatts[slot] - missing[slot]);
+    int[] devices = new int[includedDeviceWatts.length];
+    Arrays.setAll(devices, slot -> Math.max(0, includedDeviceWatts[slot] - missing[slot]));
+    return new CarryOver(included, missingWatts, powerLimitWatts, hasInstruction, devices);
   }
 
   /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */

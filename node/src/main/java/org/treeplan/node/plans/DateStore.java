@@ -1,40 +1,42 @@
 package org.treeplan.node.plans;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * The plan set versions of one date: a directory of numbered {@link SegmentFile}s, loaded on
  * demand. Thread-safe if writes for the same agent are serialized; readers never wait for a write's
- * fsync.
+ * fsync. A method that cannot read what it needs throws a {@link RefusedException}, and the next
+ * call reads again.
  *
  * <p>A version is <em>pinned</em> once its agent has offered it to a run. Versions of an earlier
  * process are pinned too, because their history is unknown. A new version replaces only unpinned
  * versions and versions with the same plans, and none that an earlier run must use in its stead.
  *
- * <p>A segment is named {@code SEQUENCE-AGENT.segment}, or {@code SEQUENCE.segment} if agents share
- * it, so the name of a damaged file tells whose latest submission may be lost. An empty file {@code
- * AGENT.opt-out-1}, where 1 is its format version, is an opt-out that awaits a submission.
+ * <p>An empty file {@code AGENT.opt-out-1}, where 1 is its format version, is a persistent opt-out.
+ * It applies while the agent's latest version is missing or damaged.
  */
 final class DateStore {
   /**
@@ -45,37 +47,22 @@ final class DateStore {
   static final long BUDGET_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(DateStore.class);
-  private static final Pattern SEGMENT_NAME =
-      Pattern.compile("(\\d{12})(?:-(\\d{1,9}))?\\.segment");
-
-  /** {@code agent} is empty for a shared segment. */
-  private record SegmentName(long sequence, Optional<Integer> agent) {}
-
-  private static final class Entry {
-    final PlanVersion version;
-    final SegmentName segment;
-    boolean isPinned;
-
-    Entry(PlanVersion version, SegmentName segment, boolean isPinned) {
-      this.version = version;
-      this.segment = segment;
-      this.isPinned = isPinned;
-    }
-
-    boolean isRetainedBeside(PlanVersion newer) {
-      return version.getReservedAfterMillis() < newer.getReservedAfterMillis()
-          || (isPinned && !version.hasPlans(newer.getPlans()));
-    }
-  }
 
   private final Path directory;
 
   /** Outlives the versions when they are unloaded. */
   private final Set<SegmentName> unpinnedSegments = new HashSet<>();
 
+  /** Those whose write is in progress or has failed. Their files may exist, but are never read. */
+  private final Set<SegmentName> unconfirmedSegments = new HashSet<>();
+
+  /** By agent: the time of its first request to this process. */
+  private final Map<Integer, Long> firstRequestMillis = new HashMap<>();
+
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
   private final List<SegmentName> damagedSegments = new ArrayList<>();
-  private volatile @Nullable Map<Integer, List<Entry>> entriesByAgent;
+  private final List<SegmentName> unreadSegments = new ArrayList<>();
+  private volatile @Nullable Map<Integer, List<VersionEntry>> entriesByAgent;
   private long lastSequence;
   private volatile boolean isRecentlyUsed;
 
@@ -95,7 +82,7 @@ final class DateStore {
 
   /** Pins the agent's versions that have {@code plans}, unless {@link #canPin} is false. */
   synchronized boolean pinVersion(int agent, PlanSet plans) {
-    List<Entry> matches = findPinnable(agent, plans);
+    List<VersionEntry> matches = findPinnable(agent, plans);
     matches.forEach(entry -> entry.isPinned = true);
     return !matches.isEmpty();
   }
@@ -105,26 +92,19 @@ final class DateStore {
     return !findPinnable(agent, plans).isEmpty();
   }
 
-  private List<Entry> findPinnable(int agent, PlanSet plans) {
+  private List<VersionEntry> findPinnable(int agent, PlanSet plans) {
     return getEntries(agent).stream()
-        .filter(entry -> entry.version.hasPlans(plans))
-        .filter(
-            entry ->
-                entry.isPinned
-                    || countPinnedBytes(agent, entry.version.isOptedOut()) < BUDGET_BYTES)
+        .filter(entry -> entry.hasPlans(plans))
+        .filter(entry -> entry.isPinned || countPinnedBytes(agent, entry.isOptedOut) < BUDGET_BYTES)
         .toList();
   }
 
   private long countPinnedBytes(int agent, boolean isOptedOut) {
-    return countBytes(
-        getEntries(agent), entry -> entry.isPinned && entry.version.isOptedOut() == isOptedOut);
+    return countBytes(getEntries(agent), entry -> entry.isPinned && entry.isOptedOut == isOptedOut);
   }
 
-  private static long countBytes(List<Entry> entries, Predicate<Entry> isCounted) {
-    return entries.stream()
-        .filter(isCounted)
-        .mapToLong(entry -> entry.version.getSubmitted().countBytes())
-        .sum();
+  private static long countBytes(List<VersionEntry> entries, Predicate<VersionEntry> isCounted) {
+    return entries.stream().filter(isCounted).mapToLong(entry -> entry.byteCount).sum();
   }
 
   /**
@@ -132,57 +112,187 @@ final class DateStore {
    * damaged segment may hold a newer one.
    */
   synchronized Optional<PlanVersion> findLatestVersion(int agent, long openedAtMillis) {
-    return getEntries(agent).stream()
-        .filter(entry -> entry.version.getReservedAfterMillis() < openedAtMillis)
+    return listEligibleEntries(agent, openedAtMillis).stream()
         .findFirst()
-        .filter(
-            newest ->
-                damagedSegments.stream()
-                    .noneMatch(
-                        damaged ->
-                            damaged.agent().orElse(agent) == agent
-                                && damaged.sequence() > newest.segment.sequence()))
-        .map(newest -> newest.version);
+        .map(VersionEntry::getVersion);
   }
 
-  /** Returns the agent's versions, newest first. */
-  synchronized List<PlanVersion> getVersions(int agent) {
-    return getEntries(agent).stream().map(entry -> entry.version).toList();
+  /** Returns {@link #findLatestVersion}, and then that of each earlier time at which it differs. */
+  synchronized List<PlanVersion> listEligibleVersions(int agent, long openedAtMillis) {
+    return createView(listEligibleEntries(agent, openedAtMillis), version -> version);
   }
 
-  /** Syncs one segment to disk, then makes its versions the newest. */
-  void writeSegment(Map<Integer, PlanVersion> versions, boolean isPinned) throws IOException {
+  private List<VersionEntry> listEligibleEntries(int agent, long openedAtMillis) {
+    var eligible = new ArrayList<VersionEntry>(1);
+    long endMillis = openedAtMillis;
+    for (VersionEntry entry : getEntries(agent)) {
+      if (entry.reservedAfterMillis < endMillis
+          && damagedSegments.stream()
+              .noneMatch(
+                  damaged ->
+                      damaged.mayHoldAgent(agent)
+                          && damaged.sequence() > entry.segment.sequence())) {
+        eligible.add(entry);
+        endMillis = entry.reservedAfterMillis;
+      }
+    }
+    return eligible;
+  }
+
+  /** See {@link PlanStore#getRequestMillis}. */
+  synchronized long getRequestMillis(int agent, long openedAtMillis) {
+    long millis =
+        listEligibleEntries(agent, openedAtMillis).stream()
+            .mapToLong(entry -> entry.requestMillis)
+            .findFirst()
+            .orElse(0);
+    return millis >= firstRequestMillis.getOrDefault(agent, Long.MAX_VALUE)
+        ? Long.MAX_VALUE
+        : millis;
+  }
+
+  /** Returns the plans of the agent's versions, newest first. */
+  synchronized List<PlanSet> listPlans(int agent) {
+    return createView(getEntries(agent), PlanVersion::getPlans);
+  }
+
+  /**
+   * Returns the newest version with {@code plans}, preferably of a run that opened at {@code
+   * openedAtMillis}.
+   */
+  synchronized Optional<PlanVersion> findVersion(int agent, PlanSet plans, long openedAtMillis) {
+    return getEntries(agent).stream()
+        .sorted(Comparator.comparing(entry -> entry.reservedAfterMillis >= openedAtMillis))
+        .filter(entry -> entry.hasPlans(plans))
+        .findFirst()
+        .map(VersionEntry::getVersion);
+  }
+
+  /** The view reads an evicted version only when its element is accessed. */
+  private <T> List<T> createView(List<VersionEntry> entries, Function<PlanVersion, T> convert) {
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        synchronized (DateStore.this) {
+          return convert.apply(entries.get(index).getVersion());
+        }
+      }
+
+      @Override
+      public int size() {
+        return entries.size();
+      }
+    };
+  }
+
+  /** Syncs one segment to disk, then makes its {@code versions}, by agent, the newest. */
+  void writeSegment(List<Map.Entry<Integer, PlanVersion>> versions, boolean isPinned)
+      throws IOException {
+    int firstAgent = versions.get(0).getKey();
     SegmentName segment;
     synchronized (this) {
       loadVersions();
-      if (entriesByAgent == null) {
-        throw new IOException(directory + " cannot be read, so the next segment number is unknown");
-      }
       segment =
           new SegmentName(
               ++lastSequence,
-              versions.size() == 1 ? versions.keySet().stream().findAny() : Optional.empty());
+              Optional.of(firstAgent)
+                  .filter(
+                      agent -> versions.stream().map(Map.Entry::getKey).allMatch(agent::equals)));
+      unconfirmedSegments.add(segment);
     }
-    SegmentFile.writeEntries(getFile(segment), versions);
-    List<Path> obsoleteFiles;
-    synchronized (this) {
-      obsoleteFiles = addSegment(loadVersions(), segment, versions, isPinned);
+    Path file = getFile(segment);
+    try {
+      SegmentFile.writeEntries(file, versions);
+    } catch (IOException e) {
+      // The file exists if only the sync of its directory has failed.
+      deleteQuietly(file);
+      throw e;
     }
-    for (Path file : obsoleteFiles) {
+    confirmSegment(segment, versions, isPinned)
+        .forEach(obsolete -> deleteQuietly(getFile(obsolete)));
+  }
+
+  /** Adds a written segment to the index, and returns the segments that it makes obsolete. */
+  private synchronized Set<SegmentName> confirmSegment(
+      SegmentName segment, List<Map.Entry<Integer, PlanVersion>> versions, boolean isPinned) {
+    Set<SegmentName> obsolete = new HashSet<>();
+    Path file = getFile(segment);
+    try {
+      Map<Integer, List<VersionEntry>> index = loadVersions();
+      for (var version : versions) {
+        List<VersionEntry> earlier = index.getOrDefault(version.getKey(), List.of());
+        earlier.forEach(entry -> obsolete.add(entry.segment));
+        long requestMillis = version.getValue().getAdjustments().requestMillis();
+        if (requestMillis != 0
+            && earlier.stream().noneMatch(entry -> entry.requestMillis == requestMillis)) {
+          firstRequestMillis.merge(version.getKey(), requestMillis, Math::min);
+        }
+        addEntry(
+            index, version.getKey(), new VersionEntry(version.getValue(), segment, file, isPinned));
+      }
+      versions.forEach(
+          version ->
+              index
+                  .getOrDefault(version.getKey(), List.of())
+                  .forEach(entry -> obsolete.remove(entry.segment)));
+    } catch (RefusedException unreadable) {
+      // The segment is durable, so the next load indexes it.
+      unloadVersions();
+      obsolete.clear();
+    }
+    unconfirmedSegments.remove(segment);
+    obsolete.removeIf(name -> name.agent().isEmpty());
+    return obsolete;
+  }
+
+  /** Returns whether a refused segment of {@code agent} could be its newest after a restart. */
+  synchronized boolean hasFailedWrite(int agent) {
+    long sequence =
+        getEntries(agent).stream()
+            .mapToLong(entry -> entry.segment.sequence())
+            .findFirst()
+            .orElse(0);
+    return unconfirmedSegments.stream()
+        .anyMatch(segment -> segment.mayHoldAgent(agent) && segment.sequence() > sequence);
+  }
+
+  private static void deleteQuietly(Path file) {
+    try {
       Files.deleteIfExists(file);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the unused file {}: {}", file, e.toString());
     }
   }
 
-  boolean hasPendingOptOut(int agent) {
-    return Files.exists(getOptOutFile(agent));
+  boolean hasOptOutFile(int agent) {
+    try {
+      return DiskErrors.isFile(getOptOutFile(agent));
+    } catch (IOException e) {
+      throw DiskErrors.createRefusal(getOptOutFile(agent), e);
+    }
   }
 
-  void writePendingOptOut(int agent) throws IOException {
-    DurableFiles.writeAtomically(getOptOutFile(agent), new byte[0]);
-  }
-
-  void deletePendingOptOut(int agent) throws IOException {
-    DurableFiles.deleteRecursively(getOptOutFile(agent));
+  /** Durably creates or deletes the agent's opt-out file. A failure restores the earlier state. */
+  void setOptOutFile(int agent, boolean isOptedOut) throws IOException {
+    Path file = getOptOutFile(agent);
+    if (DiskErrors.isFile(file) == isOptedOut) {
+      return;
+    }
+    try {
+      if (isOptedOut) {
+        DurableFiles.writeAtomically(file, new byte[0]);
+      } else {
+        Files.delete(file);
+        DurableFiles.syncDirectory(directory);
+      }
+    } catch (IOException e) {
+      if (isOptedOut) {
+        deleteQuietly(file);
+      } else {
+        Files.write(file, new byte[0]);
+      }
+      throw e;
+    }
   }
 
   private Path getOptOutFile(int agent) {
@@ -199,11 +309,12 @@ final class DateStore {
 
   synchronized void unloadVersions() {
     if (entriesByAgent != null) {
+      List<VersionEntry> entries = entriesByAgent.values().stream().flatMap(List::stream).toList();
       unpinnedSegments.clear();
-      entriesByAgent.values().stream()
-          .flatMap(List::stream)
-          .filter(entry -> !entry.isPinned)
-          .forEach(entry -> unpinnedSegments.add(entry.segment));
+      entries.forEach(entry -> unpinnedSegments.add(entry.segment));
+      entries.stream()
+          .filter(entry -> entry.isPinned)
+          .forEach(entry -> unpinnedSegments.remove(entry.segment));
     }
     entriesByAgent = null;
   }
@@ -213,97 +324,112 @@ final class DateStore {
     return damagedFiles;
   }
 
-  private List<Entry> getEntries(int agent) {
+  private List<VersionEntry> getEntries(int agent) {
+    loadVersions();
+    for (SegmentName segment : List.copyOf(unreadSegments)) {
+      if (segment.mayHoldAgent(agent)) {
+        reloadSegment(segment);
+      }
+    }
     return loadVersions().getOrDefault(agent, List.of());
   }
 
-  /** Adds a segment's versions to {@code index} and returns the files that they make obsolete. */
-  private List<Path> addSegment(
-      Map<Integer, List<Entry>> index,
-      SegmentName segment,
-      Map<Integer, PlanVersion> versions,
-      boolean isPinned) {
-    damagedSegments.stream()
-        .filter(damaged -> damaged.agent().filter(versions::containsKey).isPresent())
-        .forEach(damaged -> damagedFiles.remove(getFile(damaged)));
-    var obsoleteFiles = new ArrayList<Path>();
-    versions.forEach(
-        (agent, version) -> {
-          var added = new Entry(version, segment, isPinned);
-          var retained = new ArrayList<>(List.of(added));
-          List<Entry> earlier = index.getOrDefault(agent, List.of());
-          // Without the ledger, each submission for the next run has another reservation.
-          boolean isFull = countBytes(earlier, entry -> !entry.isPinned) >= BUDGET_BYTES;
-          for (Entry entry : earlier) {
-            boolean isEvicted = isFull && !entry.isPinned && entry.equals(earlier.get(0));
-            if (entry.isRetainedBeside(version) && !isEvicted) {
-              retained.add(entry);
-              continue;
-            }
-            added.isPinned |= entry.isPinned;
-            // A reload during the write has already indexed the new segment itself.
-            if (entry.segment.agent().isPresent() && !entry.segment.equals(segment)) {
-              obsoleteFiles.add(getFile(entry.segment));
-            }
-          }
-          index.put(agent, List.copyOf(retained));
-        });
-    return obsoleteFiles;
+  private void reloadSegment(SegmentName segment) {
+    try {
+      if (DiskErrors.isFile(getFile(segment))) {
+        SegmentFile.readEntries(getFile(segment), (agent, version) -> {});
+      }
+      unloadVersions();
+      loadVersions();
+      if (unreadSegments.contains(segment)) {
+        throw new IOException("reads fail intermittently");
+      }
+    } catch (IOException e) {
+      throw DiskErrors.createRefusal(getFile(segment), e);
+    }
   }
 
-  private Map<Integer, List<Entry>> loadVersions() {
+  private void addEntry(Map<Integer, List<VersionEntry>> index, int agent, VersionEntry added) {
+    damagedSegments.stream()
+        .filter(damaged -> damaged.agent().equals(Optional.of(agent)))
+        .forEach(damaged -> damagedFiles.remove(getFile(damaged)));
+    PlanVersion version = added.getVersion();
+    var retained = new ArrayList<>(List.of(added));
+    List<VersionEntry> earlier = index.getOrDefault(agent, List.of());
+    // Without the ledger, each submission for the next run has another reservation.
+    boolean isFull = countBytes(earlier, entry -> !entry.isPinned) >= BUDGET_BYTES;
+    for (VersionEntry entry : earlier) {
+      boolean isEvicted = isFull && !entry.isPinned && entry.equals(earlier.get(0));
+      if (entry.isRetainedBeside(version) && !isEvicted) {
+        retained.add(entry);
+      } else {
+        added.isPinned |= entry.isPinned;
+      }
+    }
+    retained.stream().skip(1).forEach(VersionEntry::permitEviction);
+    index.put(agent, List.copyOf(retained));
+  }
+
+  private Map<Integer, List<VersionEntry>> loadVersions() {
     isRecentlyUsed = true;
     if (entriesByAgent == null) {
       try {
-        entriesByAgent = Files.isDirectory(directory) ? readSegments() : new HashMap<>();
+        entriesByAgent = readSegments();
       } catch (IOException e) {
         reportDamage(directory, e.toString());
-        return new HashMap<>();
+        throw DiskErrors.createRefusal(directory, e);
       }
     }
     return entriesByAgent;
   }
 
-  private Map<Integer, List<Entry>> readSegments() throws IOException {
-    List<SegmentName> segments;
+  private List<SegmentName> listSegments() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      segments =
-          files
-              .map(file -> SEGMENT_NAME.matcher(file.getFileName().toString()))
-              .filter(Matcher::matches)
-              .map(
-                  name ->
-                      new SegmentName(
-                          Long.parseLong(name.group(1)),
-                          Optional.ofNullable(name.group(2)).map(Integer::valueOf)))
-              .sorted(Comparator.comparingLong(SegmentName::sequence))
-              .toList();
+      // A writer may have been killed between its rename and its directory sync.
+      DurableFiles.syncDirectory(directory);
+      return files
+          .map(SegmentName::parseName)
+          .flatMap(Optional::stream)
+          .filter(segment -> !unconfirmedSegments.contains(segment))
+          .sorted(Comparator.comparingLong(SegmentName::sequence))
+          .toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
     }
-    // A writer may have been killed between its rename and its directory sync.
-    DurableFiles.syncDirectory(directory);
+  }
+
+  private Map<Integer, List<VersionEntry>> readSegments() throws IOException {
+    List<SegmentName> segments = listSegments();
     damagedFiles.clear();
     damagedSegments.clear();
-    var index = new HashMap<Integer, List<Entry>>();
+    unreadSegments.clear();
+    var index = new HashMap<Integer, List<VersionEntry>>();
     for (SegmentName segment : segments) {
       lastSequence = Math.max(lastSequence, segment.sequence());
-      addSegment(index, segment, readSegment(segment), !unpinnedSegments.contains(segment));
+      readSegment(index, segment);
     }
     return index;
   }
 
-  private Map<Integer, PlanVersion> readSegment(SegmentName segment) {
+  private void readSegment(Map<Integer, List<VersionEntry>> index, SegmentName segment) {
     Path file = getFile(segment);
-    var versions = new HashMap<Integer, PlanVersion>();
+    boolean isPinned = !unpinnedSegments.contains(segment);
     try {
-      if (SegmentFile.readEntries(file, versions::put)) {
-        return versions;
+      if (!SegmentFile.readEntries(
+          file,
+          (agent, version) ->
+              addEntry(index, agent, new VersionEntry(version, segment, file, isPinned)))) {
+        reportDamage(file, "truncated, checksum mismatch or unknown format version");
+        damagedSegments.add(segment);
       }
-      reportDamage(file, "truncated, checksum mismatch or unknown format version");
+    } catch (NoSuchFileException e) {
+      LOG.debug("A concurrent write has made {} obsolete", file, e);
     } catch (IOException e) {
       reportDamage(file, e.toString());
+      unreadSegments.add(segment);
     }
-    damagedSegments.add(segment);
-    return versions;
   }
 
   private void reportDamage(Path path, String cause) {
@@ -316,11 +442,6 @@ final class DateStore {
   }
 
   private Path getFile(SegmentName segment) {
-    return directory.resolve(
-        String.format(
-            Locale.ROOT,
-            "%012d%s.segment",
-            segment.sequence(),
-            segment.agent().map(agent -> "-" + agent).orElse("")));
+    return directory.resolve(segment.formatName());
   }
 }

@@ -1,15 +1,20 @@
 package org.treeplan.node.plans;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.InputErrors;
+import org.treeplan.protocol.host.MovedEnergy;
 
 /**
  * The instruction that new plans replace, and the slots in which they cannot change it.
@@ -45,18 +50,40 @@ public record FollowedPlan(
     return plan;
   }
 
+  Setpoints parseSetpoints() {
+    return Setpoints.parsePayload(payload, day.getSlotCount(), watts.length);
+  }
+
   /** Refuses a candidate that moves energy into or out of the fixed slots. */
   void checkPlans(Submission submission) {
-    PlanSet plans = submission.plans();
-    int reference = findReference(plans);
-    for (int index = 0; index < plans.getPlanCount(); index++) {
-      Optional<String> conflict = findConflict(plans, index, reference);
-      if (conflict.isPresent()) {
-        throw InputErrors.createError(
-            Candidate.describePlan(index, submission.getAnnotation(index).id().orElse(""))
-                + ": "
-                + conflict.get());
-      }
+    int reference = findReference(submission);
+    for (int index = 0; index < submission.plans().getPlanCount(); index++) {
+      refuseConflict(submission, index, findConflict(submission, index, reference));
+    }
+    checkNearestPlan(submission);
+  }
+
+  /** Refuses {@code submission} if even its nearest candidate cannot continue the instruction. */
+  public void checkNearestPlan(Submission submission) {
+    int reference = findReference(submission);
+    int[] plan = submission.plans().getWatts(reference);
+    var moved = new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
+    refuseConflict(
+        submission,
+        reference,
+        describeConflict(
+            moved.computeElapsedWattHours(plan),
+            moved.computeNextDayWattHours(plan),
+            "the current instruction"));
+  }
+
+  private static void refuseConflict(Submission submission, int index, Optional<String> conflict) {
+    if (conflict.isPresent()) {
+      throw InputErrors.createError(
+          Candidate.describePlan(index, submission.getAnnotation(index).id().orElse(""))
+              + ": "
+              + conflict.get()
+              + "; expected only plans that can continue the current instruction");
     }
   }
 
@@ -67,12 +94,12 @@ public record FollowedPlan(
         Optional.of(day.getSlotCount()).filter(unused -> freezesNextDay));
   }
 
-  /** Returns the indexes of the candidates that {@link #checkPlans} accepts. */
-  BitSet findContinuingPlans(PlanSet plans) {
-    int reference = findReference(plans);
+  /** Returns the candidates that have the nearest one's energy in the fixed slots. */
+  BitSet findContinuingPlans(Submission submission) {
+    int reference = findReference(submission);
     BitSet indexes = new BitSet();
-    IntStream.range(0, plans.getPlanCount())
-        .filter(index -> findConflict(plans, index, reference).isEmpty())
+    IntStream.range(0, submission.plans().getPlanCount())
+        .filter(index -> findConflict(submission, index, reference).isEmpty())
         .forEach(indexes::set);
     return indexes;
   }
@@ -84,48 +111,89 @@ public record FollowedPlan(
   }
 
   /** Returns the candidate that is nearest to the followed plan in the fixed slots. */
-  private int findReference(PlanSet plans) {
-    return plans.findNearestPlan(watts, toFixedLoad()::isFixed);
+  private int findReference(Submission submission) {
+    PlanSet plans = submission.plans();
+    FixedLoad load = toFixedLoad();
+    Setpoints setpoints = parseSetpoints();
+    return IntStream.concat(
+            IntStream.of(plans.getDefaultIndex()), IntStream.range(0, plans.getPlanCount()))
+        .boxed()
+        .min(
+            Comparator.<Integer>comparingLong(
+                    index -> load.computeDistanceWatts(plans.getWatts(index)))
+                .thenComparingLong(
+                    index ->
+                        submission
+                            .parseSetpoints(index, day.getSlotCount())
+                            .countDifferences(setpoints, load::isFixed)))
+        .orElseThrow();
   }
 
-  private Optional<String> findConflict(PlanSet plans, int index, int reference) {
+  /** Compares the power, and each deferrable load, which a battery can hide in the power. */
+  private Optional<String> findConflict(Submission submission, int index, int reference) {
     if (watts.length == 0) {
       return Optional.empty();
     }
+    int[] plan = submission.plans().getWatts(index);
+    int[] referencePlan = submission.plans().getWatts(reference);
+    double tolerance =
+        EnergyTolerance.computeWattHours(referencePlan, day.getSlotCount(), day.slotSeconds());
+    Setpoints own = submission.parseSetpoints(index, day.getSlotCount());
+    Setpoints other = submission.parseSetpoints(reference, day.getSlotCount());
     return compareEnergy(
-            plans,
-            index,
-            reference,
-            IntStream.range(0, Math.min(plans.getSlotCount(), elapsedSlotCount.orElse(0))))
-        .map(difference -> difference + " in the elapsed slots")
+            slots ->
+                (double)
+                    IntStream.range(0, plan.length)
+                        .filter(slots)
+                        .mapToLong(slot -> plan[slot] - referencePlan[slot])
+                        .sum(),
+            tolerance,
+            reference)
         .or(
             () ->
-                compareEnergy(
-                        plans,
-                        index,
-                        reference,
-                        IntStream.range(
-                            day.getSlotCount(), freezesNextDay ? plans.getSlotCount() : 0))
-                    .map(difference -> difference + " after midnight, where the next day is final"))
-        .map(cause -> cause + "; expected only plans that can continue the current instruction");
+                Stream.concat(own.streamDeferrableLoads(), other.streamDeferrableLoads())
+                    .distinct()
+                    .flatMap(
+                        name ->
+                            compareEnergy(
+                                slots -> own.sumValues(name, slots) - other.sumValues(name, slots),
+                                tolerance,
+                                reference)
+                                .map(cause -> name + " " + cause)
+                                .stream())
+                    .findFirst());
   }
 
-  private Optional<String> compareEnergy(PlanSet plans, int index, int reference, IntStream slots) {
-    long wattSum =
-        slots
-            .mapToLong(slot -> plans.getWatts(index)[slot] - plans.getWatts(reference)[slot])
-            .sum();
-    double wattHours = EnergyTolerance.toWattHours((double) Math.abs(wattSum), day.slotSeconds());
-    return wattHours
-            <= EnergyTolerance.computeWattHours(
-                plans.getWatts(reference), day.getSlotCount(), day.slotSeconds())
+  private Optional<String> compareEnergy(
+      ToDoubleFunction<IntPredicate> sumDifferences, double toleranceWattHours, int reference) {
+    ToDoubleFunction<IntPredicate> computeWattHours =
+        slots -> {
+          double wattHours =
+              EnergyTolerance.toWattHours(sumDifferences.applyAsDouble(slots), day.slotSeconds());
+          return Math.abs(wattHours) > toleranceWattHours ? wattHours : 0;
+        };
+    int daySlotCount = day.getSlotCount();
+    return describeConflict(
+        computeWattHours.applyAsDouble(slot -> slot < elapsedSlotCount.orElse(0)),
+        computeWattHours.applyAsDouble(slot -> freezesNextDay && slot >= daySlotCount),
+        "plan " + reference);
+  }
+
+  private static Optional<String> describeConflict(
+      double elapsedWattHours, double nextDayWattHours, String comparedName) {
+    boolean isElapsed = elapsedWattHours != 0;
+    double wattHours = isElapsed ? elapsedWattHours : nextDayWattHours;
+    return wattHours == 0
         ? Optional.empty()
         : Optional.of(
             String.format(
                 Locale.ROOT,
-                "uses %.2f kWh %s than plan %d",
-                wattHours / 1000,
-                wattSum > 0 ? "more" : "less",
-                reference));
+                "uses %.2f kWh %s than %s %s",
+                Math.abs(wattHours) / 1000,
+                wattHours > 0 ? "more" : "less",
+                comparedName,
+                isElapsed
+                    ? "in the elapsed slots"
+                    : "after midnight, where the next day is final"));
   }
 }

@@ -17,7 +17,8 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.Period;
-import java.time.temporal.TemporalAmount;
+import java.time.ZonedDateTime;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -201,10 +202,14 @@ public final class JsonPlans {
     }
     String startText = getText(plan, "start");
     Instant start = InputErrors.parseAt("start", () -> Timestamp.parseInstant(startText));
-    Duration duration = parseDuration(getText(plan, "duration"), start);
+    String durationText = getText(plan, "duration");
+    Duration duration = parseDuration(durationText, start, values.size());
     Timeline timeline = Timeline.divideEvenly(start, duration, values.size());
     // Such values follow the wall clock, so cropping them would shift most of the day by an hour.
-    if (duration.equals(Duration.ofDays(1)) && day.hasTransition()) {
+    if (duration.equals(Duration.ofDays(1))
+        && !durationText.matches("P1DT[1-9].*")
+        && day.hasTransition()
+        && precedesTransition(start)) {
       throw timeline.createMismatchError("ignore the daylight saving time transition", day);
     }
     // Text drops nested arrays and objects, for which the budget is not charged after this plan.
@@ -222,17 +227,44 @@ public final class JsonPlans {
                 }));
   }
 
-  /** As in ISO 8601, {@code P1D} is a calendar day and {@code PT24H} is 24 hours. */
-  private Duration parseDuration(String text, Instant start) {
+  private boolean precedesTransition(Instant start) {
+    ZoneRules rules = day.timeZone().getRules();
+    return !start.isAfter(day.getStart())
+        || !rules.getOffset(start).equals(rules.getOffset(start.plus(Duration.ofDays(1))));
+  }
+
+  /**
+   * As in ISO 8601, {@code P1D} is a calendar day and {@code PT24H} is 24 hours. The day of {@code
+   * P1DT1H} has 24 hours, as in FlexMeasures, unless only a calendar day gives steps that divide an
+   * hour.
+   */
+  private Duration parseDuration(String text, Instant start, int stepCount) {
     try {
-      TemporalAmount amount = text.contains("T") ? Duration.parse(text) : Period.parse(text);
-      return Duration.between(start, start.atZone(day.timeZone()).plus(amount).toInstant());
+      int timeIndex = text.indexOf('T');
+      if (timeIndex < 0) {
+        return convertPeriod(Period.parse(text), start);
+      }
+      Duration exact = Duration.parse(text);
+      boolean dividesHour = exact.toSeconds() <= 0 || 3600L * stepCount % exact.toSeconds() == 0;
+      return dividesHour || !text.contains("D")
+          ? exact
+          : convertPeriod(Period.parse(text.substring(0, timeIndex)), start)
+              .plus(Duration.parse("P" + text.substring(timeIndex)));
     } catch (DateTimeException | ArithmeticException e) {
       throw InputErrors.createError(
           "duration is "
               + InputErrors.quoteText(text)
               + ", expected the ISO 8601 duration of all values, such as PT24H");
     }
+  }
+
+  /** A day whose midnight a transition skips starts at 01:00, and still ends at midnight. */
+  private Duration convertPeriod(Period period, Instant start) {
+    ZonedDateTime end =
+        start.equals(day.getStart())
+            ? day.date().plus(period).atStartOfDay(day.timeZone())
+            : start.atZone(day.timeZone()).plus(period);
+    return Duration.between(start, end.toInstant());
   }
 
   private static int parseSign(JsonNode plan) {

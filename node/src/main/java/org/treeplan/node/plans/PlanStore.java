@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.PlanVersion.OptOut;
 import org.treeplan.node.storage.DurableFiles;
+import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -101,8 +104,10 @@ public final class PlanStore implements PlanSource {
         () -> {
           try {
             task.run();
-          } finally {
             scheduler.execute(() -> loaded.complete(true));
+          } catch (RuntimeException e) {
+            LOG.error("Cannot load stored plans: {}", e.toString());
+            scheduler.execute(() -> loaded.completeExceptionally(e));
           }
         });
     return loaded;
@@ -111,15 +116,33 @@ public final class PlanStore implements PlanSource {
   @Override
   public List<PlanSet> getVersions(int agent, String date) {
     DateStore store = dates.get(date);
-    return store == null
-        ? List.of()
-        : store.getVersions(agent).stream().map(PlanVersion::getPlans).toList();
+    return store == null ? List.of() : store.listPlans(agent);
   }
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
 
     return findLatest(agent, date, openedAtMillis).map(PlanVersion::getPlans);
+  }
+
+  @Override
+  public List<PlanSet> listEligibleVersions(int agent, String date, long openedAtMillis) {
+    return listLatest(agent, date, openedAtMillis).stream().map(PlanVersion::getPlans).toList();
+  }
+
+  @Override
+  public PlanSetpoints getSetpoints(
+      int agent, String date, PlanSet plans, long openedAtMillis, int daySlotCount) {
+    return findVersion(agent, date, plans, openedAtMillis)
+        .filter(version -> !version.getSubmitted().annotations().isEmpty())
+        .<PlanSetpoints>map(version -> new VersionSetpoints(version, daySlotCount))
+        .orElse(PlanSetpoints.NONE);
+  }
+
+  @Override
+  public long getRequestMillis(int agent, String date, long openedAtMillis) {
+    DateStore store = dates.get(date);
+    return store == null ? 0 : store.getRequestMillis(agent, openedAtMillis);
   }
 
   @Override
@@ -166,6 +189,16 @@ public final class PlanStore implements PlanSource {
     return findLatest(agent, date, Long.MAX_VALUE);
   }
 
+  /** Returns the latest version of each run, newest first. Reservations make them differ. */
+  public List<PlanVersion> listLatest(int agent, String date) {
+    return listLatest(agent, date, Long.MAX_VALUE);
+  }
+
+  private List<PlanVersion> listLatest(int agent, String date, long openedAtMillis) {
+    DateStore store = dates.get(date);
+    return store == null ? List.of() : store.listEligibleVersions(agent, openedAtMillis);
+  }
+
   /** Returns whether the agent's latest version has other plans than {@code plans}. */
   public boolean hasNewerPlans(int agent, String date, PlanSet plans) {
     // Plan store format 4 put an aligned copy before the latest submission, which it stands for.
@@ -175,10 +208,14 @@ public final class PlanStore implements PlanSource {
 
   /** Returns the newest version that has {@code plans}. */
   public Optional<PlanVersion> findVersion(int agent, String date, PlanSet plans) {
-    return Stream.ofNullable(dates.get(date))
-        .flatMap(store -> store.getVersions(agent).stream())
-        .filter(version -> version.hasPlans(plans))
-        .findFirst();
+    return findVersion(agent, date, plans, Long.MAX_VALUE);
+  }
+
+  /** Prefers the versions that the run which opened at {@code openedAtMillis} may use. */
+  public Optional<PlanVersion> findVersion(
+      int agent, String date, PlanSet plans, long openedAtMillis) {
+    return Optional.ofNullable(dates.get(date))
+        .flatMap(store -> store.findVersion(agent, plans, openedAtMillis));
   }
 
   /** Returns whether {@link #pinVersion} would succeed. */
@@ -208,16 +245,13 @@ public final class PlanStore implements PlanSource {
       throws IOException {
     synchronized (getLock(agent)) {
       Optional<PlanVersion> latest = findLatest(agent, date);
-      PlanVersion stored =
-          addVersion(
-              agent,
-              date,
-              createVersion
-                  .apply(latest)
-                  .withOptOut(hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
-                  .withReservation(latest.isEmpty() ? 0 : reservedAfterMillis));
-      openDate(date).deletePendingOptOut(agent);
-      return stored;
+      PlanVersion version =
+          createVersion
+              .apply(latest)
+              .withOptOut(hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
+              .withReservation(latest.isEmpty() ? 0 : reservedAfterMillis);
+      addVersions(agent, date, latest.stream().toList(), List.of(version));
+      return version;
     }
   }
 
@@ -228,7 +262,7 @@ public final class PlanStore implements PlanSource {
     DateStore store = dates.get(date);
     return findLatest(agent, date)
         .map(latest -> latest.getOptOut() == OptOut.PERSISTENT)
-        .orElseGet(() -> store != null && store.hasPendingOptOut(agent));
+        .orElseGet(() -> store != null && store.hasOptOutFile(agent));
   }
 
   /**
@@ -242,21 +276,31 @@ public final class PlanStore implements PlanSource {
     synchronized (getLock(agent)) {
       Optional<PlanVersion> stored =
           revisePlans(agent, date, latest -> revision.apply(latest).withOptOut(optOut));
-      if (stored.isEmpty() && isOptedOut) {
-        openDate(date).writePendingOptOut(agent);
-      } else if (stored.isEmpty() && hasPersistentOptOut(agent, date)) {
-        openDate(date).deletePendingOptOut(agent);
+      try {
+        if (isOptedOut || dates.containsKey(date)) {
+          openDate(date).setOptOutFile(agent, isOptedOut);
+        }
+      } catch (IOException e) {
+        if (stored.isEmpty()) {
+          throw e;
+        }
+        LOG.warn("Cannot update the second copy of an opt-out for {}: {}", date, e.toString());
       }
       return stored;
     }
   }
 
-  /** Durably stores the {@code revision} of the latest version. Empty without one. */
+  /**
+   * Durably stores the {@code revision} of each of {@link #listLatest}, atomically, and returns the
+   * newest. Empty without one.
+   */
   public Optional<PlanVersion> revisePlans(
       int agent, String date, UnaryOperator<PlanVersion> revision) throws IOException {
     synchronized (getLock(agent)) {
-      Optional<PlanVersion> revised = findLatest(agent, date).map(revision);
-      return revised.isEmpty() ? revised : Optional.of(addVersion(agent, date, revised.get()));
+      List<PlanVersion> latest = listLatest(agent, date);
+      List<PlanVersion> revised = latest.stream().map(revision).toList();
+      addVersions(agent, date, latest, revised);
+      return revised.stream().findFirst();
     }
   }
 
@@ -264,11 +308,28 @@ public final class PlanStore implements PlanSource {
     return agentLocks[Math.floorMod(agent, agentLocks.length)];
   }
 
-  private PlanVersion addVersion(int agent, String date, PlanVersion version) throws IOException {
-    if (findLatest(agent, date).filter(latest -> latest.isEquivalentTo(version)).isEmpty()) {
-      openDate(date).writeSegment(Map.of(agent, version), false);
+  /** Writes {@code added} unless it repeats {@code latest}. Both are newest first. */
+  private void addVersions(
+      int agent, String date, List<PlanVersion> latest, List<PlanVersion> added)
+      throws IOException {
+    if (latest.size() != added.size()
+        || IntStream.range(0, added.size())
+            .anyMatch(index -> !isRepetition(agent, date, latest.get(index), added.get(index)))) {
+      var entries = new ArrayList<Map.Entry<Integer, PlanVersion>>();
+      added.forEach(version -> entries.add(0, Map.entry(agent, version)));
+      openDate(date).writeSegment(entries, false);
     }
-    return version;
+  }
+
+  /**
+   * A request that repeats one to an earlier process is stored again, because this disk may be old.
+   */
+  private boolean isRepetition(int agent, String date, PlanVersion latest, PlanVersion added) {
+    return latest.isEquivalentTo(added)
+        && !openDate(date).hasFailedWrite(agent)
+        && (latest.getAdjustments().requestMillis() == added.getAdjustments().requestMillis()
+            || getRequestMillis(agent, date, latest.getReservedAfterMillis() + 1)
+                == Long.MAX_VALUE);
   }
 
   /**
@@ -285,8 +346,21 @@ public final class PlanStore implements PlanSource {
           }
         });
     if (!missing.isEmpty()) {
-      openDate(date).writeSegment(missing, true);
+      openDate(date).writeSegment(List.copyOf(missing.entrySet()), true);
     }
+  }
+
+  /**
+   * Reads the dates from {@code firstDate} on in the background, so that damage is reported before
+   * they are needed.
+   */
+  public void verifyDates(LocalDate firstDate) {
+    dates.forEach(
+        (date, store) -> {
+          if (!LocalDate.parse(date).isBefore(firstDate)) {
+            var unused = loadDate(date, Runnable::run);
+          }
+        });
   }
 
   /** Returns the files in which damage was found while loading. */
@@ -319,7 +393,8 @@ public final class PlanStore implements PlanSource {
     Instant threshold = now.minus(RETENTION);
     return LocalDate.parse(path.getFileName().toString())
             .isBefore(LocalDate.ofInstant(threshold, ZoneOffset.UTC))
-        && (!Files.exists(path) || Files.getLastModifiedTime(path).toInstant().isBefore(threshold));
+        && (Files.notExists(path)
+            || Files.getLastModifiedTime(path).toInstant().isBefore(threshold));
   }
 
   /** Bounds the heap when runs follow each other faster than {@link #unloadIdleDates} is called. */

@@ -48,6 +48,11 @@ public final class PlanVersion {
    */
   public static PlanVersion createAligned(Submission submitted, FollowedPlan followed) {
     followed.checkPlans(submitted);
+    return alignPlans(submitted, followed);
+  }
+
+  /** Like {@link #createAligned}, without the check. */
+  public static PlanVersion alignPlans(Submission submitted, FollowedPlan followed) {
     return new PlanVersion(
         submitted, 0, OptOut.NONE, Adjustments.createAligned(submitted.plans(), followed));
   }
@@ -78,9 +83,34 @@ public final class PlanVersion {
     return adjustments.fixedLoad();
   }
 
-  /** Returns the payload of the instruction that this version replaced. */
-  public Optional<String> findFixedPayload() {
-    return adjustments.fixedPayload();
+  /**
+   * Returns the setpoints of an index of {@link #getPlans}, which continue {@link #getFixedLoad}.
+   */
+  public Setpoints readSetpoints(int planIndex, int daySlotCount) {
+    int slotCount = Math.max(plans.getSlotCount(), submitted.plans().getSlotCount());
+    FixedLoad load = getFixedLoad();
+    return Setpoints.parsePayload(getAnnotation(planIndex).payload(), daySlotCount, slotCount)
+        .keepSlots(
+            Setpoints.parsePayload(adjustments.fixedPayload(), daySlotCount, load.watts().length),
+            load::isFixed);
+  }
+
+  /** Returns whether the runs that were open at the submission use an earlier version. */
+  public boolean isReserved() {
+    return reservedAfterMillis > 0;
+  }
+
+  public boolean freezesNextDay() {
+    return getFixedLoad().nextDaySlot().isPresent();
+  }
+
+  /** Returns this version for a next day whose result the ledger has lost. */
+  public PlanVersion releaseNextDay() {
+    return freezesNextDay() ? withAdjustments(adjustments.releaseNextDay()) : this;
+  }
+
+  public PlanVersion withRequestMillis(long millis) {
+    return withAdjustments(adjustments.withRequestMillis(millis));
   }
 
   /** Maps an index of {@link #getPlans} to one of {@link #getSubmitted}. */
@@ -114,9 +144,10 @@ public final class PlanVersion {
     return new PlanVersion(submitted, afterMillis, optOut, adjustments);
   }
 
-  /** An opt-out, and the end of one, applies to every run. */
   public PlanVersion withOptOut(OptOut other) {
-    return other == optOut ? this : new PlanVersion(submitted, 0, other, adjustments);
+    return other == optOut
+        ? this
+        : new PlanVersion(submitted, reservedAfterMillis, other, adjustments);
   }
 
   public PlanVersion withCarryOver(CarryOver carryOver) {
@@ -129,7 +160,7 @@ public final class PlanVersion {
   public PlanVersion continueFrom(FollowedPlan followed) {
     return followed.watts().length == 0
         ? this
-        : withAdjustments(adjustments.continueFrom(followed, submitted.plans()));
+        : withAdjustments(adjustments.continueFrom(followed, submitted));
   }
 
   /** Returns this version for a repeated submission of the same plans. */
@@ -150,6 +181,7 @@ public final class PlanVersion {
   boolean isEquivalentTo(PlanVersion newer) {
     return reservedAfterMillis <= newer.reservedAfterMillis
         && optOut == newer.optOut
+        && (newer.freezesNextDay() || !freezesNextDay())
         && hasPlans(newer.plans)
         && submitted.plans().hasSameContent(newer.submitted.plans())
         && submitted.annotations().equals(newer.submitted.annotations());

@@ -2,46 +2,46 @@ package org.treeplan.node.plans;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
+import org.treeplan.protocol.member.ServedPlan;
+import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.schema.Codec;
 
 /**
- * A host's {@link KnownRounds}, in one file per date, and its {@link EnrolledKeys}. An update is
- * synced to disk before it is visible. Thread-safe.
- *
- * <pre>
- * | "TPR" (3) | format version (1) | CRC-32C of the message (4) | message |
- * </pre>
+ * A host's {@link KnownRounds}, in one {@link MessageFile} per date, its {@link EnrolledKeys} and
+ * its {@link ServedFiles}. An update is synced to disk before it is visible, and waits while its
+ * date cannot be read. Thread-safe.
  */
 public final class RoundFiles implements RoundStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RoundFiles.class);
   private static final Codec<KnownRounds> CODEC = Codec.of(KnownRounds.class);
   private static final Codec<EnrolledKeys> KEY_CODEC = Codec.of(EnrolledKeys.class);
   private static final String KEY_FILE_NAME = "enrolled-keys";
-  private static final int MAGIC_AND_VERSION = 0x54505201;
-  private static final int HEADER_BYTES = 8;
+
+  private static final String REVOCATION_FILE_NAME = "revoked";
   private static final int WRITER_COUNT = 64;
 
   /** Shared by the hosts of one process. Each host uses one thread at a time. */
@@ -63,10 +63,14 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private final Set<String> unwrittenDates = ConcurrentHashMap.newKeySet();
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
-  private volatile Consumer<String> listener = date -> {};
+  private final ServedFiles served;
+  private final Map<String, List<UnaryOperator<KnownRounds>>> pendingUpdates =
+      new ConcurrentHashMap<>();
+  private volatile BiConsumer<String, Runnable> interceptor = (date, update) -> update.run();
 
   public RoundFiles(Path directory) throws IOException {
     this.directory = directory;
+    served = new ServedFiles(directory.resolve("served"));
     DurableFiles.createDirectories(directory);
   }
 
@@ -76,54 +80,134 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
    */
   @Override
   public KnownRounds getRounds(String date) {
-    return cachedDates.containsKey(date) || Files.exists(getFile(date))
-        ? cachedDates.computeIfAbsent(
-            date, unused -> readMessage(getFile(date), CODEC).orElse(KnownRounds.NONE))
-        : KnownRounds.NONE;
+    KnownRounds rounds = readRounds(date);
+    if (pendingUpdates.containsKey(date)) {
+      enqueueWrite(getFile(date), () -> applyUpdates(date, List.of()));
+    }
+    return rounds;
+  }
+
+  private KnownRounds readRounds(String date) {
+    return Objects.requireNonNullElse(
+        cachedDates.computeIfAbsent(date, this::readFile), KnownRounds.NONE);
+  }
+
+  /** Returns null without a file, so that requests for arbitrary dates take no memory. */
+  private @Nullable KnownRounds readFile(String date) {
+    return MessageFile.readMessage(getFile(date), CODEC)
+        .orElse(Files.exists(getFile(date)) ? KnownRounds.NONE : null);
+  }
+
+  @Override
+  public List<String> listDates() {
+    return Stream.concat(MessageFile.listDates(directory).stream(), cachedDates.keySet().stream())
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public ServedPlan getServedPlan(int agent, String date) {
+    return served.getPlan(agent, date);
+  }
+
+  public ServedFiles getServed() {
+    return served;
   }
 
   @Override
   public void updateRounds(String date, UnaryOperator<KnownRounds> update) {
-    enqueueWrite(getFile(date), () -> writeRounds(date, update.apply(getRounds(date))));
-    enqueueWrite(getFile(date), () -> listener.accept(date));
+    enqueueWrite(getFile(date), () -> applyUpdates(date, List.of(update)));
   }
 
-  /** Calls {@code onUpdated} with the ISO date after each update, and before the next one. */
-  public void setListener(Consumer<String> onUpdated) {
-    listener = onUpdated;
+  @Override
+  public synchronized CompletableFuture<?> runAfterUpdates(Runnable reader) {
+    return lastWrite.thenRunAsync(reader, WRITERS);
+  }
+
+  /** Passes each update, with its ISO date, to {@code onUpdate}, which must run it once. */
+  public void setInterceptor(BiConsumer<String, Runnable> onUpdate) {
+    interceptor = onUpdate;
+  }
+
+  private void applyUpdates(String date, List<UnaryOperator<KnownRounds>> added) {
+    var updates =
+        new ArrayList<>(Objects.requireNonNullElse(pendingUpdates.remove(date), List.of()));
+    updates.addAll(added);
+    KnownRounds rounds;
+    try {
+      rounds = readRounds(date);
+    } catch (RefusedException unreadable) {
+      pendingUpdates.put(date, updates);
+      throw unreadable;
+    }
+    for (UnaryOperator<KnownRounds> update : updates) {
+      KnownRounds updated = update.apply(rounds);
+      interceptor.accept(date, () -> writeRounds(date, updated));
+      rounds = updated;
+    }
   }
 
   @Override
   public void storeEnrolledKeys(EnrolledKeys keys) {
     Path file = directory.resolve(KEY_FILE_NAME);
-    enqueueWrite(file, () -> writeMessage(file, KEY_CODEC.encode(keys)));
+    enqueueWrite(file, () -> MessageFile.writeMessage(file, KEY_CODEC.encode(keys)));
   }
 
   @Override
   public EnrolledKeys readEnrolledKeys() {
-    return readMessage(directory.resolve(KEY_FILE_NAME), KEY_CODEC).orElse(EnrolledKeys.NONE);
+    try {
+      return MessageFile.readMessage(directory.resolve(KEY_FILE_NAME), KEY_CODEC)
+          .orElse(EnrolledKeys.NONE);
+    } catch (RefusedException e) {
+      LOG.error("The enrolled keys are unknown until the ledger answers: {}", e.getMessage());
+      return EnrolledKeys.NONE;
+    }
+  }
+
+  @Override
+  public void storeRevocation(boolean isRevoked) {
+    Path file = directory.resolve(REVOCATION_FILE_NAME);
+    enqueueWrite(
+        file,
+        () -> {
+          try {
+            if (isRevoked) {
+              DurableFiles.writeAtomically(file, new byte[0]);
+            } else {
+              DurableFiles.deleteRecursively(file);
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  @Override
+  public boolean readRevocation() {
+    return Files.exists(directory.resolve(REVOCATION_FILE_NAME));
   }
 
   /** Returns whether a failed write has left an update only in memory. */
   public boolean hasUnwrittenDates() {
-    return !unwrittenDates.isEmpty();
+    return !unwrittenDates.isEmpty() || !pendingUpdates.isEmpty() || served.hasFailedWrite();
   }
 
   public void retryWrites() {
-    unwrittenDates.forEach(date -> updateRounds(date, UnaryOperator.identity()));
+    Stream.concat(unwrittenDates.stream(), pendingUpdates.keySet().stream())
+        .toList()
+        .forEach(date -> updateRounds(date, UnaryOperator.identity()));
+    served.syncChanges();
   }
 
   /** Deletes the dates that have expired, by the rule for plans. */
   public void pruneDates(Instant now) throws IOException {
-    try (var files =
-        Files.newDirectoryStream(directory, "[0-9][0-9][0-9][0-9]-[01][0-9]-[0-3][0-9]")) {
-      for (Path file : files) {
-        if (PlanStore.isExpired(file, now)) {
-          Files.delete(file);
-          cachedDates.remove(file.getFileName().toString());
-        }
+    for (String date : MessageFile.listDates(directory)) {
+      if (PlanStore.isExpired(getFile(date), now)) {
+        Files.delete(getFile(date));
+        cachedDates.remove(date);
       }
     }
+    served.pruneDates(now);
   }
 
   /** Waits for the pending writes. */
@@ -138,58 +222,26 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
             .thenRunAsync(write, WRITERS)
             .exceptionally(
                 failure -> {
-                  LOG.error(
-                      "Cannot write {}; check the data directory's disk: {}",
-                      file,
-                      failure.getMessage());
+                  logFailure(file, failure);
                   return null;
                 });
-  }
-
-  private static <T> Optional<T> readMessage(Path file, Codec<T> codec) {
-    try {
-      byte[] content = Files.readAllBytes(file);
-      byte[] message =
-          Arrays.copyOfRange(content, Math.min(HEADER_BYTES, content.length), content.length);
-      if (!Arrays.equals(content, addHeader(message))) {
-        throw new IOException("truncated, checksum mismatch or unknown format version");
-      }
-      return Optional.of(codec.decode(message));
-    } catch (NoSuchFileException e) {
-      return Optional.empty();
-    } catch (IOException e) {
-      LOG.error("Ignoring {}: {}", file, e.toString());
-      return Optional.empty();
-    }
   }
 
   /** After a failure the rounds are still served, because they are newer than those on disk. */
   private void writeRounds(String date, KnownRounds rounds) {
     try {
-      writeMessage(getFile(date), CODEC.encode(rounds));
+      MessageFile.writeMessage(getFile(date), CODEC.encode(rounds));
       unwrittenDates.remove(date);
     } catch (UncheckedIOException e) {
       unwrittenDates.add(date);
-      throw e;
+      logFailure(getFile(date), e);
     } finally {
       cachedDates.put(date, rounds);
     }
   }
 
-  private static void writeMessage(Path file, byte[] message) {
-    try {
-      DurableFiles.writeAtomically(file, addHeader(message));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static byte[] addHeader(byte[] message) {
-    return ByteBuffer.allocate(HEADER_BYTES + message.length)
-        .putInt(MAGIC_AND_VERSION)
-        .putInt(SegmentFile.computeChecksum(ByteBuffer.wrap(message)))
-        .put(message)
-        .array();
+  private static void logFailure(Path file, Throwable failure) {
+    LOG.error("Cannot write {}; check the data directory's disk: {}", file, failure.getMessage());
   }
 
   public Path getFile(String date) {

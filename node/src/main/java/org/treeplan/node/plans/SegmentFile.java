@@ -1,8 +1,10 @@
 package org.treeplan.node.plans;
 
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import org.treeplan.protocol.schema.Codec;
 /**
  * The immutable file that holds the plan versions of one write, as a sequence of frames. A reader
  * skips a damaged frame by scanning for the next magic number, so other agents keep their plans.
+ * One agent's entries are in the order of their age, oldest first.
  *
  * <pre>
  * frame: | "TPS" (3) | format version (1) | entry length (4) | CRC-32C of entry (4) | entry |
@@ -43,12 +46,13 @@ final class SegmentFile {
 
   private SegmentFile() {}
 
-  static void writeEntries(Path file, Map<Integer, PlanVersion> versions) throws IOException {
+  static void writeEntries(Path file, List<Map.Entry<Integer, PlanVersion>> versions)
+      throws IOException {
     DurableFiles.writeAtomically(
         file,
         stream -> {
           var output = new DataOutputStream(stream);
-          for (var version : versions.entrySet()) {
+          for (var version : versions) {
             byte[] entry = encodeEntry(versions.size(), version.getKey(), version.getValue());
             output.writeInt(MAGIC << Byte.SIZE | VERSION);
             output.writeInt(entry.length);
@@ -61,24 +65,44 @@ final class SegmentFile {
   /** Passes each intact entry to {@code consumer}, and returns whether the file is undamaged. */
   static boolean readEntries(Path file, BiConsumer<Integer, PlanVersion> consumer)
       throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     int readCount = 0;
     int expectedCount = -1;
-    int offset = 0;
-    while (offset + HEADER_BYTES < content.limit()) {
-      if (!isIntactFrame(content, offset)) {
-        offset++;
-        continue;
+    try (var input = new BufferedInputStream(Files.newInputStream(file))) {
+      for (ByteBuffer content = readFrames(input);
+          content.hasRemaining();
+          content = readFrames(input)) {
+        int offset = 0;
+        while (offset + HEADER_BYTES < content.limit()) {
+          if (!isIntactFrame(content, offset)) {
+            offset++;
+            continue;
+          }
+          int version = content.get(offset + 3);
+          int start = offset + HEADER_BYTES;
+          offset = start + content.getInt(offset + 4);
+          ByteBuffer entry = content.slice(start, offset - start);
+          expectedCount = entry.getInt();
+          consumer.accept(entry.getInt(), decodeVersion(entry, version));
+          readCount++;
+        }
       }
-      int version = content.get(offset + 3);
-      int start = offset + HEADER_BYTES;
-      offset = start + content.getInt(offset + 4);
-      ByteBuffer entry = content.slice(start, offset - start);
-      expectedCount = entry.getInt();
-      consumer.accept(entry.getInt(), decodeVersion(entry, version));
-      readCount++;
     }
     return readCount == expectedCount;
+  }
+
+  /** Returns the next frame if it is intact, and otherwise the rest of {@code input}. */
+  private static ByteBuffer readFrames(InputStream input) throws IOException {
+    byte[] header = input.readNBytes(HEADER_BYTES);
+    if (header.length < HEADER_BYTES) {
+      return ByteBuffer.wrap(header);
+    }
+    ByteBuffer frame =
+        joinBytes(header, input.readNBytes(Math.max(0, ByteBuffer.wrap(header).getInt(4))));
+    return isIntactFrame(frame, 0) ? frame : joinBytes(frame.array(), input.readAllBytes());
+  }
+
+  private static ByteBuffer joinBytes(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).flip();
   }
 
   private static byte[] encodeEntry(int entryCount, int agent, PlanVersion version)

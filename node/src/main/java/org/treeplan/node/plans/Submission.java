@@ -30,4 +30,9 @@ public record Submission(PlanSet plans, List<Annotation> annotations) {
             .mapToLong(annotation -> annotation.payload().orElse("").length())
             .sum();
   }
+
+  Setpoints parseSetpoints(int planIndex, int daySlotCount) {
+    return Setpoints.parsePayload(
+        getAnnotation(planIndex).payload(), daySlotCount, plans.getSlotCount());
+  }
 }

@@ -46,7 +46,7 @@ paths:
         - $ref: "#/components/parameters/Date"
         - name: next_run
           in: query
-          description: If the agent has earlier plans, the runs that have already opened keep those, and these are stored for a repeat run.
+          description: If the agent has earlier plans, the runs that have already opened keep those, and these are stored for a repeat run. Any value other than true, false, 1 and 0, in any case, is refused.
           schema: {type: boolean, default: false}
         - name: unit
           in: query
@@ -462,7 +462,7 @@ components:
             run: {type: string, nullable: true}
             round: {type: integer, nullable: true}
             final: {type: boolean}
-            counted_as: {type: string, nullable: true, description: "How the run counts the agent: plan, estimate or standard_profile."}
+            counted_as: {type: string, nullable: true, description: "How the run counts the agent: plan, estimate or standard_profile. Null if no run is known or lists the agent."}
     SelectedPlan:
       allOf:
         - $ref: "#/components/schemas/AgentPlan"

@@ -1,6 +1,7 @@
 package org.treeplan.node.hostapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Applies seeded random histories to one home over three days, of which the second has 25 hours.
@@ -93,10 +95,12 @@ class HomeScheduleTest {
   private final List<Day> days = IntStream.range(0, DAY_COUNT).mapToObj(Day::new).toList();
   private final HostApiTest.ScriptedHost host = new HostApiTest.ScriptedHost();
   private final Map<Instant, Integer> elapsedWatts = new HashMap<>();
+  private final Map<Instant, Map<String, Number>> elapsedSetpoints = new HashMap<>();
   private final List<String> history = new ArrayList<>();
   @TempDir Path root;
   private Path directory;
   private Path oldDisk;
+  private boolean hasFaults;
   private SplittableRandom random;
   private Instant now;
   private PlanStore store;
@@ -114,6 +118,20 @@ class HomeScheduleTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyDeviceRunsOnceAndNoElapsedSlotChanges(int seed) throws IOException {
+    applyHistory(seed);
+  }
+
+  /**
+   * Adds reserved and refused plans, missed and lost runs, read errors and requests for past days.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void faultsAndLateRequestsChangeNoElapsedSlot(int seed) throws IOException {
+    hasFaults = true;
+    applyHistory(seed);
+  }
+
+  private void applyHistory(int seed) throws IOException {
     random = new SplittableRandom(seed);
     directory = root.resolve("disk");
     setTime(days.get(0).calendar.getStart().minus(Duration.ofMinutes(11 * 60 + 30)));
@@ -122,7 +140,9 @@ class HomeScheduleTest {
     while (days.get(DAY_COUNT - 1).getCurrentHour() < 24) {
       List<Day> open =
           days.stream()
-              .filter(day -> day.getCurrentHour() >= -24 && day.getCurrentHour() < 30)
+              .filter(
+                  day ->
+                      day.getCurrentHour() >= -24 && day.getCurrentHour() < (hasFaults ? 44 : 30))
               .toList();
       applyEvent(open.get(random.nextInt(open.size())));
       checkSchedule();
@@ -130,23 +150,82 @@ class HomeScheduleTest {
   }
 
   private void applyEvent(Day day) throws IOException {
-    int event = random.nextInt(20);
+    int event = random.nextInt(hasFaults ? 26 : 20);
     history.add("day %d, hour %d: event %d".formatted(day.number, day.getCurrentHour(), event));
     switch (event) {
-      case 0, 1, 2 -> submitPlans(day);
-      case 3, 4, 5, 6 -> commitRun(day);
+      case 0, 1, 2 -> submitPlans(day, 0);
+      case 3, 4, 5, 6 -> commitRun(day, false);
       case 7, 8 -> setOptOut(day, !day.isOptedOut);
       case 9 -> optOutAndUndo(day);
       case 10 -> startHost();
       case 11 -> oldDisk = copyDisk();
       case 12 -> restoreDisk();
       case 13, 14 -> reconnectHost();
+      case 20, 21 -> reservePlans(day);
+      case 22 -> commitRun(day, true);
+      case 23 -> loseLatestRun(day);
+      case 24 -> failReads(day);
+      case 25 -> submitConflictingPlan(day);
       default -> setTime(now.plus(Duration.ofHours(1 + random.nextInt(3))));
     }
   }
 
+  private void reservePlans(Day day) throws IOException {
+    if (day.submitted != null && day.ledger.hasResult()) {
+      submitPlans(day, now.toEpochMilli());
+      setTime(now.plusSeconds(1));
+    }
+  }
+
+  private void loseLatestRun(Day day) {
+    if (unsynchronized == null && day.submitted != null && !history.contains("restored")) {
+      Set<Long> lostRuns = day.ledger.loseLatestRun();
+      rounds.updateRounds(day.date, known -> known.withLostRuns(lostRuns));
+      rounds.close();
+    }
+  }
+
+  /**
+   * Sends a request while one file cannot be read. The request must be refused, and have no effect.
+   */
+  private void failReads(Day day) throws IOException {
+    Path file =
+        directory
+            .resolve(List.of("plans", "rounds", "rounds/served").get(random.nextInt(3)))
+            .resolve(day.date);
+    if (!Files.exists(file) || day.submitted == null) {
+      return;
+    }
+    boolean wasOptedOut = store.hasPersistentOptOut(0, day.date);
+    Path intact = Files.move(file, root.resolve("intact"));
+    Files.createSymbolicLink(file, file);
+    startHost();
+    assertThatThrownBy(() -> editor.setOptOut(AGENT, day.calendar, !wasOptedOut))
+        .isInstanceOf(RefusedException.class);
+    Files.delete(file);
+    Files.move(intact, file);
+    assertThat(store.hasPersistentOptOut(0, day.date)).isEqualTo(wasOptedOut);
+  }
+
+  /**
+   * Moves the device from an elapsed hour to the current one, or from a later hour to the first.
+   */
+  private void submitConflictingPlan(Day day) {
+    if (!day.hasPlans || day.getCurrentHour() < 1 || day.getCurrentHour() >= 24) {
+      return;
+    }
+    int[] watts = day.findInstruction().orElseThrow().plan().values().clone();
+    int hour = findHour(day, watts);
+    watts[hour] -= day.getDeviceWatts();
+    watts[hour < day.getCurrentHour() ? day.getCurrentHour() : 0] += day.getDeviceWatts();
+    var submission = new Submission(new PlanSet(new int[][] {watts}, new long[1], 0), List.of());
+    assertThatThrownBy(() -> editor.submitPlans(AGENT, day.calendar, submission, 0))
+        .as("%s", history)
+        .hasMessageContaining("in the elapsed slots");
+  }
+
   /** Follows the household guide: the plans include the previous day's load after midnight. */
-  private void submitPlans(Day day) throws IOException {
+  private void submitPlans(Day day, long reservedAfterMillis) throws IOException {
     int daySlotCount = day.calendar.getSlotCount();
     int slotCount = daySlotCount + LOOKAHEAD_HOURS;
     if (day.getCurrentHour() >= daySlotCount
@@ -192,14 +271,14 @@ class HomeScheduleTest {
     long[] localCosts = random.longs(hours.length, 0, 1_000_000).toArray();
     day.submitted = new Submission(new PlanSet(watts, localCosts, 0), annotations);
     day.hasPlans = true;
-    editor.submitPlans(AGENT, day.calendar, day.submitted, 0);
+    editor.submitPlans(AGENT, day.calendar, day.submitted, reservedAfterMillis);
   }
 
   private boolean hasPlansAfter(Day day) {
     return days.stream().skip(day.number + 1).anyMatch(later -> later.hasPlans);
   }
 
-  private void commitRun(Day day) {
+  private void commitRun(Day day, boolean isMissed) {
     if (!day.hasPlans || unsynchronized != null || day.getCurrentHour() >= 22) {
       return;
     }
@@ -207,21 +286,33 @@ class HomeScheduleTest {
     int[] before = day.findInstruction().orElseThrow().plan().values();
     int[] expected = before;
     if (day.submitted != null) {
-      PlanSet plans = store.findLatestVersion(0, day.date, Long.MAX_VALUE).orElseThrow();
+
       var frozen =
           new FixedLoad(
               before,
               day.ledger.getFrozenSlotCount(),
               Optional.of(day.calendar.getSlotCount()).filter(unused -> day.isNextDayFinal()));
+      PlanSet plans =
+          store.listEligibleVersions(0, day.date, Long.MAX_VALUE).stream()
+              .filter(
+                  set ->
+                      frozen.computeDistanceWatts(
+                              set.getWatts(set.findNearestPlan(before, frozen::isFixed)))
+                          == 0)
+              .findFirst()
+              .orElseThrow(() -> new AssertionError("no plan continues after " + history));
       int[] indexes =
           IntStream.range(0, plans.getPlanCount())
               .filter(index -> frozen.computeDistanceWatts(plans.getWatts(index)) == 0)
               .toArray();
       int index = indexes[random.nextInt(indexes.length)];
-      day.ledger.commitPlan(store, index);
+      day.ledger.commitPlan(store, plans, index);
       expected = plans.getWatts(index);
     }
     unsynchronized = day;
+    if (isMissed) {
+      return;
+    }
     if (random.nextInt(4) == 0) {
       // A disconnected host keeps the run's last round that it knows, here its inherited state.
       storeRound(day, day.ledger.createInheritedRound());
@@ -241,9 +332,8 @@ class HomeScheduleTest {
   }
 
   private void storeRound(Day day, KnownRound round) {
-    rounds.updateRounds(day.date, known -> known.withRound(round, Set.of()));
+    rounds.updateRounds(day.date, known -> known.withRound(round));
     rounds.close();
-    editor.updateNextDay(AGENT, day.calendar.date());
   }
 
   private void setOptOut(Day day, boolean isOptedOut) throws IOException {
@@ -272,6 +362,8 @@ class HomeScheduleTest {
       return;
     }
     history.add("restored");
+    // A backup has no setpoints.
+    elapsedSetpoints.clear();
     directory = random.nextBoolean() ? oldDisk : root.resolve("empty-" + history.size());
     startHost();
     oldDisk = copyDisk();
@@ -298,6 +390,13 @@ class HomeScheduleTest {
         assertThat(slot.watts())
             .as("%s after %s", slot.start(), history)
             .isEqualTo(elapsedWatts.computeIfAbsent(slot.start(), start -> slot.watts()));
+        if (days.stream().allMatch(day -> !day.hasPlans || day.submitted != null)) {
+          var running = new HashMap<>(slot.setpoints());
+          running.values().removeIf(watts -> watts.intValue() == 0);
+          assertThat(running)
+              .as("%s after %s", slot.start(), history)
+              .isEqualTo(elapsedSetpoints.computeIfAbsent(slot.start(), start -> running));
+        }
       }
     }
     for (Day day : days) {
@@ -318,9 +417,12 @@ class HomeScheduleTest {
         .as("%s", history)
         .usingRecursiveComparison()
         .isEqualTo(day.submitted);
-    assertThat(latest.getPlans().getWatts(plan.planIndex()))
+    assertThat(store.listEligibleVersions(0, day.date, Long.MAX_VALUE))
         .as("the plans for runs after %s", history)
-        .isEqualTo(plan.values());
+        .anyMatch(
+            plans ->
+                plan.planIndex() < plans.getPlanCount()
+                    && Arrays.equals(plans.getWatts(plan.planIndex()), plan.values()));
     for (Slot slot : slots) {
       if (slot.end().isAfter(now)) {
         assertThat(slot.setpoints().getOrDefault("P_deferrable" + day.number, 0))
@@ -350,6 +452,7 @@ class HomeScheduleTest {
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 3600);
     var schedule = new HomeSchedule(cluster, host, store, rounds);
     editor = new PlanEditor(schedule, host, store);
+    editor.followRounds(List.of(AGENT));
     reader = new InstructionReader(schedule);
   }
 

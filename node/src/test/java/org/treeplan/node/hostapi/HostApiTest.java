@@ -91,6 +91,9 @@ class HostApiTest {
     volatile List<Selection> selections = List.of();
     volatile Admission admission = Admission.AT_START;
     volatile boolean hasQuorum = true;
+    volatile boolean hasLedgerTime = true;
+    volatile long openedAtMillis = OPENED_AT_MILLIS;
+    volatile Optional<HostRefusal> refusal = Optional.empty();
     volatile Duration ledgerClockOffset = Duration.ZERO;
 
     @Override
@@ -101,7 +104,7 @@ class HostApiTest {
 
       return hasQuorum
           ? CompletableFuture.completedFuture(
-              new Selections(runId, REQUEST, round.orElse(9), true, selections))
+              new Selections(runId, REQUEST, round.orElse(9), true, selections, OPENED_AT_MILLIS))
           : CompletableFuture.failedFuture(
               new RefusedException(RefusedException.Reason.UNAVAILABLE, "no quorum"));
     }
@@ -113,7 +116,7 @@ class HostApiTest {
 
     @Override
     public CompletableFuture<Long> findOpeningMillis(int agent, String date) {
-      return getSelectionsForDate(date).thenApply(unused -> OPENED_AT_MILLIS);
+      return getSelectionsForDate(date).thenApply(unused -> openedAtMillis);
     }
 
     @Override
@@ -133,7 +136,7 @@ class HostApiTest {
 
     @Override
     public Optional<HostRefusal> findRefusal() {
-      return Optional.empty();
+      return refusal;
     }
 
     @Override
@@ -148,7 +151,9 @@ class HostApiTest {
 
     @Override
     public OptionalLong getLedgerTimeMillis() {
-      return OptionalLong.of(System.currentTimeMillis() + ledgerClockOffset.toMillis());
+      return hasLedgerTime
+          ? OptionalLong.of(System.currentTimeMillis() + ledgerClockOffset.toMillis())
+          : OptionalLong.empty();
     }
   }
 

@@ -4,73 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.node.config.AgentConfig;
-import org.treeplan.node.config.ClusterConfig;
-import org.treeplan.node.config.Endpoint;
-import org.treeplan.node.config.HostConfig;
-import org.treeplan.node.http.Json;
-import org.treeplan.node.http.TestServer;
 import org.treeplan.node.plans.PlanStore;
-import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.runtime.HostRefusal;
+import org.treeplan.protocol.token.TokenTable;
 
 /** Follows one home's car through the routes, with a real plan store and scripted rounds. */
-class InstructionRoutesTest {
-  private static final ZoneId ZONE = ZoneId.of("Europe/Amsterdam");
-  private static final DeliveryDay TODAY =
-      new DeliveryDay(LocalDate.parse("2027-02-02"), ZONE, 900);
-  private static final DeliveryDay TOMORROW = new DeliveryDay(TODAY.date().plusDays(1), ZONE, 900);
-  private static final AgentConfig AGENT =
-      new AgentConfig("a", 0, new byte[32], "a-token", 100_000, 32, false);
-  private static final int CAR_WATTS = 4000;
-
-  private final HostApiTest.ScriptedHost host = new HostApiTest.ScriptedHost();
-  private final TestRounds ledger = new TestRounds(AGENT, TODAY);
-  @TempDir Path directory;
-  private Instant now;
-  private PlanStore store;
-  private RoundFiles rounds;
-  private TestServer server;
-
-  @BeforeEach
-  void startServer() throws IOException {
-    Endpoint unused = Endpoint.createLoopback(1);
-    var cluster =
-        new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
-    store = new PlanStore(directory.resolve("plans"));
-    rounds = new RoundFiles(directory.resolve("rounds"));
-    server =
-        new TestServer(
-            new HostApi(
-                new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT)),
-                host,
-                store,
-                rounds,
-                new SignInRoute("", directory, directory)));
-    setHour(-10);
-  }
-
-  @AfterEach
-  void stopServer() {
-    server.close();
-  }
-
+class InstructionRoutesTest extends HomeRoutesFixture {
   @Test
   void aLongPlanHasTheClustersSlotsBeforeAnyResult() throws IOException {
     putPlans(TODAY, -1, 19);
@@ -189,71 +140,77 @@ class InstructionRoutesTest {
     assertThat(store.getVersions(0, TODAY.date().toString())).hasSize(31);
   }
 
-  private void setHour(int hour) {
-    now = TODAY.getStart().plus(Duration.ofHours(hour)).plusSeconds(60);
-    host.ledgerClockOffset = Duration.between(Instant.now(), now);
+  @Test
+  void aRevokedHostDeletesExpiredPlansWithoutTheLedger() throws IOException {
+    putPlans(new DeliveryDay(LocalDate.parse("2020-02-02"), ZONE, 900), -1, 18);
+    Files.setLastModifiedTime(directory.resolve("plans/2020-02-02"), FileTime.fromMillis(0));
+    host.hasLedgerTime = false;
+    api.runMaintenance();
+    assertThat(store.listDates()).hasSize(1);
+
+    host.refusal = Optional.of(HostRefusal.REVOKED);
+    api.runMaintenance();
+
+    assertThat(store.listDates()).isEmpty();
   }
 
-  private void commitPlan(int planIndex) {
-    KnownRound round =
-        ledger.openRun(now, false).commitPlan(store, planIndex).createRound(now, List.of());
-    rounds.updateRounds(TODAY.date().toString(), known -> known.withRound(round, Set.of()));
-    rounds.close();
+  @Test
+  void aHomeOutsideTheRosterIsNotCounted() throws IOException {
+    putPlans(TODAY, -1, 18);
+    KnownRound round = ledger.openRun(now, false).createRound(now, List.of());
+
+    storeRound(
+        new KnownRound(
+            1,
+            "run-1",
+            round.openedAtMillis(),
+            round.request(),
+            round.confirmation(),
+            new long[0],
+            new int[0],
+            TokenTable.create(0),
+            List.of(),
+            new long[0]));
+
+    assertThat(getInstruction(TODAY).hasNonNull("counted_as")).isFalse();
   }
 
-  /**
-   * Submits one plan of 36 hours per element of {@code chargingHours}. Each includes the previous
-   * day's car in {@code fixedHour}, and uses a battery after its own midnight.
-   */
-  private void putPlans(DeliveryDay day, int fixedHour, int... chargingHours) throws IOException {
-    var plans =
-        Arrays.stream(chargingHours)
-            .mapToObj(
-                hour ->
-                    Map.of(
-                        "id",
-                        "at " + hour,
-                        "start",
-                        day.getStart(),
-                        "duration",
-                        "PT36H",
-                        "unit",
-                        "W",
-                        "values",
-                        createSeries(hour, fixedHour),
-                        "payload",
-                        Map.of("P_deferrable0", createSeries(hour), "P_batt", createSeries(26))))
-            .toList();
-    sendRequest("PUT", "plans/" + day.date(), Json.format(Map.of("plans", plans)));
-  }
+  @Test
+  void aClockChangeDayAcceptsItsStoredPlansAndARollingDay() throws IOException {
+    var day = new DeliveryDay(LocalDate.parse("2027-03-28"), ZONE, 900);
+    assertThat(
+            submitPlans(
+                day,
+                "",
+                Map.of(
+                    "start",
+                    "2027-03-27T23:00:00+01:00",
+                    "duration",
+                    "PT25H",
+                    "unit",
+                    "W",
+                    "values",
+                    new int[25])))
+        .isEqualTo(200);
+    JsonNode stored = sendRequest("GET", "plans/2027-03-28", "");
 
-  private static int[] createSeries(int... hours) {
-    return IntStream.range(0, 144)
-        .map(slot -> Arrays.stream(hours).anyMatch(hour -> hour == slot / 4) ? CAR_WATTS : 0)
-        .toArray();
-  }
+    sendRequest("PUT", "plans/2027-03-28", stored.toString());
+    assertThat(sendRequest("GET", "plans/2027-03-28", "")).isEqualTo(stored);
 
-  /** Returns the hours since the start of {@link #TODAY} in which the car is yet to charge. */
-  private List<Integer> listScheduledHours() throws IOException {
-    return sendRequest("GET", "schedule", "")
-        .get("slots")
-        .valueStream()
-        .filter(slot -> slot.get("watts").asInt() > 0)
-        .map(
-            slot ->
-                (int)
-                    Duration.between(TODAY.getStart(), Instant.parse(slot.get("start").asText()))
-                        .toHours())
-        .distinct()
-        .toList();
-  }
-
-  private JsonNode getInstruction(DeliveryDay day) throws IOException {
-    return sendRequest("GET", "instruction/" + day.date(), "");
-  }
-
-  private JsonNode sendRequest(String method, String route, String body) throws IOException {
-    return HostApiTest.parseResponse(
-        server.sendRequest(method, "/v1/agents/a/" + route, "a-token", body), 200);
+    setHour((int) Duration.between(TODAY.getStart(), day.getStart()).toHours() + 9);
+    assertThat(
+            submitPlans(
+                day,
+                "",
+                Map.of(
+                    "start",
+                    "2027-03-28T10:00:00+02:00",
+                    "duration",
+                    "P1D",
+                    "unit",
+                    "W",
+                    "values",
+                    new int[24])))
+        .isEqualTo(200);
   }
 }

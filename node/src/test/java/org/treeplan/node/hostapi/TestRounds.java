@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
@@ -36,6 +37,10 @@ final class TestRounds {
   private Token inheritedToken;
   private PlanSet plans;
   private byte[] backup;
+  private long[] totalWatts = new long[0];
+
+  /** Undoes the latest run; null after that. */
+  private Runnable rollback;
 
   TestRounds(AgentConfig agent, DeliveryDay day) {
     this.agent = agent;
@@ -63,6 +68,7 @@ final class TestRounds {
 
   /** Opens a run with the cutoff {@code now}, which inherits the token. */
   TestRounds openRun(Instant now, boolean freezesNextDay) {
+    rollback = captureState();
     if (hasResult()) {
       ancestors.add(new Amendment.Ancestor(getRun(), ancestors.size() + 1));
     }
@@ -90,13 +96,53 @@ final class TestRounds {
     return this;
   }
 
+  private Runnable captureState() {
+    var oldAncestors = List.copyOf(ancestors);
+    RunRequest oldRequest = request;
+    long oldOpenedAtMillis = openedAtMillis;
+    Token oldToken = token;
+    PlanSet oldPlans = plans;
+    byte[] oldBackup = backup;
+    return () -> {
+      ancestors.retainAll(oldAncestors);
+      request = oldRequest;
+      openedAtMillis = oldOpenedAtMillis;
+      token = oldToken;
+      plans = oldPlans;
+      backup = oldBackup;
+      rollback = null;
+    };
+  }
+
+  /** Restores the ledger to before its latest run, at most once, and returns the lost keys. */
+  Set<Long> loseLatestRun() {
+    if (rollback == null) {
+      return Set.of();
+    }
+    long run = getRun();
+    rollback.run();
+    return Set.of(run);
+  }
+
+  TestRounds setTotalWatts(long[] watts) {
+    totalWatts = watts;
+    return this;
+  }
+
   int getFrozenSlotCount() {
     return request.getFrozenSlotCount();
   }
 
   /** Commits a plan of the latest version in {@code store}. */
   TestRounds commitPlan(PlanStore store, int planIndex) {
-    plans = store.findLatestVersion(agent.number(), request.date(), Long.MAX_VALUE).orElseThrow();
+    return commitPlan(
+        store,
+        store.findLatestVersion(agent.number(), request.date(), Long.MAX_VALUE).orElseThrow(),
+        planIndex);
+  }
+
+  TestRounds commitPlan(PlanStore store, PlanSet committed, int planIndex) {
+    plans = committed;
     assertThat(store.pinVersion(agent.number(), request.date(), plans)).isTrue();
     token = createToken(agent.toIdentity(), getRun(), request, plans, planIndex);
     var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
@@ -132,7 +178,7 @@ final class TestRounds {
         openedAtMillis,
         request,
         Optional.of(confirmation),
-        new long[0],
+        totalWatts,
         new int[] {agent.number()},
         tokens,
         restoredPlans,
@@ -145,8 +191,8 @@ final class TestRounds {
         new Command.Backup(agent.number(), backup),
         store
             .findLatestVersion(agent.number(), request.date(), Long.MAX_VALUE)
-            .map(
-                latest -> agent.toIdentity().computeDigest(request.getFirstRun(getRun()), latest)));
+            .map(latest -> agent.toIdentity().computeDigest(request.getFirstRun(getRun()), latest)),
+        store.getRequestMillis(agent.number(), request.date(), Long.MAX_VALUE));
   }
 
   private long getRun() {

@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Collections;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -306,5 +309,19 @@ class JsonPlansTest {
   private static Submission parseDocument(DeliveryDay day, String document) {
     return new JsonPlans(Horizon.ofHours(day, 12), FollowedPlan.createEmpty(day), 100_000)
         .parseSubmission(document.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Test
+  void acceptsACalendarDayWhoseMidnightIsSkipped() {
+    var day = new DeliveryDay(LocalDate.parse("2027-03-28"), ZoneId.of("Atlantic/Azores"), 900);
+    String body =
+        Json.format(
+            Map.of("start", day.getStart(), "duration", "P1D", "unit", "W", "values", new int[23]));
+
+    Submission submission =
+        new JsonPlans(Horizon.ofHours(day, 12), FollowedPlan.createEmpty(day), 1000)
+            .parseSubmission(body.getBytes(StandardCharsets.UTF_8));
+
+    assertThat(submission.plans().getSlotCount()).isEqualTo(92);
   }
 }

@@ -10,6 +10,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 
@@ -21,6 +22,7 @@ import org.treeplan.protocol.message.Reply;
 record AdmissionService(
     LedgerClient ledger,
     PlanSource plans,
+    SelectionService selections,
     Map<Integer, AgentIdentity> identities,
     Map<Long, HostedRun> runs) {
   /** See {@link HostQueries#findOpeningMillis}. */
@@ -37,13 +39,39 @@ record AdmissionService(
   CompletableFuture<Admission> checkAdmission(int agent, String date, PlanSet submitted) {
     return ledger
         .fetch(new Query.GetJoin(date, agent), Reply.class)
-        .handle(
-            (reply, failure) -> {
-              if (reply instanceof Reply.Join join) {
-                return classifyPlans(join, agent, date, submitted);
-              }
-              return failure == null ? Admission.AT_START : Admission.UNKNOWN;
-            });
+        .thenCompose(
+            reply ->
+                reply instanceof Reply.Join join
+                    ? checkJoin(join, agent, date, submitted)
+                    : CompletableFuture.completedFuture(Admission.AT_START))
+        .exceptionally(failure -> Admission.UNKNOWN);
+  }
+
+  /** A shift and an anchor of different plan sets can add up to a plan of {@code submitted}. */
+  private CompletableFuture<Admission> checkJoin(
+      Reply.Join join, int agent, String date, PlanSet submitted) {
+    Admission admission = classifyPlans(join, agent, date, submitted);
+    if (admission != Admission.NEXT_RUN
+        || join.isOpen()
+        || join.digest().isPresent()
+        || plans.getVersions(agent, date).size() < 2) {
+      return CompletableFuture.completedFuture(admission);
+    }
+    return selections
+        .queryRound(new Query.RoundSelector(date, true, Optional.empty()))
+        .thenApply(
+            round ->
+                round
+                    .selections()
+                    .findSelection(agent)
+                    .filter(
+                        selection ->
+                            round.tokens().run() == join.run()
+                                && selection.kind() == Selection.Kind.PLAN)
+                    .flatMap(Selection::plans)
+                    .filter(submitted::hasSameContent)
+                    .map(counted -> Admission.COUNTED)
+                    .orElse(admission));
   }
 
   private Admission classifyPlans(Reply.Join join, int agent, String date, PlanSet submitted) {
@@ -70,7 +98,10 @@ record AdmissionService(
             .isEmpty()) {
       return Admission.NEXT_RUN;
     }
-    return join.hasStarted() || run.filter(HostedRun::hasStarted).isPresent()
+    // A run with ancestors inherits their anchors, so it counts new plans only in a batch.
+    return join.hasStarted()
+            || join.firstRun() != join.run()
+            || run.filter(HostedRun::hasStarted).isPresent()
         ? Admission.IF_COST_ALLOWS
         : Admission.AT_START;
   }

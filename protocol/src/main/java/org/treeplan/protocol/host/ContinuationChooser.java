@@ -1,19 +1,29 @@
 package org.treeplan.protocol.host;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.ServedPlan;
 
 /**
  * Chooses among the candidates that continue what a home has done. If none does so exactly, it
  * chooses among the nearest.
  *
+ * @param served the record of what the home was told, which precedes the derived loads
  * @param atSubmission the load that was fixed when {@code plans} became the latest
  * @param atRound the load that was fixed when the round came into force
  */
-record ContinuationChooser(PlanSet plans, FixedLoad atSubmission, FixedLoad atRound) {
+record ContinuationChooser(
+    PlanSet plans,
+    ServedPlan served,
+    PlanSetpoints setpoints,
+    FixedLoad atSubmission,
+    FixedLoad atRound) {
   int chooseDefault() {
     return choosePlan(plans.getDefaultIndex());
   }
@@ -33,13 +43,19 @@ record ContinuationChooser(PlanSet plans, FixedLoad atSubmission, FixedLoad atRo
   }
 
   private int chooseNearest(int[] watts, int[] defaultWatts, int preferredIndex) {
+    Map<Integer, Long> differenceCounts = new HashMap<>();
     return IntStream.concat(
             IntStream.of(preferredIndex, plans.getDefaultIndex()),
             IntStream.range(0, plans.getPlanCount()))
         .filter(index -> index < plans.getPlanCount())
         .boxed()
         .min(
-            compareByDistance(atSubmission)
+            compareByDistance(served.toFixedLoad())
+                .thenComparingLong(
+                    index ->
+                        differenceCounts.computeIfAbsent(
+                            index, unused -> setpoints.countDifferences(index, served)))
+                .thenComparing(compareByDistance(atSubmission))
                 .thenComparing(compareByDistance(atRound))
                 .thenComparingDouble(index -> computeShiftDistance(index, watts, defaultWatts)))
         .orElseThrow();

@@ -50,9 +50,13 @@ public final class HostNode implements HostQueries {
   private static final int MAX_LOADING_RUNS = 16;
   private static final int MAX_QUEUED_MESSAGES = 64;
   private static final int REMEMBERED_RUN_COUNT = 64;
+  private static final long LOAD_RETRY_NANOS = 1_000_000_000;
 
   /** The ledger's wall clock minus this host's monotonic clock, in milliseconds. */
   private volatile OptionalLong ledgerClockOffset = OptionalLong.empty();
+
+  /** Outlasts a restart, and ends when a gateway accepts this host again. */
+  private volatile boolean isRevoked;
 
   private final HostEnvironment environment;
   private final Scheduler scheduler;
@@ -65,6 +69,7 @@ public final class HostNode implements HostQueries {
   private final Executor background;
   private final SelectionService selections;
   private final RoundSynchronizer synchronizer;
+  private final RunVerifier verifier;
   private final AdmissionService admissions;
   private final Map<Long, HostedRun> runs = new HashMap<>();
   private Optional<GatewayListWatcher> gatewayWatcher = Optional.empty();
@@ -81,6 +86,7 @@ public final class HostNode implements HostQueries {
   public HostNode(HostEnvironment environment, int host, List<AgentIdentity> identities) {
     this.environment = environment;
     this.identities = identities;
+    isRevoked = environment.rounds().readRevocation();
     scheduler = environment.scheduler();
 
     uplink =
@@ -102,7 +108,9 @@ public final class HostNode implements HostQueries {
     selections = new SelectionService(scheduler, ledger, environment.plans(), identitiesByNumber);
     synchronizer =
         new RoundSynchronizer(environment, selections, () -> getLedgerTimeMillis().orElseThrow());
-    admissions = new AdmissionService(ledger, environment.plans(), identitiesByNumber, runs);
+    verifier = new RunVerifier(environment, ledger, synchronizer, this::stopRun);
+    admissions =
+        new AdmissionService(ledger, environment.plans(), selections, identitiesByNumber, runs);
   }
 
   /**
@@ -147,6 +155,17 @@ public final class HostNode implements HostQueries {
    */
   public void onDisconnected(int peer) {
     uplink.onDisconnected(peer);
+    environment
+        .network()
+        .findRefusal()
+        .ifPresent(refusal -> setRevoked(refusal == HostRefusal.REVOKED));
+  }
+
+  private void setRevoked(boolean value) {
+    if (isRevoked != value) {
+      isRevoked = value;
+      environment.rounds().storeRevocation(value);
+    }
   }
 
   /** Stores what the agents have learned from polls. Must be called on the scheduler. */
@@ -192,7 +211,10 @@ public final class HostNode implements HostQueries {
 
   @Override
   public Optional<HostRefusal> findRefusal() {
-    return environment.network().findRefusal();
+    return environment
+        .network()
+        .findRefusal()
+        .or(() -> Optional.of(HostRefusal.REVOKED).filter(unused -> isRevoked));
   }
 
   @Override
@@ -247,6 +269,7 @@ public final class HostNode implements HostQueries {
   }
 
   private void receiveRunList(Message.RunList list) {
+    setRevoked(false);
     ledgerClockOffset = OptionalLong.of(list.ledgerTimeMillis() - getMonotonicMillis());
     long queueingNanos = Timeouts.computeQueueingNanos(list.hostCount());
     uplink.setQueueingNanos(queueingNanos);
@@ -270,12 +293,16 @@ public final class HostNode implements HostQueries {
     for (HostedRun run : List.copyOf(runs.values())) {
       RunSpec spec = run.getSpec();
       if (spec.number() <= list.runCount() && !unfinished.contains(spec.key())) {
-        run.stop();
-        runs.remove(spec.key());
-        openRuns.remove(spec.key());
+        stopRun(spec.key());
         finalRuns.computeIfAbsent(spec.key(), unused -> true);
       }
     }
+    verifier.receiveRunList(list, runs.values());
+  }
+
+  private void stopRun(long key) {
+    Optional.ofNullable(runs.remove(key)).ifPresent(HostedRun::stop);
+    openRuns.remove(key);
   }
 
   /** Runs {@code action} on a run, first fetching its definition if this host has not seen it. */
@@ -290,8 +317,7 @@ public final class HostNode implements HostQueries {
         && loadingRuns.size() < MAX_LOADING_RUNS) {
       loadingRuns.put(key, new ArrayList<>());
 
-      ledger.call(
-          new Query.GetSpec(key), reply -> secretCheck.whenDone(() -> loadPlans(key, reply)));
+      requestSpec(key);
     }
     List<Consumer<HostedRun>> queued = loadingRuns.get(key);
     if (queued != null && queued.size() < MAX_QUEUED_MESSAGES) {
@@ -299,13 +325,26 @@ public final class HostNode implements HostQueries {
     }
   }
 
+  private void requestSpec(long key) {
+    ledger.call(new Query.GetSpec(key), reply -> secretCheck.whenDone(() -> loadPlans(key, reply)));
+  }
+
   private void loadPlans(long key, Reply reply) {
     CompletableFuture<Set<Integer>> restingAgents =
         reply instanceof Reply.Spec loaded
             ? RestDays.findRestingAgents(environment, identities, loaded.spec())
                 .thenCombine(loadDate(loaded.spec()), (agents, unused) -> agents)
+                .thenCombine(
+                    synchronizer.loadBase(loaded.spec().request()), (agents, unused) -> agents)
             : CompletableFuture.completedFuture(Set.of());
-    Runnable finish = () -> finishLoading(key, reply, restingAgents.join());
+    Runnable finish =
+        () -> {
+          if (restingAgents.isCompletedExceptionally()) {
+            scheduler.schedule(LOAD_RETRY_NANOS, () -> requestSpec(key));
+          } else {
+            finishLoading(key, reply, restingAgents.join());
+          }
+        };
     if (restingAgents.isDone()) {
       finish.run();
     } else {

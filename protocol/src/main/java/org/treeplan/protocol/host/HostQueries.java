@@ -35,6 +35,11 @@ public interface HostQueries {
   /** Returns why the gateways refuse this host, until one accepts it again. */
   Optional<HostRefusal> findRefusal();
 
+  /** Returns whether the home was removed, or this device revoked or replaced. */
+  default boolean isRevoked() {
+    return findRefusal().equals(Optional.of(HostRefusal.REVOKED));
+  }
+
   /** Returns whether the operator is known to have removed {@code agent} from a shared host. */
   boolean isRemoved(int agent);
 

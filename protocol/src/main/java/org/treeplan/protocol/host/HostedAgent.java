@@ -15,6 +15,7 @@ import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -68,13 +69,13 @@ final class HostedAgent {
           if (!hasEnrolledSecret) {
             send.accept(getMember().reportWrongSecret(poll));
           } else if (member != null && member.isSetUp(poll)) {
-            member.answerPoll(poll, token).ifPresent(send);
+            answerPoll(poll, token, send);
           } else if (poll.poll().iteration() > pendingIteration) {
             if (pendingAnswer == null) {
               context.runInBackground(this::runPendingAnswer);
             }
             pendingIteration = poll.poll().iteration();
-            pendingAnswer = () -> getMember().answerPoll(poll, token).ifPresent(send);
+            pendingAnswer = () -> answerPoll(poll, token, send);
           }
         });
   }
@@ -93,6 +94,15 @@ final class HostedAgent {
             recipient.receiveRequest(request, respond);
           }
         });
+  }
+
+  /** A member whose files cannot be read is silent, and reads them again for the next poll. */
+  private void answerPoll(MemberPoll poll, Token token, Consumer<Message.MemberAnswer> send) {
+    try {
+      getMember().answerPoll(poll, token).ifPresent(send);
+    } catch (RefusedException unreadable) {
+      invalidatePlans();
+    }
   }
 
   private void runPendingAnswer() {

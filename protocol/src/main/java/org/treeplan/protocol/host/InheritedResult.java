@@ -1,8 +1,10 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.BaseResult;
@@ -29,14 +31,28 @@ record InheritedResult(
 
   @Override
   public int findFollowedIndex(int index, PlanSet plans) {
+    return createFinder(index)
+        .findIndexBefore(definition.spec().request(), definition.spec().openedAtMillis(), plans);
+  }
+
+  @Override
+  public Optional<PlanSet> chooseVersion(int index, List<PlanSet> eligible) {
     RunRequest request = definition.spec().request();
-    AgentIdentity identity = Objects.requireNonNull(identities.get(roster.getAgentNumber(index)));
-    return new InstructionFinder(
-            identity,
-            environment.plans(),
-            request.date(),
-            environment.rounds().getRounds(request.date()))
-        .findIndexBefore(request, plans);
+    return eligible.size() < 2
+        ? eligible.stream().findFirst()
+        : createFinder(index)
+            .chooseVersion(
+                eligible,
+                request,
+                definition.spec().openedAtMillis(),
+                request.getFrozenSlotCount());
+  }
+
+  private InstructionFinder createFinder(int index) {
+    return InstructionFinder.create(
+        environment,
+        Objects.requireNonNull(identities.get(roster.getAgentNumber(index))),
+        definition.spec().request().date());
   }
 
   private int findRow(int index) {

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.RecommendationChooser;
@@ -8,62 +9,164 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Instruction.Source;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.HorizonPlans;
+import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
 /**
- * Derives an agent's {@link Instruction} for the ISO {@code date} from local data alone. Each known
- * round continues the instruction of the round before it, so no elapsed slot changes.
+ * Derives an agent's {@link Instruction} for the ISO {@code date} from local data alone. It
+ * continues the elapsed slots of {@code served}. In fixed slots that have no such record, each
+ * known round continues the instruction of the round before it.
  */
 public record InstructionFinder(
-    AgentIdentity identity, PlanSource source, String date, KnownRounds rounds) {
+    AgentIdentity identity, PlanSource source, String date, KnownRounds rounds, ServedPlan served) {
+  static InstructionFinder create(
+      HostEnvironment environment, AgentIdentity identity, String date) {
+    RoundStore store = environment.rounds();
+    return new InstructionFinder(
+        identity,
+        environment.plans(),
+        date,
+        store.getRounds(date),
+        store.getServedPlan(identity.getNumber(), date));
+  }
+
   /**
    * Returns the instruction while {@code round} is in force. It is empty if the agent has no plan.
    */
   public Optional<Instruction> findInstruction(Optional<KnownRound> round) {
-    Optional<PlanSet> latest =
-        source.findLatestVersion(
-            identity.getNumber(),
-            date,
-            round.map(KnownRound::openedAtMillis).orElse(Long.MAX_VALUE));
     return round.isPresent()
-        ? followRound(round.get(), latest)
-        : latest.map(
-            plans ->
-                followDefault(
-                    plans, createChooser(plans).chooseDefault(), Selection.Kind.STANDARD_PROFILE));
+        ? followRound(round.get())
+        : source
+            .findLatestVersion(identity.getNumber(), date, Long.MAX_VALUE)
+            .map(
+                plans ->
+                    followDefault(
+                        plans,
+                        createChooser(plans).chooseDefault(),
+                        Selection.Kind.STANDARD_PROFILE));
+  }
+
+  /** Returns whether the newest round counts the agent by a plan set that is not stored. */
+  public boolean hasLostPlans() {
+    return rounds.rounds().stream()
+        .limit(1)
+        .anyMatch(
+            round ->
+                createReader(round).resolve(getToken(round), 0).kind()
+                    == Selection.Kind.UNRESOLVED);
+  }
+
+  /**
+   * Returns the ledger's backup of the agent's plan in the newest round, if the host has needed it.
+   */
+  public Optional<Selection> findBackup() {
+    return rounds.rounds().stream()
+        .findFirst()
+        .flatMap(
+            round ->
+                rounds
+                    .findRestoredPlan(identity.getNumber(), getToken(round))
+                    .map(plan -> createReader(round).decryptBackup(plan.backup().ciphertext())));
+  }
+
+  private Token getToken(KnownRound round) {
+    return round.findToken(identity.getNumber()).orElse(Token.STANDARD_PROFILE);
+  }
+
+  private SelectionReader createReader(KnownRound round) {
+    return new SelectionReader(identity, source, round.run(), round.request());
   }
 
   /** Returns the instruction of the result that the run of {@code request} amends, if known. */
   public Optional<Instruction> findAmendedInstruction(RunRequest request) {
+    var before =
+        new InstructionFinder(
+            identity,
+            source,
+            date,
+            rounds,
+            served.withElapsedSlotCount(
+                Math.min(served.elapsedSlotCount(), request.getFrozenSlotCount())));
     return request
         .findBase()
         .flatMap(base -> rounds.findRound(base.run()))
-        .flatMap(base -> findInstruction(Optional.of(base)));
+        .flatMap(base -> before.findInstruction(Optional.of(base)));
   }
 
   /**
    * Returns the one of {@code plans} that the agent follows until the run of {@code request} is
    * final, or the nearest in its frozen slots.
    */
-  int findIndexBefore(RunRequest request, PlanSet plans) {
+  int findIndexBefore(RunRequest request, long openedAtMillis, PlanSet plans) {
     Optional<Selection> followed = findAmendedInstruction(request).map(Instruction::plan);
     if (followed.isEmpty()) {
       return createChooser(plans).chooseDefault();
     }
     return followed.get().plans().filter(plans::hasSameContent).isPresent()
         ? followed.get().planIndex()
-        : plans.findNearestPlan(
-            followed.get().watts(), slot -> slot < request.getFrozenSlotCount());
+        : createChooser(
+                plans,
+                request,
+                openedAtMillis,
+                FixedLoad.NONE,
+                createFixedLoad(followed.get().watts(), request, request.getFrozenSlotCount()))
+            .chooseDefault();
   }
 
-  private Optional<Instruction> followRound(KnownRound round, Optional<PlanSet> latest) {
-    Token token = round.findToken(identity.getNumber()).orElse(Token.STANDARD_PROFILE);
-    SelectionReader reader = new SelectionReader(identity, source, round.run(), round.request());
+  /**
+   * Returns the newest of the {@code eligible} versions that can continue the instruction. Plans
+   * that were reserved for a later run have not been checked against the slots that elapsed since.
+   */
+  Optional<PlanSet> chooseVersion(
+      List<PlanSet> eligible, RunRequest request, long openedAtMillis, int fixedSlotCount) {
+    if (eligible.size() < 2) {
+      return eligible.stream().findFirst();
+    }
+    int[] followedWatts =
+        served.isPresent() ? served.watts() : getWatts(findAmendedInstruction(request));
+    var moved =
+        new MovedEnergy(
+            createFixedLoad(followedWatts, request, fixedSlotCount),
+            request.getDaySlotCount(),
+            request.slotSeconds());
+    return eligible.stream()
+        .filter(
+            plans ->
+                moved.permitsNearestPlan(
+                    plans, KnownRound.countElapsedSlots(request, openedAtMillis)))
+        .findFirst()
+        .or(() -> Optional.of(eligible.get(eligible.size() - 1)));
+  }
+
+  private static int[] getWatts(Optional<Instruction> instruction) {
+    return instruction.map(known -> known.plan().watts()).orElse(new int[0]);
+  }
+
+  private static FixedLoad createFixedLoad(int[] watts, RunRequest request, int slotCount) {
+    return new FixedLoad(
+        watts,
+        slotCount,
+        request
+            .amendment()
+            .filter(Amendment::freezesNextDay)
+            .map(unused -> request.getDaySlotCount()));
+  }
+
+  private Optional<Instruction> followRound(KnownRound round) {
+    Optional<PlanSet> latest =
+        chooseVersion(
+            source.listEligibleVersions(identity.getNumber(), date, round.openedAtMillis()),
+            round.request(),
+            round.openedAtMillis(),
+            round.countFixedSlots());
+    Token token = getToken(round);
+    SelectionReader reader = createReader(round);
     Selection committed = reader.resolve(token, 0);
     if (committed.kind() == Selection.Kind.UNRESOLVED) {
       Optional<KnownRound.RestoredPlan> restored =
@@ -91,6 +194,10 @@ public record InstructionFinder(
       KnownRound.RestoredPlan restored,
       Selection backup) {
     return latest
+        .filter(
+            plans ->
+                source.getRequestMillis(identity.getNumber(), date, round.openedAtMillis())
+                    == restored.outdatedRequestMillis())
         .filter(plans -> getFixedLoad(plans).computeDistanceWatts(backup.watts()) == 0)
         .map(plans -> identity.computeDigest(round.request().getFirstRun(round.run()), plans))
         .filter(digest -> restored.outdatedDigest().equals(Optional.of(digest)))
@@ -103,7 +210,7 @@ public record InstructionFinder(
     boolean isCommitted =
         (index == committed.planIndex() || index == plans.getDefaultIndex())
             && HorizonPlans.agreeInUnfrozenSlots(
-                round.request(), plans.getWatts(index), committed.watts());
+                round.request(), served.keepElapsedSlots(plans.getWatts(index)), committed.watts());
     Source other = plans.getPlanCount() == 1 ? Source.DEFAULT : Source.NEAREST;
     return createInstruction(
         isCommitted ? Source.SELECTION : other, plans, index, committed.kind());
@@ -145,17 +252,51 @@ public record InstructionFinder(
   }
 
   private ContinuationChooser createChooser(PlanSet plans) {
-    return new ContinuationChooser(plans, getFixedLoad(plans), FixedLoad.NONE);
+    return new ContinuationChooser(
+        plans,
+        served,
+        getSetpoints(plans, Long.MAX_VALUE, plans.getSlotCount()),
+        getFixedLoad(plans),
+        FixedLoad.NONE);
+  }
+
+  private ContinuationChooser createChooser(
+      PlanSet plans,
+      RunRequest request,
+      long openedAtMillis,
+      FixedLoad atSubmission,
+      FixedLoad atRound) {
+    return new ContinuationChooser(
+        plans,
+        served,
+        getSetpoints(plans, openedAtMillis, request.getDaySlotCount()),
+        atSubmission,
+        atRound);
+  }
+
+  private PlanSetpoints getSetpoints(PlanSet plans, long openedAtMillis, int daySlotCount) {
+    return served.setpoints().isEmpty()
+        ? PlanSetpoints.NONE
+        : source.getSetpoints(identity.getNumber(), date, plans, openedAtMillis, daySlotCount);
   }
 
   private ContinuationChooser createChooser(KnownRound round, PlanSet plans, boolean isCounted) {
     FixedLoad atSubmission = getFixedLoad(plans);
     if (round.replansElapsedSlots()) {
       boolean isRoundNewer = round.countElapsedSlots() >= atSubmission.elapsedSlotCount();
-      return new ContinuationChooser(
-          plans, isRoundNewer ? FixedLoad.NONE : atSubmission, FixedLoad.NONE);
+      return createChooser(
+          plans,
+          round.request(),
+          round.openedAtMillis(),
+          isRoundNewer ? FixedLoad.NONE : atSubmission,
+          FixedLoad.NONE);
     }
-    return new ContinuationChooser(plans, atSubmission, findLoadBefore(round, isCounted));
+    return createChooser(
+        plans,
+        round.request(),
+        round.openedAtMillis(),
+        atSubmission,
+        findLoadBefore(round, isCounted));
   }
 
   /** Returns what the agent had been told for the slots that {@code round} cannot change. */
@@ -164,7 +305,9 @@ public record InstructionFinder(
     Optional<KnownRound> previous = rounds.findPrevious(round);
     int slotCount = round.countFixedSlots();
     boolean freezesNextDay = request.amendment().filter(Amendment::freezesNextDay).isPresent();
-    if (isCounted && previous.filter(known -> isContinuedBy(known, round)).isEmpty()) {
+    if (isCounted
+        && (round.wasFollowedBy(identity.getNumber())
+            || previous.filter(known -> isContinuedBy(known, round)).isEmpty())) {
       // The agent has moved in a run that its disk does not know, so that disk may be old.
       if (!previous.map(KnownRound::run).equals(request.findBase().map(Amendment.Ancestor::run))) {
         return FixedLoad.NONE;
@@ -173,10 +316,7 @@ public record InstructionFinder(
     }
     return slotCount == 0 && !freezesNextDay
         ? FixedLoad.NONE
-        : new FixedLoad(
-            findInstruction(previous).map(before -> before.plan().watts()).orElse(new int[0]),
-            slotCount,
-            Optional.of(request.getDaySlotCount()).filter(unused -> freezesNextDay));
+        : createFixedLoad(getWatts(findInstruction(previous)), request, slotCount);
   }
 
   private boolean isContinuedBy(KnownRound earlier, KnownRound later) {
@@ -197,7 +337,7 @@ public record InstructionFinder(
             identity.getNumber(),
             Selection.Kind.PLAN,
             index,
-            plans.getWatts(index),
+            served.keepElapsedSlots(plans.getWatts(index)),
             Optional.of(plans)),
         countedAs);
   }

@@ -1,12 +1,14 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
@@ -20,6 +22,8 @@ import org.treeplan.protocol.token.TokenTable;
  * @param agents ascending agent numbers, one per token
  * @param restoredPlans the backups of agents that have lost the plans that their tokens name
  * @param initialTotalWatts the total of round 0; empty if it is unknown
+ * @param followedRows the indexes into {@code agents} whose backup proves that they followed their
+ *     token before this disk knew it, so the disk is old or new
  */
 public record KnownRound(
     long run,
@@ -31,7 +35,38 @@ public record KnownRound(
     int[] agents,
     TokenTable tokens,
     List<RestoredPlan> restoredPlans,
-    long[] initialTotalWatts) {
+    long[] initialTotalWatts,
+    BitSet followedRows) {
+  /**
+   * Creates a round in which only the agents of {@code restoredPlans} are known to have a backup.
+   */
+  public KnownRound(
+      long run,
+      String runId,
+      long openedAtMillis,
+      RunRequest request,
+      Optional<Confirmation> confirmation,
+      long[] totalWatts,
+      int[] agents,
+      TokenTable tokens,
+      List<RestoredPlan> restoredPlans,
+      long[] initialTotalWatts) {
+    this(
+        run,
+        runId,
+        openedAtMillis,
+        request,
+        confirmation,
+        totalWatts,
+        agents,
+        tokens,
+        restoredPlans,
+        initialTotalWatts,
+        restoredPlans.stream()
+            .mapToInt(plan -> Arrays.binarySearch(agents, plan.backup().agent()))
+            .collect(BitSet::new, BitSet::set, BitSet::or));
+  }
+
   /**
    * The ledger's statement, at {@code timeMillis} on its clock, that the tokens are committed.
    *
@@ -49,8 +84,40 @@ public record KnownRound(
    *
    * @param outdatedDigest the plan set that an old disk presents as the latest, which is no
    *     revision
+   * @param outdatedRequestMillis its request time, which a new request changes
    */
-  public record RestoredPlan(Command.Backup backup, Optional<Long> outdatedDigest) {}
+  public record RestoredPlan(
+      Command.Backup backup, Optional<Long> outdatedDigest, long outdatedRequestMillis) {}
+
+  public boolean wasFollowedBy(int agent) {
+    int row = Arrays.binarySearch(agents, agent);
+    return row >= 0 && followedRows.get(row);
+  }
+
+  /**
+   * Returns whether the token of {@code identity} has its shift or its anchor from {@code plans}.
+   */
+  public boolean countsPlans(AgentIdentity identity, PlanSet plans) {
+    long digest = identity.computeDigest(request.getFirstRun(run), plans);
+    return findToken(identity.getNumber())
+        .filter(token -> token.digest() == digest || token.getAnchorDigest() == digest)
+        .isPresent();
+  }
+
+  /** Drops the {@code followedRows} whose token one of the {@code stored} rounds has. */
+  KnownRound withoutKnownTokens(List<KnownRound> stored) {
+    BitSet rows = new BitSet();
+    followedRows.stream()
+        .filter(
+            row ->
+                stored.stream()
+                    .noneMatch(
+                        known ->
+                            known.request.getFirstRun(known.run) == request.getFirstRun(run)
+                                && known.hasToken(agents[row], tokens.get(row))))
+        .forEach(rows::set);
+    return copyWith(confirmation, restoredPlans, rows);
+  }
 
   public boolean isFinal() {
     return confirmation.filter(Confirmation::isFinal).isPresent();
@@ -82,11 +149,15 @@ public record KnownRound(
 
   KnownRound toFinal(long timeMillis) {
     return copyWith(
-        confirmation.map(last -> new Confirmation(last.round(), true, timeMillis)), restoredPlans);
+        confirmation.map(last -> new Confirmation(last.round(), true, timeMillis)),
+        restoredPlans,
+        followedRows);
   }
 
   private KnownRound copyWith(
-      Optional<Confirmation> newConfirmation, List<RestoredPlan> newRestoredPlans) {
+      Optional<Confirmation> newConfirmation,
+      List<RestoredPlan> newRestoredPlans,
+      BitSet newFollowedRows) {
     return new KnownRound(
         run,
         runId,
@@ -97,7 +168,8 @@ public record KnownRound(
         agents,
         tokens,
         newRestoredPlans,
-        initialTotalWatts);
+        initialTotalWatts,
+        newFollowedRows);
   }
 
   /**
@@ -109,13 +181,19 @@ public record KnownRound(
     Stream.concat(earlier.restoredPlans.stream(), restoredPlans.stream())
         .forEach(plan -> restored.putIfAbsent(plan.backup().agent(), plan));
     return copyWith(
-        earlier.isFinal() ? earlier.confirmation : confirmation, List.copyOf(restored.values()));
+        earlier.isFinal() ? earlier.confirmation : confirmation,
+        List.copyOf(restored.values()),
+        earlier.followedRows.isEmpty() ? followedRows : earlier.followedRows);
   }
 
   /** Returns the slots that had ended when this host began to follow this round. */
-  int countElapsedSlots() {
+  public int countElapsedSlots() {
     long learnedMillis = confirmation.map(Confirmation::timeMillis).orElse(0L);
-    long millis = isFinal() ? learnedMillis : Math.max(learnedMillis, request.cutoffMillis());
+    return countElapsedSlots(
+        request, isFinal() ? learnedMillis : Math.max(learnedMillis, request.cutoffMillis()));
+  }
+
+  static int countElapsedSlots(RunRequest request, long millis) {
     long count = (millis - request.dayStartMillis()) / (1000L * request.slotSeconds());
     return (int) Math.max(0, Math.min(count, PlanSet.MAX_SLOT_COUNT));
   }
@@ -126,7 +204,7 @@ public record KnownRound(
   }
 
   /** Returns whether the run ignores that its day has begun, as a fresh run does. */
-  boolean replansElapsedSlots() {
+  public boolean replansElapsedSlots() {
     return request.getFrozenSlotCount() == 0 && request.cutoffMillis() > request.dayStartMillis();
   }
 }

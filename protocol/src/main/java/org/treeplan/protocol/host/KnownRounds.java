@@ -5,14 +5,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.token.Token;
 
 /**
  * What a host has learned about the runs of one date, newest first: each run's latest round, and
  * the earlier rounds that its agents have followed during the delivery day.
+ *
+ * @param lostRounds those of runs that the ledger has abandoned or lost in a restore. No agent
+ *     follows them
  */
-public record KnownRounds(List<KnownRound> rounds) {
+public record KnownRounds(List<KnownRound> rounds, List<KnownRound> lostRounds) {
   public static final KnownRounds NONE = new KnownRounds(List.of());
+
+  public KnownRounds(List<KnownRound> rounds) {
+    this(rounds, List.of());
+  }
 
   /**
    * Returns the round to follow. A repeat run replaces a result once it is final, which a
@@ -46,8 +54,16 @@ public record KnownRounds(List<KnownRound> rounds) {
         .reduce((newer, older) -> older);
   }
 
-  /** Adds the latest round of a run, and drops the runs that the ledger no longer lists. */
-  public KnownRounds withRound(KnownRound added, Set<Long> listedRuns) {
+  boolean hasFinalRound(long run) {
+    return findRound(run).filter(KnownRound::isFinal).isPresent();
+  }
+
+  /**
+   * Adds the latest round of a run, and drops the earlier runs on which no instruction can depend.
+   */
+  public KnownRounds withRound(KnownRound round) {
+    KnownRound added =
+        round.withoutKnownTokens(Stream.concat(rounds.stream(), lostRounds.stream()).toList());
     Optional<KnownRound> earlier = findRound(added.run());
     KnownRound merged = earlier.map(added::mergeEarlier).orElse(added);
     Optional<KnownRound> replaced =
@@ -56,14 +72,29 @@ public record KnownRounds(List<KnownRound> rounds) {
         Stream.concat(
                 Stream.of(merged),
                 rounds.stream()
-                    .filter(known -> !replaced.equals(Optional.of(known)))
                     .filter(
                         known ->
-                            known.run() == added.run()
-                                || listedRuns.contains(known.run())
-                                || added.request().getAncestors().stream()
-                                    .anyMatch(ancestor -> ancestor.run() == known.run())))
+                            !replaced.equals(Optional.of(known)) && !isObsolete(known, merged)))
             .sorted(Comparator.comparingLong(KnownRound::run).reversed())
+            .toList(),
+        lostRounds.stream().filter(lost -> lost.run() != added.run()).toList());
+  }
+
+  private static boolean isObsolete(KnownRound known, KnownRound added) {
+    return added.isFinal()
+        && known.run() < added.run()
+        && added.countFixedSlots() == 0
+        && added.request().amendment().filter(Amendment::freezesNextDay).isEmpty()
+        && added.request().getAncestors().stream()
+            .noneMatch(ancestor -> ancestor.run() == known.run());
+  }
+
+  /** Moves the rounds of the runs with the keys {@code runs} to {@link #lostRounds}. */
+  public KnownRounds withLostRuns(Set<Long> runs) {
+    return new KnownRounds(
+        rounds.stream().filter(round -> !runs.contains(round.run())).toList(),
+        Stream.concat(
+                rounds.stream().filter(round -> runs.contains(round.run())), lostRounds.stream())
             .toList());
   }
 }

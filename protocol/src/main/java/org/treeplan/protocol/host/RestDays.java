@@ -47,7 +47,9 @@ final class RestDays {
               unused ->
                   environment
                       .plans()
-                      .scanDateAsync(date, () -> days.addBurdens(date), environment.scheduler()));
+                      .scanDateAsync(date, () -> days.addBurdens(date), environment.scheduler())
+                      // An unreadable past date must not keep the host out of the run.
+                      .handle((scanned, failure) -> date));
     }
     return scans.thenApply(unused -> days.selectAgents());
   }
@@ -57,7 +59,7 @@ final class RestDays {
     Optional<KnownRound> round = rounds.findInForce(spec.openedAtMillis());
     for (int index = 0; round.isPresent() && index < identities.size(); index++) {
       recentBurdens[index] +=
-          new InstructionFinder(identities.get(index), environment.plans(), date, rounds)
+          InstructionFinder.create(environment, identities.get(index), date)
                   .findInstruction(round)
                   .flatMap(instruction -> instruction.plan().computeBurden())
                   .orElse(0.0)

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,9 @@ import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
 
@@ -32,6 +35,8 @@ final class RoundSynchronizer {
 
   /** Spreads the queries that are not urgent over 2 s per 40,000 agents. */
   private static final long SPREAD_NANOS_PER_AGENT = 50_000;
+
+  private static final long DISK_RETRY_NANOS = 1_000_000_000;
 
   private static final class RunState {
     @Nullable PolledTokens polled;
@@ -84,6 +89,48 @@ final class RoundSynchronizer {
             polled.getSpec().request().date(), polled.captureRound(ledgerTimeMillis.getAsLong()));
       }
     }
+  }
+
+  boolean isListed(long run) {
+    return listKeys().contains(run);
+  }
+
+  /** Stores the round that stands for the ISO {@code date}. */
+  CompletableFuture<String> fetchResult(String date) {
+    return selections
+        .fetchRound(new Query.RoundSelector(date, true, Optional.empty()))
+        .thenApply(
+            resolved -> {
+              storeRound(createRound(resolved.tokens(), selections.listRestoredPlans(resolved)));
+              return date;
+            });
+  }
+
+  /**
+   * Completes, on any thread, once the store has the result that {@code request} amends. Without
+   * it, a member cannot know what its home does in the frozen slots.
+   */
+  CompletableFuture<?> loadBase(RunRequest request) {
+    Optional<Amendment.Ancestor> base = request.findBase();
+    String date = request.date();
+    if (base.isEmpty()
+        || (request.getFrozenSlotCount() == 0
+            && request.amendment().filter(Amendment::freezesNextDay).isEmpty())) {
+      return CompletableFuture.completedFuture(date);
+    }
+    Runnable requireBase =
+        () ->
+            RefusedException.Reason.UNAVAILABLE.require(
+                store.getRounds(date).hasFinalRound(base.get().run()),
+                "the result for %s is not stored",
+                date);
+    CompletableFuture<String> stored = store.runAfterUpdates(requireBase).thenApply(unused -> date);
+    return stored.exceptionallyComposeAsync(
+        failure ->
+            fetchResult(date)
+                .thenCompose(unused -> store.runAfterUpdates(requireBase))
+                .thenApply(unused -> date),
+        scheduler);
   }
 
   /** A closed run cannot change, so its final entry needs no further query. */
@@ -142,9 +189,20 @@ final class RoundSynchronizer {
                   if (failure != null) {
                     handleFailure(run, state, failure);
                   }
-                  isFetching = false;
-                  synchronizeDueRun();
+                  if (failure != null
+                      && failure.getCause() instanceof RefusedException refused
+                      && refused.getCause() != null) {
+                    // The cause is the disk, which fails at once, and not a timeout of the ledger.
+                    scheduler.schedule(DISK_RETRY_NANOS, this::finishFetch);
+                  } else {
+                    finishFetch();
+                  }
                 });
+  }
+
+  private void finishFetch() {
+    isFetching = false;
+    synchronizeDueRun();
   }
 
   /**
@@ -197,7 +255,8 @@ final class RoundSynchronizer {
         tokens.agents(),
         tokens.tokens(),
         restored,
-        tokens.initialTotalWatts());
+        tokens.initialTotalWatts(),
+        tokens.isLast() ? tokens.backedUpRows() : new BitSet());
   }
 
   private void storeRound(KnownRound round) {
@@ -205,8 +264,8 @@ final class RoundSynchronizer {
   }
 
   private void storeRound(String date, Function<KnownRounds, KnownRound> createRound) {
-    Set<Long> keys = listKeys();
-    store.updateRounds(date, known -> known.withRound(createRound.apply(known), keys));
+
+    store.updateRounds(date, known -> known.withRound(createRound.apply(known)));
   }
 
   private Set<Long> listKeys() {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.protocol.agent.LedgerClient;
@@ -32,7 +33,7 @@ final class SecretCheck {
   private final Map<Integer, Long> ownKeyPrefixes = new ConcurrentHashMap<>();
   private final List<Runnable> waitingActions = new ArrayList<>();
   private volatile EnrolledKeys enrolledKeys;
-  private final Set<Integer> removedAgents = ConcurrentHashMap.newKeySet();
+  private volatile Set<Integer> removedAgents = Set.of();
   private int revocationCount;
   private boolean isDone;
 
@@ -56,9 +57,11 @@ final class SecretCheck {
             .whenComplete(
                 (agents, failure) -> {
                   if (failure == null) {
-                    agents.stream()
-                        .filter(Reply.PublicAgent::isRemoved)
-                        .forEach(agent -> removedAgents.add(agent.number()));
+                    removedAgents =
+                        agents.stream()
+                            .filter(Reply.PublicAgent::isRemoved)
+                            .map(Reply.PublicAgent::number)
+                            .collect(Collectors.toSet());
                     compareKeys(
                         new EnrolledKeys(
                             numbers,
@@ -71,9 +74,12 @@ final class SecretCheck {
                 });
   }
 
-  /** A host whose only agent is removed has a revoked key, so it need not ask. */
+  /**
+   * A host whose only agent is removed has a revoked key, so it need not ask. A restore can lower
+   * the count.
+   */
   void compareRevocationCount(int count) {
-    if (count > revocationCount && identities.size() > 1) {
+    if (count != revocationCount && identities.size() > 1) {
       revocationCount = count;
       start();
     }

@@ -21,8 +21,11 @@ import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Query.RoundSelector;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.runtime.LruCache;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /**
  * Answers a host's selection queries from the ledger, and backs up its agents' final plans there.
@@ -70,21 +73,35 @@ final class SelectionService {
 
   /** Returns the selections of {@code round} that only a backup holds. */
   List<KnownRound.RestoredPlan> listRestoredPlans(Resolved round) {
-    Reply.Tokens tokens = round.tokens();
-    long firstRun = tokens.request().getFirstRun(tokens.run());
     return round.selections().selections().stream()
         .filter(selection -> selection.planIndex() >= 0 && selection.plans().isEmpty())
-        .map(
-            selection ->
-                new KnownRound.RestoredPlan(
-                    createBackup(tokens, selection),
-                    plans
-                        .findLatestVersion(
-                            selection.agent(), tokens.request().date(), tokens.openedAtMillis())
-                        .map(
-                            latest ->
-                                getIdentity(selection.agent()).computeDigest(firstRun, latest))))
+        .map(selection -> createRestoredPlan(round.tokens(), selection))
         .toList();
+  }
+
+  /**
+   * A run counts the plans that are the latest at its start or later. Stored plans are therefore
+   * outdated only if they were requested before the start of the run that selected the backup.
+   */
+  private KnownRound.RestoredPlan createRestoredPlan(Reply.Tokens round, Selection selection) {
+    int agent = selection.agent();
+    RunRequest request = round.request();
+    int epoch = Scope.getEpoch(round.tokens().get(findRow(round, agent)).iteration());
+    int runIndex =
+        (int)
+            request.getAncestors().stream()
+                .takeWhile(ancestor -> ancestor.lastEpoch() < epoch)
+                .count();
+    long requestMillis = plans.getRequestMillis(agent, request.date(), round.openedAtMillis());
+    return new KnownRound.RestoredPlan(
+        createBackup(round, selection),
+        plans
+            .findLatestVersion(agent, request.date(), round.openedAtMillis())
+            .filter(latest -> requestMillis < round.startMillisByRun()[runIndex])
+            .map(
+                latest ->
+                    getIdentity(agent).computeDigest(request.getFirstRun(round.run()), latest)),
+        requestMillis);
   }
 
   /** Stores the selections of the last {@code round} at the ledger, each encrypted to its agent. */
@@ -151,14 +168,24 @@ final class SelectionService {
       if (!identities.containsKey(agent)) {
         continue;
       }
-      Selection selection =
-          getReader(round, agent)
-              .resolve(
-                  round.tokens().get(row),
-                  round.dailyWattHours()[row],
-                  round.fallbackWatts(),
-                  round.earlierTokens(),
-                  row);
+      Selection selection;
+      try {
+        selection =
+            getReader(round, agent)
+                .resolve(
+                    round.tokens().get(row),
+                    round.dailyWattHours()[row],
+                    round.fallbackWatts(),
+                    round.earlierTokens(),
+                    row);
+      } catch (RefusedException unreadable) {
+        if (identities.size() == 1) {
+          throw unreadable;
+        }
+        // One agent's unreadable file must not keep the round from the others.
+        selections.put(agent, Selection.createUnresolved(agent));
+        continue;
+      }
       selections.put(agent, selection);
       boolean isLost = selection.kind() == Selection.Kind.UNRESOLVED;
       if (isLost && round.isLast() && round.backedUpRows().get(row)) {
@@ -191,7 +218,8 @@ final class SelectionService {
                           round.request(),
                           round.round(),
                           round.isFinal(),
-                          List.copyOf(selections.values())));
+                          List.copyOf(selections.values()),
+                          round.openedAtMillis()));
               if (round.isFinal()
                   && selections.values().stream()
                       .noneMatch(selection -> selection.kind() == Selection.Kind.UNRESOLVED)) {

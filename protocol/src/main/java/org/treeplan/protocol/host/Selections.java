@@ -9,7 +9,12 @@ import org.treeplan.protocol.run.RunRequest;
 
 /** The selections of a host's agents in one committed round, by ascending agent number. */
 public record Selections(
-    String runId, RunRequest request, int round, boolean isFinal, List<Selection> selections) {
+    String runId,
+    RunRequest request,
+    int round,
+    boolean isFinal,
+    List<Selection> selections,
+    long openedAtMillis) {
   public Optional<Selection> findSelection(int agent) {
     Selection key = Selection.createUnresolved(agent);
     int index =

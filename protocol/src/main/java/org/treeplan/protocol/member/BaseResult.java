@@ -1,5 +1,7 @@
 package org.treeplan.protocol.member;
 
+import java.util.List;
+import java.util.Optional;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.token.Token;
 
@@ -17,5 +19,12 @@ public interface BaseResult {
   /** Returns the index of the one of {@code plans} that the agent is instructed to follow. */
   default int findFollowedIndex(int index, PlanSet plans) {
     return plans.getDefaultIndex();
+  }
+
+  /**
+   * Returns the one of {@link PlanSource#listEligibleVersions} that the agent offers to the run.
+   */
+  default Optional<PlanSet> chooseVersion(int index, List<PlanSet> eligible) {
+    return eligible.stream().findFirst();
   }
 }

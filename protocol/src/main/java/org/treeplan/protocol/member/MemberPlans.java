@@ -1,5 +1,6 @@
 package org.treeplan.protocol.member;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,6 +63,12 @@ final class MemberPlans {
       shift = null;
       anchor = null;
       loadLatest();
+      // Counted plans that were submitted again after a loss are not pinned yet.
+      if (latest != null
+          && token.isJoined()
+          && (latest.digest() == token.digest() || latest.digest() == token.getAnchorDigest())) {
+        source.pinVersion(identity.getNumber(), request.date(), latest.source().getStored());
+      }
     }
     if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
       return MemberStatus.REFUSING;
@@ -133,9 +140,11 @@ final class MemberPlans {
   private void loadLatest() {
     isLatestCurrent = true;
     Optional<PlanSet> stored =
-        source
-            .findLatestVersion(
-                identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
+        baseResult
+            .chooseVersion(
+                context.getIndex(),
+                source.listEligibleVersions(
+                    identity.getNumber(), request.date(), context.getSpec().openedAtMillis()))
             .filter(plans -> HorizonPlans.canCount(plans, request));
     withholdsLatest =
         stored
@@ -167,10 +176,28 @@ final class MemberPlans {
       candidates =
           new Candidates(
               context.isResting() ? Burden.createRestingPlans(set.plans()) : set.plans(),
-              set.source().findAgreeingPlans(stored.getWatts(followedIndex)),
+              findAgreeingPlans(set.source(), followedIndex),
               request.search(),
               findInheritedWatts());
     }
+  }
+
+  private int[] findAgreeingPlans(HorizonPlans plans, int followedIndex) {
+    int frozenCount = request.getFrozenSlotCount();
+    PlanSetpoints setpoints =
+        frozenCount == 0
+            ? PlanSetpoints.NONE
+            : source.getSetpoints(
+                identity.getNumber(),
+                request.date(),
+                plans.getStored(),
+                context.getSpec().openedAtMillis(),
+                request.getDaySlotCount());
+    return Arrays.stream(plans.findAgreeingPlans(plans.getStored().getWatts(followedIndex)))
+        .filter(
+            index ->
+                setpoints.agreeInSlots(plans.toEligibleIndex(index), followedIndex, frozenCount))
+        .toArray();
   }
 
   /** Returns this agent's candidate in the result that the run amends, or an empty array. */

@@ -53,4 +53,27 @@ public interface PlanSource {
   default boolean pinVersion(int agent, String date, PlanSet plans) {
     return true;
   }
+
+  /**
+   * Returns {@link #findLatestVersion} and, if that was reserved for later runs, the versions that
+   * earlier runs use, newest first.
+   */
+  default List<PlanSet> listEligibleVersions(int agent, String date, long openedAtMillis) {
+    return findLatestVersion(agent, date, openedAtMillis).stream().toList();
+  }
+
+  /** Returns the setpoints of {@code plans} in the run that opened at {@code openedAtMillis}. */
+  default PlanSetpoints getSetpoints(
+      int agent, String date, PlanSet plans, long openedAtMillis, int daySlotCount) {
+    return PlanSetpoints.NONE;
+  }
+
+  /**
+   * Returns when the home last requested {@link #findLatestVersion}: 0 if that is unknown, and
+   * {@link Long#MAX_VALUE} for a request to this process, which follows whatever the disk has lost,
+   * by any clock.
+   */
+  default long getRequestMillis(int agent, String date, long openedAtMillis) {
+    return 0;
+  }
 }

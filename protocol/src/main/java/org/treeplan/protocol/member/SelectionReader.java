@@ -110,7 +110,7 @@ public final class SelectionReader {
   }
 
   /**
-   * A shift and an anchor of different sets can add up to a plan of either; the newer set wins.
+   * A shift and an anchor of different sets can add up to a plan of either; the shift's set wins.
    * That plan must also have the counted local cost, and be the default plan only if the shift's
    * is, or the selections would not add up to the round.
    */
@@ -127,10 +127,9 @@ public final class SelectionReader {
           anchor.getLocalCost(anchor.getDefaultIndex())
               + named.getLocalCost(namedIndex)
               - named.getLocalCost(named.getDefaultIndex());
-      List<PlanSet> versions = source.getVersions(agent, request.date());
-      boolean isNamedNewer = versions.indexOf(named) < versions.indexOf(anchor);
+
       int firstSlot = request.getFrozenSlotCount();
-      for (PlanSet plans : isNamedNewer ? List.of(named, anchor) : List.of(anchor)) {
+      for (PlanSet plans : List.of(named, anchor)) {
         // The nearest match wins, so the index stays when a later amendment freezes more slots.
         FixedLoad load = new FixedLoad(counted, counted.length, Optional.empty());
         Optional<Integer> match =

@@ -20,10 +20,21 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private boolean damaged;
+  private long requestMillis;
 
   @Override
   public Optional<PlanSet> findLatestVersion(int agent, String date, long openedAtMillis) {
     return getVersions(agent, date).stream().findFirst();
+  }
+
+  @Override
+  public long getRequestMillis(int agent, String date, long openedAtMillis) {
+    return requestMillis;
+  }
+
+  /** Sets the time at which all stored plans were submitted, which is 0 by default. */
+  public void setRequestMillis(long millis) {
+    requestMillis = millis;
   }
 
   @Override
@@ -39,6 +50,11 @@ public final class PlanDisk implements PlanSource, RoundStore {
   @Override
   public void updateRounds(String date, UnaryOperator<KnownRounds> update) {
     roundsByDate.put(date, update.apply(getRounds(date)));
+  }
+
+  @Override
+  public List<String> listDates() {
+    return roundsByDate.keySet().stream().sorted().toList();
   }
 
   @Override

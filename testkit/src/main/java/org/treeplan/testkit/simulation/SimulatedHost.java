@@ -10,6 +10,7 @@ import org.treeplan.protocol.host.Instruction;
 import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.message.Message;
 
 /** A machine that runs the real {@link HostNode}. */
@@ -31,7 +32,7 @@ public final class SimulatedHost extends Machine {
 
   public Optional<Instruction> findInstruction(AgentIdentity identity, String date) {
     KnownRounds rounds = disk.getRounds(date);
-    return new InstructionFinder(identity, disk, date, rounds)
+    return new InstructionFinder(identity, disk, date, rounds, ServedPlan.NONE)
         .findInstruction(rounds.findInForce(simulation.getWallClockMillis()));
   }
 

@@ -1,0 +1,113 @@
+package org.treeplan.node.hostapi;
+
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.config.AgentConfig;
+import org.treeplan.node.plans.CarryOver;
+import org.treeplan.node.plans.FollowedPlan;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.host.InstructionFinder;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.member.Selection;
+
+/**
+ * Rebuilds a version that a run counts and that the disk has lost, from the same submission. Its
+ * digest also covers a carry-over and an alignment, so each possible one is tried.
+ */
+record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day) {
+  /** Returns whether a known round counts the agent by {@code version}. */
+  boolean isCounted(PlanVersion version) {
+    AgentIdentity identity = agent.toIdentity();
+    return schedule.rounds().getRounds(day.date().toString()).rounds().stream()
+        .anyMatch(round -> round.countsPlans(identity, version.getPlans()));
+  }
+
+  /** {@code carryOver} is that of a new submission. */
+  Optional<PlanVersion> findCountedVersion(
+      Submission received, CarryOver carryOver, FollowedPlan followed) {
+    InstructionFinder finder = schedule.createFinder(agent, day);
+    if (!finder.hasLostPlans()) {
+      return Optional.empty();
+    }
+    Optional<Selection> backup =
+        finder
+            .findBackup()
+            .filter(
+                plan ->
+                    plan.planIndex() >= 0 && plan.planIndex() < received.plans().getPlanCount());
+    Stream<int[]> missingWatts =
+        Stream.of(
+                Stream.of(new int[0]),
+                streamPreviousChanges(),
+                backup
+                    .map(
+                        plan ->
+                            subtractWatts(
+                                plan.watts(), received.plans().getWatts(plan.planIndex()), 0))
+                    .stream())
+            .flatMap(changes -> changes);
+    return Stream.concat(
+            missingWatts
+                .map(
+                    watts ->
+                        PlanVersion.of(received).withCarryOver(carryOver.withMissingWatts(watts)))
+                .map(this::addCarryOver),
+            backup.stream()
+                .flatMap(plan -> streamAlignments(plan, followed))
+                .map(
+                    alignment ->
+                        PlanVersion.alignPlans(received, alignment).withCarryOver(carryOver)))
+        .filter(this::isCounted)
+        .findFirst()
+        .map(
+            version ->
+                Optional.of(version.continueFrom(followed))
+                    .filter(this::isCounted)
+                    .orElse(version));
+  }
+
+  private PlanVersion addCarryOver(PlanVersion version) {
+    return schedule.addCarryOver(agent, day, version);
+  }
+
+  /** Returns the previous day's instruction minus each of its candidates, after midnight. */
+  private Stream<int[]> streamPreviousChanges() {
+    return schedule.findPreviousPlan(agent, day).stream()
+        .flatMap(
+            previous ->
+                previous.instruction().plan().plans().stream()
+                    .flatMap(
+                        plans -> IntStream.range(0, plans.getPlanCount()).mapToObj(plans::getWatts))
+                    .map(
+                        candidate ->
+                            subtractWatts(
+                                previous.watts(), candidate, previous.day().getSlotCount())));
+  }
+
+  private Stream<FollowedPlan> streamAlignments(Selection backup, FollowedPlan followed) {
+    return IntStream.rangeClosed(0, followed.elapsedSlotCount().orElse(0))
+        .boxed()
+        .flatMap(
+            count ->
+                Stream.of(false, followed.freezesNextDay())
+                    .distinct()
+                    .map(
+                        freezesNextDay ->
+                            new FollowedPlan(
+                                day,
+                                backup.watts(),
+                                Optional.empty(),
+                                OptionalInt.of(count),
+                                freezesNextDay)));
+  }
+
+  private static int[] subtractWatts(int[] first, int[] second, int firstSlot) {
+    return IntStream.range(firstSlot, Math.min(first.length, second.length))
+        .map(slot -> first[slot] - second[slot])
+        .toArray();
+  }
+}

@@ -1,0 +1,263 @@
+package org.treeplan.node.plans;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.treeplan.node.http.Json;
+
+/**
+ * A plan's payload, and those of its members that have one number per slot.
+ *
+ * @param payload JSON text
+ */
+public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>> seriesByName) {
+  public static final Setpoints NONE =
+      new Setpoints(Optional.empty(), Collections.emptySortedMap());
+
+  /**
+   * The next day's plans include these devices as fixed load, with no setpoint. They plan a battery
+   * and curtailment anew from midnight.
+   */
+  private static final Pattern DEFERRABLE_LOAD = Pattern.compile("(?i)P_deferrable\\d+");
+
+  /** Positive while the battery discharges. */
+  private static final String BATTERY = "P_batt";
+
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .reader()
+          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+  /** A series covers the {@code daySlotCount} slots of the day, and may end before its plan. */
+  static Setpoints parsePayload(Optional<String> payload, int daySlotCount, int planSlotCount) {
+    var seriesByName = new TreeMap<String, List<Number>>();
+    readTree(payload)
+        .forEachEntry(
+            (name, member) -> {
+              if (member.isArray()
+                  && member.size() >= daySlotCount
+                  && member.size() <= planSlotCount
+                  && member.valueStream().allMatch(JsonNode::isNumber)) {
+                seriesByName.put(name, member.valueStream().map(JsonNode::numberValue).toList());
+              }
+            });
+    return new Setpoints(payload, seriesByName);
+  }
+
+  /** Reads the result of {@link #formatSeries}. */
+  public static Setpoints parseSeries(Optional<String> text) {
+    return text.isEmpty() ? NONE : parsePayload(text, 1, Integer.MAX_VALUE);
+  }
+
+  /** Returns the series alone, as a JSON object. */
+  public Optional<String> formatSeries() {
+    return seriesByName.isEmpty() ? Optional.empty() : Optional.of(Json.format(seriesByName));
+  }
+
+  /**
+   * Returns the payload of a plan that starts at {@code firstSlot}, with series from the start of
+   * the day. The earlier slots take the setpoints of {@code followed}, as the power does.
+   */
+  static Optional<String> fillPayload(
+      Optional<String> payload, FollowedPlan followed, int firstSlot, int planSlotCount) {
+    if (firstSlot == 0) {
+      return payload;
+    }
+    Setpoints late = parsePayload(payload, planSlotCount - firstSlot, planSlotCount - firstSlot);
+    var padded = new TreeMap<>(late.seriesByName);
+    padded.replaceAll(
+        (name, series) ->
+            Stream.concat(Collections.<Number>nCopies(firstSlot, 0).stream(), series.stream())
+                .toList());
+    return parsePayload(
+            late.withSeries(padded).payload, followed.day().getSlotCount(), planSlotCount)
+        .keepSlots(followed.parseSetpoints(), slot -> slot < firstSlot)
+        .payload;
+  }
+
+  /**
+   * Takes the values of {@code followed}, if it has any, in the slots that pass {@code isKept}. A
+   * device that only one of the two plans names is off in the slots of the other.
+   */
+  public Setpoints keepSlots(Setpoints followed, IntPredicate isKept) {
+    if (followed.seriesByName.isEmpty()) {
+      return this;
+    }
+    var merged = new TreeMap<>(seriesByName);
+    followed.seriesByName.forEach(
+        (name, series) -> {
+          int keptEnd = IntStream.range(0, series.size()).filter(isKept).max().orElse(-1) + 1;
+          List<Number> own =
+              seriesByName.getOrDefault(name, Collections.nCopies(getSlotCount(), 0));
+          if (keptEnd > 0) {
+            merged.put(name, replaceValues(padValues(own, keptEnd), series, isKept));
+          }
+        });
+    merged.replaceAll(
+        (name, series) ->
+            followed.seriesByName.containsKey(name)
+                ? series
+                : replaceValues(series, Collections.nCopies(followed.getSlotCount(), 0), isKept));
+    return withSeries(merged);
+  }
+
+  /**
+   * Adds the deferrable loads of {@code previous} from its {@code firstSlot} on, wherever this plan
+   * leaves the device off. A load that this plan's power lacks has been moved or cancelled.
+   *
+   * @param missingWatts by slot of this plan: the previous plan's power minus its own
+   */
+  public Setpoints addDeferrableLoads(Setpoints previous, int firstSlot, int[] missingWatts) {
+    var merged = new TreeMap<>(seriesByName);
+    // A load is not missing if the battery supplies it instead of the grid.
+    double[] missing = new double[missingWatts.length];
+    Arrays.setAll(
+        missing,
+        slot ->
+            missingWatts[slot]
+                - Math.max(
+                    0, getValue(BATTERY, slot) - previous.getValue(BATTERY, firstSlot + slot)));
+    ToDoubleFunction<String> sumCarried =
+        name -> previous.sumValues(name, slot -> slot >= firstSlot);
+    for (String name :
+        previous
+            .streamDeferrableLoads()
+            .sorted(Comparator.comparingDouble(sumCarried).reversed())
+            .toList()) {
+      List<Number> carried =
+          Objects.requireNonNull(previous.seriesByName.get(name)).stream().skip(firstSlot).toList();
+      int[] slots =
+          IntStream.range(0, Math.min(carried.size(), missing.length))
+              .filter(slot -> isOn(carried.get(slot)))
+              .toArray();
+      if (Arrays.stream(slots)
+          .allMatch(slot -> missing[slot] / carried.get(slot).doubleValue() > 0.5)) {
+        Arrays.stream(slots).forEach(slot -> missing[slot] -= carried.get(slot).doubleValue());
+      } else {
+        List<Number> own =
+            merged.getOrDefault(
+                name,
+                Collections.nCopies(seriesByName.isEmpty() ? carried.size() : getSlotCount(), 0));
+        merged.put(name, replaceValues(own, carried, slot -> !isOn(own.get(slot))));
+      }
+    }
+    return withSeries(merged);
+  }
+
+  /**
+   * Returns the power of all deferrable loads in the slots [{@code start}, {@code end}), if any is
+   * named.
+   */
+  public Optional<int[]> sumDeferrableLoads(int start, int end) {
+    List<String> names = streamDeferrableLoads().toList();
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            IntStream.range(start, end)
+                .map(slot -> (int) names.stream().mapToDouble(name -> getValue(name, slot)).sum())
+                .toArray());
+  }
+
+  Stream<String> streamDeferrableLoads() {
+    return seriesByName.keySet().stream().filter(DEFERRABLE_LOAD.asMatchPredicate());
+  }
+
+  double sumValues(String name, IntPredicate isIncluded) {
+    return IntStream.range(0, getSlotCount())
+        .filter(isIncluded)
+        .mapToDouble(slot -> getValue(name, slot))
+        .sum();
+  }
+
+  /**
+   * Returns how many values differ from those of {@code other} in the slots that pass {@code
+   * isCompared}.
+   */
+  long countDifferences(Setpoints other, IntPredicate isCompared) {
+    return Stream.concat(seriesByName.keySet().stream(), other.seriesByName.keySet().stream())
+        .distinct()
+        .mapToLong(
+            name ->
+                IntStream.range(0, Math.max(getSlotCount(), other.getSlotCount()))
+                    .filter(isCompared)
+                    .filter(slot -> getValue(name, slot) != other.getValue(name, slot))
+                    .count())
+        .sum();
+  }
+
+  private double getValue(String name, int slot) {
+    List<Number> series = seriesByName.getOrDefault(name, List.of());
+    return slot < series.size() ? series.get(slot).doubleValue() : 0;
+  }
+
+  private int getSlotCount() {
+    return seriesByName.values().stream().mapToInt(List::size).max().orElse(0);
+  }
+
+  private static List<Number> padValues(List<Number> series, int minSize) {
+    return IntStream.range(0, Math.max(series.size(), minSize))
+        .<Number>mapToObj(slot -> slot < series.size() ? series.get(slot) : 0)
+        .toList();
+  }
+
+  public Map<String, Number> getValues(int slot) {
+    var values = new TreeMap<String, Number>();
+    seriesByName.forEach(
+        (name, series) -> {
+          if (slot < series.size()) {
+            values.put(name, series.get(slot));
+          }
+        });
+    return values;
+  }
+
+  /** A payload without setpoints is the owner's own format, and stays as it is. */
+  private Setpoints withSeries(SortedMap<String, List<Number>> other) {
+    if (seriesByName.isEmpty() || seriesByName.equals(other)) {
+      return new Setpoints(payload, other);
+    }
+    if (!(readTree(payload) instanceof ObjectNode document)
+        || seriesByName.keySet().stream().noneMatch(name -> document.path(name).isArray())) {
+      return new Setpoints(payload, other);
+    }
+    other.forEach(document::putPOJO);
+    return new Setpoints(Optional.of(Json.format(document)), other);
+  }
+
+  private static List<Number> replaceValues(
+      List<Number> own, List<Number> other, IntPredicate isReplaced) {
+    return IntStream.range(0, own.size())
+        .mapToObj(slot -> (slot < other.size() && isReplaced.test(slot) ? other : own).get(slot))
+        .toList();
+  }
+
+  private static boolean isOn(Number watts) {
+    return watts.doubleValue() != 0;
+  }
+
+  private static JsonNode readTree(Optional<String> payload) {
+    try {
+      return READER.readTree(payload.orElse("null"));
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException("a stored payload is not JSON", e);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.treeplan.node.plans;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.treeplan.core.plan.FixedLoad;
+import org.treeplan.protocol.member.PlanSetpoints;
+import org.treeplan.protocol.member.ServedPlan;
+
+/** The {@link PlanSetpoints} of a stored version. It parses each payload once. Not thread-safe. */
+final class VersionSetpoints implements PlanSetpoints {
+  private final PlanVersion version;
+  private final int daySlotCount;
+  private final Map<Integer, Setpoints> setpointsByIndex = new HashMap<>();
+
+  VersionSetpoints(PlanVersion version, int daySlotCount) {
+    this.daySlotCount = daySlotCount;
+    this.version = version;
+  }
+
+  @Override
+  public boolean agreeInSlots(int firstIndex, int secondIndex, int slotCount) {
+    return countDifferences(firstIndex, getSetpoints(secondIndex), slotCount) == 0;
+  }
+
+  @Override
+  public long countDifferences(int index, ServedPlan served) {
+    return countDifferences(
+        index, Setpoints.parseSeries(served.setpoints()), served.elapsedSlotCount());
+  }
+
+  private long countDifferences(int index, Setpoints other, int slotCount) {
+    Adjustments adjustments = version.getAdjustments();
+    // An aligned plan has taken the setpoints of the instruction that it replaced.
+    FixedLoad aligned =
+        adjustments.alignedPlans().get(version.toSubmittedIndex(index))
+            ? adjustments.alignment()
+            : FixedLoad.NONE;
+    return getSetpoints(index)
+        .countDifferences(other, slot -> slot < slotCount && !aligned.isFixed(slot));
+  }
+
+  private Setpoints getSetpoints(int index) {
+    return setpointsByIndex.computeIfAbsent(
+        index,
+        unused ->
+            version.getSubmitted().parseSetpoints(version.toSubmittedIndex(index), daySlotCount));
+  }
+}

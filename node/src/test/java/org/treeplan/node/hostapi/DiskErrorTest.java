@@ -1,0 +1,135 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.node.storage.DurableFiles;
+
+/**
+ * A file that cannot be read is not a missing file. A symbolic link to itself injects the error.
+ */
+class DiskErrorTest extends HomeRoutesFixture {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "plans/2027-02-02",
+        "plans/2027-02-02/000000000001-0.segment",
+        "rounds/2027-02-02",
+        "rounds/served/2027-02-02"
+      })
+  void aFailedReadIsAnErrorAndIsNotCached(String path) throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(10);
+    JsonNode expected = getInstruction(TODAY);
+
+    injectReadError(path);
+    assertThat(fetchStatus("GET", "instruction/" + TODAY.date(), "")).isEqualTo(503);
+    assertThat(fetchStatus("PUT", "opt-out/" + TODAY.date(), "")).isEqualTo(507);
+    repairFile(path);
+
+    assertThat(getInstruction(TODAY)).isEqualTo(expected);
+  }
+
+  @Test
+  void aRoundWaitsUntilItsFileCanBeRead() throws IOException {
+    putPlans(TODAY, -1, 18, 2, 21);
+    commitPlan(1);
+    injectReadError("rounds/2027-02-02");
+
+    commitPlan(2);
+    assertThat(fetchHealth()).contains("degraded");
+    repairFile("rounds/2027-02-02");
+    rounds.retryWrites();
+    rounds.close();
+    restartHost();
+
+    assertThat(rounds.getRounds("2027-02-02").rounds()).hasSize(2);
+    assertChargingHours(21);
+  }
+
+  @Test
+  void aSubmissionFailsIfItsOptOutCannotBeRead() throws IOException {
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    injectReadError("plans/2027-02-02/0.opt-out-1");
+
+    assertThat(
+            submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18), createCarPlan(TODAY, 0, 24, 2)))
+        .isEqualTo(507);
+  }
+
+  @Test
+  void aRefusedRequestThatLeftItsFileNeverWins() throws IOException {
+    Path plans = directory.resolve("plans/2027-02-02");
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    Path refused = plans.resolve("000000000003-0.segment");
+    Files.createDirectories(refused.resolve("occupied"));
+    assertThat(fetchStatus("DELETE", "opt-out/" + TODAY.date(), "")).isEqualTo(507);
+    // This is the state after a failed sync of the directory.
+    DurableFiles.deleteRecursively(refused);
+    Files.copy(plans.resolve("000000000001-0.segment"), refused);
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    restartHost();
+
+    assertChargingHours(18);
+  }
+
+  @Test
+  void aCarryOverThatCannotBeStoredIsNoSelection() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    putPlans(TOMORROW, -1, 18, 21);
+    Files.createDirectories(directory.resolve("plans/2027-02-03/000000000002-0.segment/occupied"));
+    commitPlan(1);
+
+    storeRound(
+        new TestRounds(AGENT, TOMORROW)
+            .openRun(now, false)
+            .commitPlan(store, 1)
+            .createRound(now, List.of()));
+
+    assertChargingHours(26, 45);
+    assertThat(getInstruction(TOMORROW).toString())
+        .contains("\"source\":\"nearest\"", "\"has_newer_plans\":true");
+  }
+
+  @Test
+  void aDamagedPlanFileIsReportedAtTheStartAndKeepsTheOptOut() throws IOException {
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    putPlans(TODAY, -1, 18, 2);
+    Files.write(directory.resolve("plans/2027-02-02/000000000001-0.segment"), new byte[9]);
+
+    restartHost();
+    // The loader runs its tasks in order.
+    store.scanDateAsync("2027-01-01", () -> {}, Runnable::run).join();
+
+    assertThat(fetchHealth()).contains("degraded");
+    putPlans(TODAY, -1, 18, 2);
+    assertThat(store.hasPersistentOptOut(0, "2027-02-02")).isTrue();
+  }
+
+  private String fetchHealth() {
+    return server.sendRequest("GET", "/health", "none", "").body();
+  }
+
+  private void injectReadError(String path) throws IOException {
+    Path file = directory.resolve(path);
+    Files.move(file, directory.resolve("intact"));
+    Files.createSymbolicLink(file, file);
+    restartHost();
+  }
+
+  private void repairFile(String path) throws IOException {
+    Files.delete(directory.resolve(path));
+    Files.move(directory.resolve("intact"), directory.resolve(path));
+  }
+}

@@ -1,0 +1,230 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The power and the setpoints that a home was told for a slot that has ended never change. */
+class ElapsedSlotsTest extends HomeRoutesFixture {
+  @Test
+  void aHostThatLearnsItsSelectionLateContinuesItsDefaultPlan() throws IOException {
+    putPlans(TODAY, -1, 4, 21);
+    ledger.openRun(now, false).commitPlan(store, 1);
+    restartHost();
+    setHour(10);
+
+    storeRound(ledger.createRound(now, List.of()));
+    restartHost();
+
+    assertChargingHours(4);
+  }
+
+  @Test
+  void anAmendmentSkipsReservedPlansThatRepeatAnElapsedLoad() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    assertThat(
+            submitPlans(
+                TODAY,
+                "?next_run=true",
+                createCarPlan(TODAY, 0, 36, 18),
+                createCarPlan(TODAY, 0, 36, 21)))
+        .isEqualTo(200);
+    setHour(10);
+
+    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
+
+    assertChargingHours(2);
+  }
+
+  @Test
+  void anAmendmentTakesReservedPlansThatContinueTheDay() throws IOException {
+    putPlans(TODAY, -1, 18, 20);
+    commitPlan(1);
+    assertThat(
+            submitPlans(
+                TODAY,
+                "?next_run=true",
+                createCarPlan(TODAY, 0, 36, 15),
+                createCarPlan(TODAY, 0, 36, 21)))
+        .isEqualTo(200);
+    setHour(10);
+    assertChargingHours(20);
+
+    commitPlan(1);
+
+    assertChargingHours(21);
+  }
+
+  @Test
+  void requestsForAPlanThatHasEndedChangeNothing() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    commitPlan(1);
+    putPlans(TOMORROW, 2, 19);
+    setHour(37);
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    assertChargingHours(26, 43);
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 30))).isEqualTo(200);
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aHostThatKnowsNoRoundRefusesToRepeatAnElapsedLoad() throws IOException {
+    putPlans(TODAY, -1, 2, 18);
+    setHour(10);
+
+    assertThat(
+            submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 2)))
+        .isEqualTo(400);
+    assertChargingHours(2);
+  }
+
+  @Test
+  void anAmendmentBetweenPlansOfEqualPowerKeepsTheElapsedSetpoints() throws IOException {
+    submitPlans(
+        TODAY,
+        "",
+        createPlan(TODAY, 0, 24, createSeries(22), "P_deferrable0", createSeries(11)),
+        createCarPlan(TODAY, 0, 24, 18));
+    commitPlan(0);
+    setHour(15);
+    JsonNode expected = getInstruction(TODAY).get("payload");
+
+    commitPlan(1);
+
+    assertThat(getInstruction(TODAY).get("payload")).isEqualTo(expected);
+  }
+
+  @Test
+  void anOptOutAfterALostDiskKeepsTheLoadThatHasRun() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(10);
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    putPlans(TODAY, -1, 18, 2);
+
+    assertChargingHours(2);
+  }
+
+  @Test
+  void theBackupCorrectsWhatANewDiskHasAssumedAboutThePast() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(10);
+    loseDisk();
+    putPlans(TODAY, -1, 18, 2);
+
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+
+    assertChargingHours(2);
+  }
+
+  @Test
+  void aDamagedRoundFileRepeatsNoLoad() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(1);
+    assertChargingHours(2);
+    setHour(10);
+
+    Files.write(rounds.getFile(TODAY.date().toString()), new byte[9]);
+    restartHost();
+
+    assertChargingHours(2);
+  }
+
+  @Test
+  void refusesPlansThatAllMoveEnergyIntoFixedSlots() throws IOException {
+    putPlans(TODAY, -1, 18);
+    commitPlan(0);
+    putPlans(TOMORROW, -1, 19);
+    storeRound(
+        new TestRounds(AGENT, TOMORROW)
+            .openRun(now, false)
+            .commitPlan(store, 0)
+            .createRound(now, List.of()));
+    setHour(16);
+
+    assertThat(
+            submitPlans(
+                TODAY, "", createCarPlan(TODAY, 0, 36, 25), createCarPlan(TODAY, 0, 36, 27)))
+        .isEqualTo(400);
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 3))).isEqualTo(400);
+    assertChargingHours(18, 43);
+  }
+
+  @Test
+  void acceptsANewForecastOnBothSidesOfTheCurrentSlot() throws IOException {
+    int[] first = Arrays.stream(createSeries(18)).map(watts -> watts + 300).toArray();
+    int[] second =
+        IntStream.range(0, 144).map(slot -> first[slot] + (slot < 48 ? -100 : 150)).toArray();
+    submitPlans(TODAY, "", createPlan(TODAY, 0, 24, first, "P_deferrable0", createSeries(18)));
+    commitPlan(0);
+    setHour(12);
+
+    assertThat(
+            submitPlans(
+                TODAY, "", createPlan(TODAY, 0, 24, second, "P_deferrable0", createSeries(18))))
+        .isEqualTo(200);
+    assertThat(getInstruction(TODAY).at("/values/47").asInt()).isEqualTo(300);
+    assertThat(getInstruction(TODAY).at("/values/48").asInt()).isEqualTo(450);
+  }
+
+  @Test
+  void firstPlansOnTheDeliveryDayGetNoRecommendationForAnElapsedSlot() throws IOException {
+    long[] totalWatts =
+        IntStream.range(0, 144).mapToLong(slot -> slot / 4 == 18 ? 1_000_000 : 0).toArray();
+    storeRound(ledger.openRun(now, false).setTotalWatts(totalWatts).createRound(now, List.of()));
+    setHour(10);
+
+    putPlans(TODAY, -1, 18, 1, 2, 3, 4);
+
+    assertChargingHours(18);
+  }
+
+  @Test
+  void aLostRunGovernsOnlyItsElapsedSlots() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(0);
+    commitPlan(1);
+    setHour(10);
+
+    rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(2L)));
+    rounds.close();
+
+    assertThat(getInstruction(TODAY).get("run").asText()).isEqualTo("run-1");
+    assertChargingHours(2);
+  }
+
+  @Test
+  void aLostResultForTheNextDayFixesNoSlotAfterMidnight() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    commitPlan(0);
+    putPlans(TOMORROW, -1, 19);
+    setHour(14);
+    storeRound(
+        new TestRounds(AGENT, TOMORROW)
+            .openRun(now, false)
+            .commitPlan(store, 0)
+            .createRound(now, List.of()));
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
+
+    rounds.updateRounds(TOMORROW.date().toString(), known -> known.withLostRuns(Set.of(1L)));
+    rounds.close();
+    commitPlan(1);
+
+    assertChargingHours(26, 43);
+  }
+}

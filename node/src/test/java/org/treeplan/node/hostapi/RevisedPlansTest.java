@@ -1,0 +1,238 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Revisions, reservations and repeated submissions keep power, setpoints and selection in
+ * agreement.
+ */
+class RevisedPlansTest extends HomeRoutesFixture {
+  @Test
+  void aPlanThatStartsLaterKeepsTheRunningSetpointAndAlignsItsOwn() throws IOException {
+    putPlans(TODAY, -1, 14);
+    commitPlan(0);
+    setHour(14);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 18, 36, 26))).isEqualTo(200);
+
+    assertChargingHours(14, 26);
+  }
+
+  @Test
+  void anEmhassResultThatStartsLaterKeepsTheRunningSetpoint() throws IOException {
+    putPlans(TODAY, -1, 14);
+    commitPlan(0);
+    setHour(14);
+    var rows =
+        IntStream.range(18, 36)
+            .mapToObj(
+                hour ->
+                    Map.of(
+                        "timestamp",
+                        TODAY.getStart().plus(Duration.ofHours(hour)),
+                        "P_grid",
+                        0,
+                        "P_deferrable0",
+                        0))
+            .toList();
+
+    assertThat(submitPlans(TODAY, "", Map.of("plan", rows))).isEqualTo(200);
+
+    assertChargingHours(14);
+  }
+
+  @Test
+  void aRevisionThatEndsAtMidnightKeepsTheSetpointOfAFinalNight() throws IOException {
+    finalizeNightCharge();
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24))).isEqualTo(200);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aNightChargeThatTheNextDayMovesIsOnOnce() throws IOException {
+    finalizeNightCharge();
+
+    assertThat(submitPlans(TOMORROW, "", createCarPlan(TOMORROW, 0, 36, 5, 19))).isEqualTo(200);
+
+    assertChargingHours(29, 43);
+  }
+
+  @Test
+  void aLongerRevisionAddsItsNightChargeToTheNextDay() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18))).isEqualTo(200);
+    putPlans(TOMORROW, -1, 19);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aShorterRevisionRemovesTheNightChargeFromTheNextDay() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+    putPlans(TOMORROW, 2, 19);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18))).isEqualTo(200);
+
+    assertChargingHours(18, 43);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSamePlansRestoreASelectionWithACarryOver(boolean hasBackup) throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    putPlans(TOMORROW, -1, 18, 21);
+    commitPlan(1);
+    TestRounds next = new TestRounds(AGENT, TOMORROW).openRun(now, false).commitPlan(store, 1);
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+    storeRound(next.createRound(now, hasBackup ? List.of(next.restorePlan(store)) : List.of()));
+
+    putPlans(TODAY, -1, 18, 26);
+    putPlans(TOMORROW, -1, 18, 21);
+
+    assertChargingHours(26, 45);
+    assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+  }
+
+  @Test
+  void anOptOutKeepsCountedPlansThatWereSubmittedAgain() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of()));
+    putPlans(TODAY, -1, 18, 2);
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    assertThat(store.getVersions(0, TODAY.date().toString()))
+        .anyMatch(ledger.getCommittedPlans()::hasSameContent);
+  }
+
+  @Test
+  void theTimeOfARequestOutlastsARestart() throws IOException {
+    putPlans(TODAY, -1, 18);
+    assertThat(store.getRequestMillis(0, TODAY.date().toString(), 1)).isEqualTo(Long.MAX_VALUE);
+
+    restartHost();
+
+    assertThat(Instant.ofEpochMilli(store.getRequestMillis(0, TODAY.date().toString(), 1)))
+        .isBetween(now.minusSeconds(1), now.plusSeconds(600));
+  }
+
+  @Test
+  void aRepeatedRequestOverridesTheBackup() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    loseDisk();
+    putPlans(TODAY, -1, 21);
+    restartHost();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+    assertThat(listScheduledHours()).containsExactly(2);
+    setHour(-9);
+
+    putPlans(TODAY, -1, 21);
+    restartHost();
+
+    assertChargingHours(21);
+  }
+
+  @Test
+  void endingAnOptOutReturnsToTheCommittedPlanBesideReservedOnes() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    assertThat(
+            submitPlans(
+                TODAY,
+                "?next_run=true",
+                createCarPlan(TODAY, 0, 36, 20),
+                createCarPlan(TODAY, 0, 36, 22)))
+        .isEqualTo(200);
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    assertChargingHours(18);
+    restartHost();
+    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
+
+    assertChargingHours(2);
+    setHour(-9);
+    commitPlan(1);
+    assertChargingHours(22);
+  }
+
+  @Test
+  void anOpenRunGetsTheCarryOverBesideReservedPlans() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    commitPlan(0);
+    putPlans(TOMORROW, -1, 19);
+    assertThat(submitPlans(TOMORROW, "?next_run=true", createCarPlan(TOMORROW, 0, 36, 20)))
+        .isEqualTo(200);
+
+    commitPlan(1);
+
+    assertThat(
+            store.findLatestVersion(0, TOMORROW.date().toString(), 1).orElseThrow().getWatts(0)[8])
+        .isEqualTo(CAR_WATTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "next_run=True,200",
+    "next_run=1,200",
+    "next_run=yes,400",
+    "next_run,400",
+    "next-run=true,400"
+  })
+  void plansForTheNextRunAreReservedOrRefused(String query, int expectedStatus) throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+
+    assertThat(submitPlans(TODAY, "?" + query, createCarPlan(TODAY, 0, 36, 21)))
+        .isEqualTo(expectedStatus);
+    assertChargingHours(2);
+  }
+
+  @Test
+  void reservedPlansOfEqualPowerChangeNoSetpoint() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 2))).isEqualTo(200);
+    commitPlan(0);
+
+    submitPlans(
+        TODAY,
+        "?next_run=true",
+        createPlan(TODAY, 0, 36, createSeries(2), "P_deferrable1", createSeries(2)));
+
+    assertChargingHours(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Date=2027-02-02", "date=-999999999-01-01"})
+  void theScheduleRefusesAnInvalidQuery(String query) {
+    assertThat(fetchStatus("GET", "schedule?" + query, "")).isEqualTo(400);
+  }
+
+  private void finalizeNightCharge() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+    commitPlan(0);
+    putPlans(TOMORROW, 2, 19);
+    storeRound(
+        new TestRounds(AGENT, TOMORROW)
+            .openRun(now, false)
+            .commitPlan(store, 0)
+            .createRound(now, List.of()));
+    setHour(16);
+  }
+}

@@ -1,0 +1,21 @@
+package org.treeplan.protocol.member;
+
+/**
+ * Compares the device setpoints of a plan set's candidates, which can differ where their power is
+ * equal. The defaults describe plans without setpoints.
+ */
+public interface PlanSetpoints {
+  PlanSetpoints NONE = new PlanSetpoints() {};
+
+  /**
+   * Returns whether two candidates have the same setpoints in the first {@code slotCount} slots.
+   */
+  default boolean agreeInSlots(int firstIndex, int secondIndex, int slotCount) {
+    return true;
+  }
+
+  /** Returns how many elapsed setpoints of {@code served} differ in candidate {@code index}. */
+  default long countDifferences(int index, ServedPlan served) {
+    return 0;
+  }
+}

@@ -1,0 +1,278 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.AgentFaultTable.PERMANENT_NANOS;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.host.Admission;
+import org.treeplan.protocol.host.KnownRound;
+import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Query;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.token.Token;
+
+/** What a host concludes from the runs that its disk has or lacks. */
+class HostHistoryTest {
+  private static final int AGENT = 7;
+  private static final int CAR_WATTS = 4000;
+
+  private final TestRun run = new TestRun(1, 4, false);
+
+  @Test
+  void membersWaitForTheResultThatTheyHaveMissed() {
+    run.openRun();
+    int[][] watts = new int[3][96];
+    watts[0][72] = CAR_WATTS;
+    watts[1][2] = CAR_WATTS;
+    watts[2][84] = CAR_WATTS;
+    IntStream.range(0, TestRun.AGENT_COUNT)
+        .forEach(
+            agent ->
+                run.simulation.submitPlans(
+                    agent, run.request.date(), new PlanSet(watts, new long[3], 0)));
+    run.cluster.awaitFinalRuns();
+    run.getHost(AGENT).crashFor(SECOND);
+    run.getHost(AGENT).getDisk().dropVersions(0);
+    run.simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                from == run.getHost(AGENT).getPeer()
+                    && message instanceof Message.Forwarded forwarded
+                    && forwarded.call() instanceof Call.LedgerRequest request
+                    && request.request() instanceof Query.GetTokens,
+            60 * SECOND);
+
+    run.cluster.openRun(
+        run.createRequest(false).withAmendment(Amendment.REQUESTED).withFrozenSlotCount(4), 0);
+    run.cluster.awaitFinalRuns();
+
+    assertThat(
+            run.getHost(AGENT)
+                .streamAgents()
+                .map(agent -> Arrays.stream(run.getCountedWatts(agent)).sum()))
+        .containsOnly(CAR_WATTS);
+  }
+
+  @Test
+  void aStaleRunListDeletesNoRun() {
+    run.openRun().cluster.awaitFinalRuns();
+    run.runForSeconds(5);
+    KnownRound first = getRoundInForce();
+    run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
+    run.cluster.awaitFinalRuns();
+    run.runForSeconds(5);
+
+    injectRunList(
+        List.of(
+            new Message.RunSummary(
+                first.run(),
+                first.runId(),
+                RunPhase.FINAL,
+                TestRun.AGENT_COUNT,
+                false,
+                true,
+                first.findRoundNumber(AGENT))));
+
+    for (int step = 0; step < 500; step++) {
+      run.simulation.getEvents().runFor(SECOND / 100);
+      assertThat(getRoundInForce().runId()).isEqualTo(run.getTruth().getId());
+    }
+  }
+
+  @Test
+  void aConnectedHostStopsFollowingARunThatTheLedgerHasLost() {
+    run.openRun().cluster.awaitFinalRuns();
+    run.runForSeconds(5);
+    KnownRound result = getRoundInForce();
+    var lost =
+        new KnownRound(
+            result.run() + 1,
+            "lost",
+            result.openedAtMillis(),
+            result.request(),
+            result.confirmation(),
+            result.totalWatts(),
+            result.agents(),
+            result.tokens(),
+            List.of(),
+            new long[0]);
+    run.getHost(AGENT)
+        .getDisk()
+        .updateRounds(run.request.date(), known -> new KnownRounds(List.of(lost, result)));
+    assertThat(getRoundInForce().runId()).isEqualTo("lost");
+
+    // The last list before a restore has both runs.
+    injectRunList(
+        Stream.of(result, lost)
+            .map(
+                round ->
+                    new Message.RunSummary(
+                        round.run(),
+                        round.runId(),
+                        RunPhase.FINAL,
+                        TestRun.AGENT_COUNT,
+                        false,
+                        true,
+                        Optional.of(0)))
+            .toList());
+    run.runForSeconds(120);
+
+    assertThat(getRoundInForce().runId()).isEqualTo(result.runId());
+  }
+
+  @Test
+  void aHostLearnsAFinalRoundThatIsNoLongerListed() {
+    run.openRun().runForSeconds(80);
+    assertThat(getRoundInForce().isFinal()).isFalse();
+    long endMillis = run.request.dayStartMillis() + Duration.ofHours(26).toMillis();
+    int seconds = (int) ((endMillis - run.simulation.getWallClockMillis()) / 1000);
+    run.simulation.getHosts().forEach(host -> host.crashFor(seconds * SECOND));
+    run.waitUntil(run.getTruth()::isFinal);
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor((seconds - 300) * SECOND));
+
+    run.runForSeconds(seconds + 60);
+
+    assertThat(getRoundInForce().isFinal()).isTrue();
+  }
+
+  @Test
+  void theBackupYieldsToPlansThatWereSubmittedAfterTheStart() {
+    run.openRun().cluster.awaitFinalRuns();
+    run.getHost(AGENT).crashFor(SECOND);
+    run.getHost(AGENT).getDisk().dropVersions(1);
+
+    run.submitConstantPlan(AGENT, 1);
+    run.getHost(AGENT).getDisk().setRequestMillis(run.simulation.getWallClockMillis());
+    run.runForSeconds(10);
+
+    assertThat(getRoundInForce().restoredPlans()).isNotEmpty();
+    assertThat(getInstructedWatts(AGENT)).containsOnly(1);
+  }
+
+  @Test
+  void anAmendmentPromisesNoAdmissionAtItsStart() {
+    run.openRun().cluster.awaitFinalRuns();
+    run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
+    run.waitUntil(() -> run.cluster.getRounds().getRuns().size() == 2);
+
+    assertThat(checkAdmission(AGENT, run.submitConstantPlan(AGENT, 1)))
+        .isEqualTo(Admission.IF_COST_ALLOWS);
+  }
+
+  @Test
+  void aRevisedCandidateStaysCountedWhenTheEarlierPlansAreSubmittedAgain() {
+    run.openRun();
+    PlanSet first = submitCarPlans(72);
+    run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
+    run.cluster.awaitFinalRuns();
+    PlanSet revised = submitCarPlans(72, 10, 20, 30, 40, 50, 60);
+    run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
+    run.cluster.awaitFinalRuns();
+    run.runForSeconds(5);
+    KnownRound round = getRoundInForce();
+    int agent =
+        run.getHost(AGENT)
+            .streamAgents()
+            .filter(number -> run.getCountedWatts(number)[72] == 0)
+            .findFirst()
+            .orElseThrow();
+    Token token = round.findToken(agent).orElseThrow();
+    assertThat(token.getAnchorDigest()).isNotEqualTo(token.digest());
+
+    for (List<PlanSet> versions : List.of(List.of(revised, first), List.of(first, revised))) {
+      var reader =
+          new SelectionReader(
+              run.simulation.getPopulation().getIdentity(agent),
+              (number, date) -> versions,
+              round.run(),
+              round.request());
+      assertThat(reader.resolve(token, 0).kind()).isEqualTo(Selection.Kind.PLAN);
+    }
+    assertThat(checkAdmission(agent, revised)).isEqualTo(Admission.COUNTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a home cannot learn a round that commits just before all replicas fail",
+      withExceptions = AssertionError.class)
+  void homesFollowTheLastCommittedRoundIfAllReplicasFail() {
+    run.cluster.openRunWithPlans(run.request);
+    run.simulation.startMachines();
+    run.simulation
+        .getEvents()
+        .runUntil(
+            () ->
+                !run.cluster.getRounds().getRuns().isEmpty()
+                    && run.getTruth().getRounds().size() > 1,
+            100 * SECOND);
+    if (run.getTruth().getRounds().size() < 2) {
+      throw new IllegalStateException("no move was committed within 100 s");
+    }
+
+    run.simulation.getReplicas().forEach(replica -> replica.crashFor(PERMANENT_NANOS));
+    run.runForSeconds(120);
+
+    assertThat(run.getHost(AGENT).streamAgents())
+        .allMatch(agent -> Arrays.equals(run.getCountedWatts(agent), getInstructedWatts(agent)));
+  }
+
+  private int[] getInstructedWatts(int agent) {
+    return run.getHost(agent)
+        .findInstruction(run.simulation.getPopulation().getIdentity(agent), run.request.date())
+        .orElseThrow()
+        .plan()
+        .watts();
+  }
+
+  private PlanSet submitCarPlans(int... slots) {
+    int[][] watts = new int[slots.length][96];
+    for (int index = 0; index < slots.length; index++) {
+      watts[index][slots[index]] = CAR_WATTS;
+    }
+    var plans = new PlanSet(watts, new long[slots.length], 0);
+    IntStream.range(0, TestRun.AGENT_COUNT)
+        .forEach(agent -> run.simulation.submitPlans(agent, run.request.date(), plans));
+    return plans;
+  }
+
+  private Admission checkAdmission(int agent, PlanSet plans) {
+    var admission = run.getHost(agent).getNode().checkAdmission(agent, run.request.date(), plans);
+    run.waitUntil(admission::isDone);
+    return admission.join();
+  }
+
+  /** The host accepts the list only from the replica that is its gateway. */
+  private void injectRunList(List<Message.RunSummary> runs) {
+    var list = new Message.RunList(runs, runs.size(), run.simulation.getWallClockMillis(), 0, 0, 4);
+    run.simulation
+        .getReplicas()
+        .forEach(
+            replica ->
+                run.simulation
+                    .getNetwork()
+                    .injectMessage(replica.getPeer(), run.getHost(AGENT).getPeer(), list));
+  }
+
+  private KnownRound getRoundInForce() {
+    return run.getHost(AGENT)
+        .getDisk()
+        .getRounds(run.request.date())
+        .findInForce(run.simulation.getWallClockMillis())
+        .orElseThrow();
+  }
+}
