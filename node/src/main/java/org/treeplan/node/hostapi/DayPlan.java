@@ -161,7 +161,8 @@ record DayPlan(
                 stored.withInstruction(
                     getWattsAfterMidnight(),
                     dropDaySlots(defaultWatts),
-                    estimateDeviceWatts(next.getSubmitted().plans(), 0)))
+                    estimateDeviceWatts(next.getSubmitted().plans(), 0),
+                    isIncludedIn(next.getSubmitted().plans())))
         .map(next::withCarryOver)
         .orElse(next);
   }
@@ -188,6 +189,22 @@ record DayPlan(
               }
               return excess;
             });
+  }
+
+  /**
+   * Returns whether each of the next day's {@code plans} has most of each deferrable load's power.
+   */
+  private boolean isIncludedIn(PlanSet plans) {
+    int[] carried = getWattsAfterMidnight();
+    int[] deviceWatts = estimateDeviceWatts(plans, 0);
+    return IntStream.range(0, Math.min(carried.length, plans.getSlotCount()))
+        .filter(slot -> deviceWatts[slot] > 0)
+        .allMatch(
+            slot ->
+                IntStream.range(0, plans.getPlanCount())
+                    .allMatch(
+                        index ->
+                            carried[slot] - plans.getWatts(index)[slot] <= deviceWatts[slot] / 2));
   }
 
   int[] getWattsAfterMidnight() {

@@ -16,6 +16,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.http.Requests;
+import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
@@ -107,6 +108,53 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     return rounds.getServedPlan(agent.number(), day.date().toString());
   }
 
+  /**
+   * Returns a time by which every existing run for {@code day} has opened, even if the clock is
+   * slow.
+   */
+  long estimateOpeningMillis(DeliveryDay day) {
+    return rounds.getRounds(day.date().toString()).rounds().stream()
+        .mapToLong(KnownRound::openedAtMillis)
+        .reduce(getNow().toEpochMilli(), Math::max);
+  }
+
+  /**
+   * Returns whether the stored plans are those of an old disk, which the home has since replaced.
+   */
+  boolean hasOutdatedPlans(AgentConfig agent, DeliveryDay day) {
+    return findRound(day)
+        .filter(round -> createFinder(agent, day).hasOutdatedPlans(round))
+        .isPresent();
+  }
+
+  void requireCurrentPlans(AgentConfig agent, DeliveryDay day) {
+    RefusedException.Reason.CONFLICT.require(
+        !hasOutdatedPlans(agent, day),
+        "the data directory is an old copy without the latest plans for %s; submit them again",
+        day.date());
+  }
+
+  /**
+   * Like {@link #findFollowedPlan}, but a day without plans has the previous day's load after
+   * midnight.
+   */
+  FollowedPlan findScheduledPlan(AgentConfig agent, DeliveryDay day) {
+    FollowedPlan followed = findFollowedPlan(agent, day);
+    if (followed.watts().length > 0 || followed.elapsedSlotCount().isEmpty()) {
+      return followed;
+    }
+    return findPreviousPlan(agent, day)
+        .map(
+            previous ->
+                new FollowedPlan(
+                    day,
+                    previous.getWattsAfterMidnight(),
+                    previous.setpoints().dropSlots(previous.day().getSlotCount()).formatSeries(),
+                    followed.elapsedSlotCount(),
+                    false))
+        .orElse(followed);
+  }
+
   boolean isFinal(LocalDate date) {
     return rounds.getRounds(date.toString()).rounds().stream().anyMatch(KnownRound::isFinal);
   }
@@ -131,6 +179,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     long slot =
         Math.floorDiv(
             Duration.between(day.getStart(), getNow()).toMillis(), 1000L * day.slotSeconds());
+    int elapsedCount = countElapsedSlots(agent, day);
+    slot = elapsedCount > 0 ? Math.max(slot, elapsedCount) : slot;
     boolean isNextDayFinal = isFinal(day.date().plusDays(1));
     if (slot < 0 && !isNextDayFinal) {
       return FollowedPlan.createEmpty(day);
@@ -164,11 +214,24 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns {@code version} of {@code day} with the current change of the previous day's load. */
   PlanVersion addCarryOver(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    // Plan store format 4 has no carry-over, and only imported plans have no annotations.
+    if (version.findCarryOver().isEmpty() && !version.getSubmitted().annotations().isEmpty()) {
+      return version.withCarryOver(createCarryOver(agent, day));
+    }
     return version
         .findCarryOver()
         .flatMap(unused -> findPreviousPlan(agent, day))
         .map(previous -> previous.carryInto(version))
         .orElse(version);
+  }
+
+  /** Returns the carry-over of plans that include the previous day's current instruction. */
+  CarryOver createCarryOver(AgentConfig agent, DeliveryDay day) {
+    return findPreviousPlan(agent, day)
+        .map(previous -> previous.createCarryOver(agent.powerLimitWatts()))
+        .orElseGet(
+            () ->
+                new CarryOver(new int[0], new int[0], agent.powerLimitWatts(), false, new int[0]));
   }
 
   DeliveryDay createDay(LocalDate date) {

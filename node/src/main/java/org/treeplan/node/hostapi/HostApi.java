@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -181,7 +182,9 @@ public final class HostApi implements HttpApi {
     store.unloadIdleDates();
     rounds.retryWrites();
     // Repeats an update that a crash or a full disk has prevented.
-    editor.updateAdjacentDays(agents, instructions.getCurrentTime().toLocalDate());
+    LocalDate today = instructions.getCurrentTime().toLocalDate();
+    editor.updateAdjacentDays(agents, today);
+    rounds.getServed().syncDate(today.toString());
     // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
     // A revoked host never learns the ledger's time again.
     OptionalLong ledgerTime =

@@ -2,7 +2,9 @@ package org.treeplan.node.hostapi;
 
 import io.javalin.http.Context;
 import java.time.LocalDate;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.PlanVersion;
@@ -27,7 +29,7 @@ record OptOutRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes)
   }
 
   void setOptOut(Context context, AgentConfig agent, boolean isOptedOut) {
-    writes.checkRate(context, agent);
+    long sequence = writes.admitRequest(context, agent);
     QueryParameters.requireKnownNames(context, List.of());
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
     LocalDate today = LocalDate.ofInstant(schedule.getNow(), day.timeZone());
@@ -40,7 +42,13 @@ record OptOutRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes)
           "date is %s, expected %s to %s for an opt-out without plans"
               .formatted(day.date(), today, lastDate));
     }
-    PlanWrites.storePlans(day, () -> editor.setOptOut(agent, day, isOptedOut))
+    writes
+        .storePlans(
+            agent,
+            day,
+            sequence,
+            Set.of(RequestOrder.Target.OPT_OUT),
+            () -> editor.setOptOut(agent, day, isOptedOut))
         .ifPresentOrElse(
             stored -> context.future(() -> writes.sendReceipt(context, agent, day, stored, true)),
             () -> getOptOut(context, agent));
@@ -48,11 +56,17 @@ record OptOutRoutes(HomeSchedule schedule, PlanEditor editor, PlanWrites writes)
 
   /** Opts out until the agent's next submission. */
   void deletePlans(Context context, AgentConfig agent) {
-    writes.checkRate(context, agent);
+    long sequence = writes.admitRequest(context, agent);
     QueryParameters.requireKnownNames(context, List.of());
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
     PlanVersion stored =
-        PlanWrites.storePlans(day, () -> editor.withdrawPlans(agent, day))
+        writes
+            .storePlans(
+                agent,
+                day,
+                sequence,
+                EnumSet.allOf(RequestOrder.Target.class),
+                () -> editor.withdrawPlans(agent, day))
             .orElseThrow(() -> PlanRoutes.refuseMissingPlans(agent, day));
     context.future(() -> writes.sendReceipt(context, agent, day, stored, true));
   }

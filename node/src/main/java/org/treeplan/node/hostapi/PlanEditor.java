@@ -52,6 +52,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   /** See {@link PlanStore#setOptOut}. */
   Optional<PlanVersion> setOptOut(AgentConfig agent, DeliveryDay day, boolean isOptedOut)
       throws IOException {
+    schedule.requireCurrentPlans(agent, day);
     return changePlans(
         agent,
         day,
@@ -65,6 +66,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   /** Opts out until the agent's next submission. Empty without plans. */
   Optional<PlanVersion> withdrawPlans(AgentConfig agent, DeliveryDay day) throws IOException {
+    schedule.requireCurrentPlans(agent, day);
     return changePlans(
         agent,
         day,
@@ -111,7 +113,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         reviseOutdatedPlans(
             agent,
             next,
-            latest -> !latest.hasPlans(schedule.addCarryOver(agent, next, latest).getPlans()));
+            latest -> !latest.isEquivalentTo(schedule.addCarryOver(agent, next, latest)));
+        lowerReservations(agent, schedule.createDay(date));
       } catch (IOException | RefusedException e) {
         LOG.error(
             "Cannot update the plans of the days next to {}; check the data directory's disk: {}",
@@ -120,6 +123,20 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       }
     }
     schedule.recordPlans(agents, date);
+  }
+
+  /** Corrects the reservations that a disconnected host has made by a fast clock. */
+  private void lowerReservations(AgentConfig agent, DeliveryDay day) throws IOException {
+    if (host.getLedgerTimeMillis().isPresent()
+        && store
+            .findLatest(agent.number(), day.date().toString())
+            .filter(PlanVersion::isReserved)
+            .isPresent()) {
+      store.revisePlans(
+          agent.number(),
+          day.date().toString(),
+          latest -> latest.limitReservation(schedule.estimateOpeningMillis(day)));
+    }
   }
 
   private void reviseOutdatedPlans(
@@ -172,7 +189,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   private PlanVersion createVersion(AgentConfig agent, DeliveryDay day, Submission received) {
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
-    CarryOver carryOver = createCarryOver(agent, day);
+    CarryOver carryOver = schedule.createCarryOver(agent, day);
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(received, carryOver, followed)
         .orElseGet(
@@ -185,6 +202,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   private PlanVersion repeatVersion(AgentConfig agent, DeliveryDay day, PlanVersion known) {
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    if (known.getAlignedSlotCount() > followed.elapsedSlotCount().orElse(0)
+        && schedule.getNow().isBefore(schedule.createDay(day.date().plusDays(1)).getStart())) {
+      // A fast clock has overwritten slots that have not elapsed.
+      return createVersion(agent, day, known.getSubmitted());
+    }
     PlanVersion carried = refreshVersion(agent, day, known);
     if (awaitsRun(agent, day, known)) {
       followed.checkNearestPlan(
@@ -193,17 +215,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
               known.getSubmitted().annotations()));
     }
     return new VersionRestorer(schedule, agent, day)
-        .findCountedVersion(known.getSubmitted(), createCarryOver(agent, day), followed)
+        .findCountedVersion(known.getSubmitted(), schedule.createCarryOver(agent, day), followed)
         .orElseGet(() -> carried.continueFrom(followed));
-  }
-
-  private CarryOver createCarryOver(AgentConfig agent, DeliveryDay day) {
-    return schedule
-        .findPreviousPlan(agent, day)
-        .map(previous -> previous.createCarryOver(agent.powerLimitWatts()))
-        .orElseGet(
-            () ->
-                new CarryOver(new int[0], new int[0], agent.powerLimitWatts(), false, new int[0]));
   }
 
   /**
@@ -235,6 +248,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   private boolean followsBackup(AgentConfig agent, DeliveryDay day) {
-    return schedule.findPlan(agent, day).filter(plan -> plan.version().isEmpty()).isPresent();
+    return schedule.findPlan(agent, day).filter(plan -> plan.version().isEmpty()).isPresent()
+        || schedule.hasOutdatedPlans(agent, day);
   }
 }

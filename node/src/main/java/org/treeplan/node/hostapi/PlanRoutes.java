@@ -1,6 +1,7 @@
 package org.treeplan.node.hostapi;
 
 import io.javalin.http.Context;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -37,14 +38,14 @@ final class PlanRoutes {
   }
 
   void putPlans(Context context, AgentConfig agent) {
-    writes.checkRate(context, agent);
+    long sequence = writes.admitRequest(context, agent);
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
     byte[] body = Requests.readBody(context, MAX_BODY_BYTES);
     int byteCount = body.length;
     boolean isForNextRun = QueryParameters.parseBoolean(context, "next_run");
     Submission submission =
         parser.parseSubmission(
-            context, body, schedule.findFollowedPlan(agent, day), agent.powerLimitWatts());
+            context, body, schedule.findScheduledPlan(agent, day), agent.powerLimitWatts());
     context.future(
         () -> {
           if (!pendingBytes.tryAcquire(byteCount)) {
@@ -55,13 +56,14 @@ final class PlanRoutes {
                         + MAX_PENDING_BYTES
                         + " bytes; retry"));
           }
-          return submitPlans(context, agent, day, submission, isForNextRun)
+          return submitPlans(context, agent, day, submission, isForNextRun, sequence)
               .whenComplete((unused, failure) -> pendingBytes.release(byteCount));
         });
   }
 
   void getPlans(Context context, AgentConfig agent) {
     DeliveryDay day = schedule.parseDay(context.pathParam("date"));
+    schedule.requireCurrentPlans(agent, day);
     PlanVersion latest =
         schedule
             .store()
@@ -83,7 +85,8 @@ final class PlanRoutes {
       AgentConfig agent,
       DeliveryDay day,
       Submission submission,
-      boolean isForNextRun) {
+      boolean isForNextRun,
+      long sequence) {
     String date = day.date().toString();
     Executor executor = context.req().getAsyncContext()::start;
     CompletableFuture<Long> reservation =
@@ -98,9 +101,13 @@ final class PlanRoutes {
             (openedAtMillis, failure) -> {
               // Without the ledger, any run that has opened by now may be the current one.
               long afterMillis =
-                  failure == null ? openedAtMillis : schedule.getNow().toEpochMilli();
-              return PlanWrites.storePlans(
-                  day, () -> editor.submitPlans(agent, day, submission, afterMillis));
+                  failure == null ? openedAtMillis : schedule.estimateOpeningMillis(day);
+              return writes.storePlans(
+                  agent,
+                  day,
+                  sequence,
+                  Set.of(RequestOrder.Target.PLANS),
+                  () -> editor.submitPlans(agent, day, submission, afterMillis));
             },
             executor)
         .thenCompose(

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +57,7 @@ final class PlanWrites {
 
   private final HostQueries host;
   private final PlanStore store;
+  private final RequestOrder order = new RequestOrder();
   private final Map<Integer, Bucket> rateLimits = new ConcurrentHashMap<>();
 
   PlanWrites(HostQueries host, PlanStore store) {
@@ -63,7 +65,8 @@ final class PlanWrites {
     this.store = store;
   }
 
-  void checkRate(Context context, AgentConfig agent) {
+  /** Applies the rate limit, and returns the sequence number of the request. */
+  long admitRequest(Context context, AgentConfig agent) {
     Bucket bucket =
         rateLimits.computeIfAbsent(
             agent.number(),
@@ -82,9 +85,20 @@ final class PlanWrites {
               + " exceeds the limit of 1 submission per second after a burst of "
               + SUBMISSION_BURST);
     }
+    return order.recordArrival();
   }
 
-  static <T> T storePlans(DeliveryDay day, PlanWriter<T> writer) {
+  <T> T storePlans(
+      AgentConfig agent,
+      DeliveryDay day,
+      long sequence,
+      Set<RequestOrder.Target> targets,
+      PlanWriter<T> writer) {
+    return order.applyRequest(
+        agent.number(), day.date(), sequence, targets, () -> storePlans(day, writer));
+  }
+
+  private static <T> T storePlans(DeliveryDay day, PlanWriter<T> writer) {
     try {
       return writer.writePlans();
     } catch (IOException | RefusedException e) {

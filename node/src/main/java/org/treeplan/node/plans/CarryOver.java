@@ -19,10 +19,23 @@ public record CarryOver(
     int[] includedDeviceWatts) {
   /**
    * Returns the change to {@code instructedWatts}. Where no instruction existed at the submission,
-   * the plans are taken to include {@code defaultWatts}. In slots that only one of the two
-   * instructions has, the plans keep their base load, and only {@code deviceWatts} come or go.
+   * the plans are taken to include the first {@code defaultWatts}. In slots that only one of the
+   * two instructions has, the plans keep their base load, and only {@code deviceWatts} come or go.
+   *
+   * @param includesDevices whether the submitted plans already have the power of {@code
+   *     deviceWatts}
    */
-  public CarryOver withInstruction(int[] instructedWatts, int[] defaultWatts, int[] deviceWatts) {
+  public CarryOver withInstruction(
+      int[] instructedWatts, int[] defaultWatts, int[] deviceWatts, boolean includesDevices) {
+    if (!hasInstruction && includedWatts.length == 0) {
+      int[] included =
+          Arrays.copyOf(defaultWatts, Math.min(defaultWatts.length, instructedWatts.length));
+      int[] devices = new int[included.length];
+      Arrays.setAll(
+          devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
+      return new CarryOver(included, addedWatts, powerLimitWatts, true, devices)
+          .withInstruction(instructedWatts, defaultWatts, deviceWatts, includesDevices);
+    }
     int[] added =
         Arrays.copyOf(
             addedWatts,
@@ -37,10 +50,7 @@ public record CarryOver(
       } else if (slot < includedWatts.length) {
         added[slot] = instructedWatts[slot] - includedWatts[slot];
       } else {
-        added[slot] =
-            hasInstruction || slot >= defaultWatts.length
-                ? deviceWatts[slot]
-                : instructedWatts[slot] - defaultWatts[slot];
+        added[slot] = includesDevices ? 0 : deviceWatts[slot];
       }
     }
     int length = added.length;

@@ -38,7 +38,7 @@ public record FollowedPlan(
   boolean canFillSlots(int firstSlot) {
     return elapsedSlotCount.isPresent()
         && firstSlot < day.getSlotCount()
-        && (watts.length > 0 || firstSlot <= elapsedSlotCount.getAsInt() + 1);
+        && (watts.length >= firstSlot || firstSlot <= elapsedSlotCount.getAsInt() + 1);
   }
 
   /**
@@ -51,7 +51,8 @@ public record FollowedPlan(
   }
 
   Setpoints parseSetpoints() {
-    return Setpoints.parsePayload(payload, day.getSlotCount(), watts.length);
+    return Setpoints.parsePayload(
+        payload, Math.min(day.getSlotCount(), watts.length), watts.length);
   }
 
   /** Refuses a candidate that moves energy into or out of the fixed slots. */

@@ -42,6 +42,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class PlanStore implements PlanSource {
 
   static final int MAX_DATE_COUNT = 128;
+  private static final int UNLIMITED_DAYS_AHEAD = 7;
   static final Duration RETENTION = Duration.ofDays(35);
 
   private static final Logger LOG = LoggerFactory.getLogger(PlanStore.class);
@@ -408,7 +409,12 @@ public final class PlanStore implements PlanSource {
   }
 
   private synchronized DateStore openDate(String date) {
-    if (!dates.containsKey(date) && dates.size() >= MAX_DATE_COUNT) {
+    // One agent's distant dates must not keep the others of a shared host out of the coming runs.
+    long daysAhead =
+        LocalDate.parse(date).toEpochDay() - LocalDate.now(ZoneOffset.UTC).toEpochDay();
+    if (!dates.containsKey(date)
+        && dates.size() >= MAX_DATE_COUNT
+        && (daysAhead < -1 || daysAhead > UNLIMITED_DAYS_AHEAD)) {
       throw new RefusedException(
           RefusedException.Reason.CONFLICT,
           "The host has reached the limit of " + MAX_DATE_COUNT + " dates with stored plans");

@@ -100,6 +100,18 @@ public final class PlanVersion {
     return reservedAfterMillis > 0;
   }
 
+  /** Lowers a reservation that is over a minute after {@code maxMillis}, which is an estimate. */
+  public PlanVersion limitReservation(long maxMillis) {
+    return reservedAfterMillis > maxMillis + 60_000 ? withReservation(maxMillis) : this;
+  }
+
+  /**
+   * Returns the first slots, in which the plans have taken the values of an earlier instruction.
+   */
+  public int getAlignedSlotCount() {
+    return adjustments.alignment().elapsedSlotCount();
+  }
+
   public boolean freezesNextDay() {
     return getFixedLoad().nextDaySlot().isPresent();
   }
@@ -178,9 +190,12 @@ public final class PlanVersion {
   }
 
   /** Returns whether storing {@code newer} after this version would change nothing. */
-  boolean isEquivalentTo(PlanVersion newer) {
+  public boolean isEquivalentTo(PlanVersion newer) {
     return reservedAfterMillis <= newer.reservedAfterMillis
         && optOut == newer.optOut
+        && findCarryOver()
+            .map(CarryOver::hasInstruction)
+            .equals(newer.findCarryOver().map(CarryOver::hasInstruction))
         && (newer.freezesNextDay() || !freezesNextDay())
         && hasPlans(newer.plans)
         && submitted.plans().hasSameContent(newer.submitted.plans())

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -60,7 +59,8 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
 
   private final Path directory;
   private final Map<String, KnownRounds> cachedDates = new ConcurrentHashMap<>();
-  private final Set<String> unwrittenDates = ConcurrentHashMap.newKeySet();
+  private final Map<String, KnownRounds> unwrittenDates = new ConcurrentHashMap<>();
+  private final BoundedSync sync = new BoundedSync(this::writeChanges);
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
   private final ServedFiles served;
@@ -187,13 +187,13 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
     return Files.exists(directory.resolve(REVOCATION_FILE_NAME));
   }
 
-  /** Returns whether a failed write has left an update only in memory. */
+  /** Returns whether a failed or stalled write has left an update only in memory. */
   public boolean hasUnwrittenDates() {
-    return !unwrittenDates.isEmpty() || !pendingUpdates.isEmpty() || served.hasFailedWrite();
+    return sync.isBehind() || !pendingUpdates.isEmpty() || served.hasFailedWrite();
   }
 
   public void retryWrites() {
-    Stream.concat(unwrittenDates.stream(), pendingUpdates.keySet().stream())
+    Stream.concat(unwrittenDates.keySet().stream(), pendingUpdates.keySet().stream())
         .toList()
         .forEach(date -> updateRounds(date, UnaryOperator.identity()));
     served.syncChanges();
@@ -229,15 +229,23 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
 
   /** After a failure the rounds are still served, because they are newer than those on disk. */
   private void writeRounds(String date, KnownRounds rounds) {
-    try {
-      MessageFile.writeMessage(getFile(date), CODEC.encode(rounds));
-      unwrittenDates.remove(date);
-    } catch (UncheckedIOException e) {
-      unwrittenDates.add(date);
-      logFailure(getFile(date), e);
-    } finally {
-      cachedDates.put(date, rounds);
+    unwrittenDates.put(date, rounds);
+    sync.syncChanges();
+    cachedDates.put(date, rounds);
+  }
+
+  private boolean writeChanges() {
+    boolean hasFailed = false;
+    for (var change : Map.copyOf(unwrittenDates).entrySet()) {
+      try {
+        MessageFile.writeMessage(getFile(change.getKey()), CODEC.encode(change.getValue()));
+        unwrittenDates.remove(change.getKey(), change.getValue());
+      } catch (UncheckedIOException e) {
+        hasFailed = true;
+        logFailure(getFile(change.getKey()), e);
+      }
     }
+    return !hasFailed;
   }
 
   private static void logFailure(Path file, Throwable failure) {

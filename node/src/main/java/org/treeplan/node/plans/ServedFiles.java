@@ -32,7 +32,7 @@ public final class ServedFiles {
   private final Map<String, Integer> firstSlotsByDate = new ConcurrentHashMap<>();
   private final Set<String> changedDates = ConcurrentHashMap.newKeySet();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(16).toArray();
-  private volatile boolean hasFailedWrite;
+  private final BoundedSync sync = new BoundedSync(this::writeChanges);
 
   ServedFiles(Path directory) {
     this.directory = directory;
@@ -71,7 +71,23 @@ public final class ServedFiles {
    * Writes the changed dates; concurrent callers share a write. After a failure the plans stay in
    * memory, and the next call writes them.
    */
-  public synchronized void syncChanges() {
+  public void syncChanges() {
+    if (changedDates.isEmpty()) {
+      sync.awaitFlush();
+    } else {
+      sync.syncChanges();
+    }
+  }
+
+  /** Also stores how many slots have elapsed, which a restart with a slow clock must not lower. */
+  public void syncDate(String date) {
+    if (plansByDate.containsKey(date)) {
+      changedDates.add(date);
+    }
+    syncChanges();
+  }
+
+  private boolean writeChanges() {
     boolean hasFailed = false;
     for (String date : List.copyOf(changedDates)) {
       changedDates.remove(date);
@@ -83,7 +99,7 @@ public final class ServedFiles {
       } catch (UncheckedIOException e) {
         changedDates.add(date);
         hasFailed = true;
-        if (!hasFailedWrite) {
+        if (!sync.isBehind()) {
           LOG.error(
               "Cannot record the instructions for {}; check the data directory's disk: {}",
               date,
@@ -91,14 +107,14 @@ public final class ServedFiles {
         }
       }
     }
-    hasFailedWrite = hasFailed;
+    return !hasFailed;
   }
 
   boolean hasFailedWrite() {
-    return hasFailedWrite;
+    return sync.isBehind();
   }
 
-  synchronized void pruneDates(Instant now) throws IOException {
+  void pruneDates(Instant now) throws IOException {
     for (String date : MessageFile.listDates(directory)) {
       if (PlanStore.isExpired(directory.resolve(date), now)) {
         Files.delete(directory.resolve(date));

@@ -176,6 +176,13 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
                 .toArray());
   }
 
+  /** Returns the series without their first {@code slotCount} slots. */
+  public Setpoints dropSlots(int slotCount) {
+    var rest = new TreeMap<>(seriesByName);
+    rest.replaceAll((name, series) -> series.stream().skip(slotCount).toList());
+    return new Setpoints(Optional.empty(), rest);
+  }
+
   Stream<String> streamDeferrableLoads() {
     return seriesByName.keySet().stream().filter(DEFERRABLE_LOAD.asMatchPredicate());
   }

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.Submission;
 
 /** The power and the setpoints that a home was told for a slot that has ended never change. */
 class ElapsedSlotsTest extends HomeRoutesFixture {
@@ -226,5 +229,47 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     commitPlan(1);
 
     assertChargingHours(26, 43);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a host that restarts with a slow clock and no connection takes elapsed slots for future ones",
+      withExceptions = AssertionError.class)
+  void anOptOutUnderASlowClockRepeatsNoLoad() throws IOException {
+    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18), createCarPlan(TODAY, 0, 24, 2));
+    commitPlan(1);
+    setHour(10);
+    restartHost();
+
+    setHour(1);
+    fetchStatus("PUT", "opt-out/" + TODAY.date(), "");
+    setHour(10);
+
+    assertChargingHours(2);
+  }
+
+  /**
+   * Release 0a661ae gave a home that revised after the result a recommendation, here its default
+   * plan.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "an upgrade from 0a661ae on the delivery day has no record of what was served",
+      withExceptions = AssertionError.class)
+  void anUpgradeKeepsTheRecommendationOfAnEarlierRelease() throws IOException {
+    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 2));
+    commitPlan(1);
+    store.submitPlans(
+        0,
+        TODAY.date().toString(),
+        new Submission(
+            new PlanSet(new int[][] {createSeries(18), createSeries(2)}, new long[] {0, 1}, 0),
+            List.of()));
+
+    setHour(16);
+    restartHost();
+
+    assertThat(listScheduledHours()).containsExactly(18);
   }
 }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +92,7 @@ class HostApiTest {
     volatile List<Selection> selections = List.of();
     volatile Admission admission = Admission.AT_START;
     volatile boolean hasQuorum = true;
+    volatile Optional<Supplier<CompletableFuture<Long>>> openingQuery = Optional.empty();
     volatile boolean hasLedgerTime = true;
     volatile long openedAtMillis = OPENED_AT_MILLIS;
     volatile Optional<HostRefusal> refusal = Optional.empty();
@@ -116,6 +118,9 @@ class HostApiTest {
 
     @Override
     public CompletableFuture<Long> findOpeningMillis(int agent, String date) {
+      if (openingQuery.isPresent()) {
+        return openingQuery.get().get();
+      }
       return getSelectionsForDate(date).thenApply(unused -> openedAtMillis);
     }
 

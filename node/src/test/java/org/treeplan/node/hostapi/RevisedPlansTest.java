@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.Submission;
 
 /**
  * Revisions, reservations and repeated submissions keep power, setpoints and selection in
@@ -222,6 +224,102 @@ class RevisedPlansTest extends HomeRoutesFixture {
   @ValueSource(strings = {"Date=2027-02-02", "date=-999999999-01-01"})
   void theScheduleRefusesAnInvalidQuery(String query) {
     assertThat(fetchStatus("GET", "schedule?" + query, "")).isEqualTo(400);
+  }
+
+  @Test
+  void theCarryOverFollowsARevisedDefaultPlanOfADayThatWasSubmittedLater() throws IOException {
+    putPlans(TOMORROW, -1, 19);
+    putPlans(TODAY, -1, 18);
+
+    putPlans(TODAY, -1, 26);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void plansOfAnEarlierReleaseGetTheCarryOver() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    store.submitPlans(
+        0,
+        TOMORROW.date().toString(),
+        new Submission(
+            new PlanSet(new int[1][96], new long[1], 0), List.of(Submission.Annotation.NONE)));
+    commitPlan(0);
+
+    commitPlan(1);
+
+    assertChargingHours(26);
+  }
+
+  @Test
+  void firstPlansThatStartLaterContinueThePreviousDay() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+    setHour(26);
+
+    assertThat(submitPlans(TOMORROW, "", createCarPlan(TOMORROW, 3, 24, 19))).isEqualTo(200);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void anOptOutDoesNotReviveThePlansOfAnOldDisk() throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    commitPlan(1);
+    loseDisk();
+    putPlans(TODAY, -1, 8, 11);
+    restartHost();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+    setHour(14);
+
+    assertThat(fetchStatus("PUT", "opt-out/" + TODAY.date(), "")).isEqualTo(409);
+    assertThat(listScheduledHours()).containsExactly(21);
+  }
+
+  @Test
+  void theSelectionOverridesAnOptOutThatOnlyAnOldDiskHas() throws IOException {
+    putPlans(TODAY, -1, 18, 2, 22);
+    commitPlan(1);
+    PlanSet plans = ledger.getCommittedPlans();
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    restartHost();
+
+    ledger.openRun(now, false).commitPlan(store, plans, 2);
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+
+    assertChargingHours(22);
+  }
+
+  @Test
+  void aRepeatedRevisionRepairsWhatAFastClockHasOverwritten() throws IOException {
+    putPlans(TODAY, -1, 14);
+    commitPlan(0);
+    setHour(17);
+    putPlans(TODAY, -1, 11);
+    setHour(10);
+
+    putPlans(TODAY, -1, 11);
+
+    assertChargingHours(11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-13, -5})
+  void aReservationByAWrongClockAppliesToTheNextRun(int wrongHour) throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    host.hasQuorum = false;
+    setHour(wrongHour);
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 21)))
+        .isEqualTo(200);
+
+    host.hasQuorum = true;
+    setHour(-8);
+    storeRound(ledger.createRound(now, List.of()));
+    assertChargingHours(2);
+    setHour(-7);
+    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
+
+    assertChargingHours(21);
   }
 
   private void finalizeNightCharge() throws IOException {

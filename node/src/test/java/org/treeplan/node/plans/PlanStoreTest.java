@@ -166,6 +166,21 @@ class PlanStoreTest {
   }
 
   @Test
+  void distantDatesDoNotBlockTomorrow() throws IOException {
+    var submission = new Submission(createPlans(1), List.of());
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    for (int index = 0; index < PlanStore.MAX_DATE_COUNT; index++) {
+      Files.createDirectory(directory.resolve(today.plusDays(100 + index).toString()));
+    }
+    openStore();
+
+    store.submitPlans(1, today.plusDays(1).toString(), submission);
+
+    assertThatThrownBy(() -> store.submitPlans(1, today.plusDays(99).toString(), submission))
+        .hasMessageContaining("limit of 128");
+  }
+
+  @Test
   void resubmissionWritesNothing() throws IOException {
     submitPlans(1, 5);
     List<Path> segments = listSegments();

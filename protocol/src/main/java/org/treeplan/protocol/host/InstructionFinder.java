@@ -169,13 +169,14 @@ public record InstructionFinder(
     SelectionReader reader = createReader(round);
     Selection committed = reader.resolve(token, 0);
     if (committed.kind() == Selection.Kind.UNRESOLVED) {
-      Optional<KnownRound.RestoredPlan> restored =
-          rounds.findRestoredPlan(identity.getNumber(), token);
       committed =
-          restored.map(plan -> reader.decryptBackup(plan.backup().ciphertext())).orElse(committed);
-      if (committed.planIndex() >= 0 && isOutdated(latest, round, restored.get(), committed)) {
-        latest = Optional.empty();
-      }
+          rounds
+              .findRestoredPlan(identity.getNumber(), token)
+              .map(plan -> reader.decryptBackup(plan.backup().ciphertext()))
+              .orElse(committed);
+    }
+    if (committed.planIndex() >= 0 && hasOutdatedPlans(round)) {
+      latest = Optional.empty();
     }
     Selection selection = committed;
     if (selection.planIndex() < 0) {
@@ -187,21 +188,32 @@ public record InstructionFinder(
             .orElseGet(() -> new Instruction(Source.SELECTION, selection, selection.kind())));
   }
 
-  /** Returns whether {@code latest} is what an old disk had before {@code backup} was restored. */
-  private boolean isOutdated(
-      Optional<PlanSet> latest,
-      KnownRound round,
-      KnownRound.RestoredPlan restored,
-      Selection backup) {
-    return latest
-        .filter(
-            plans ->
-                source.getRequestMillis(identity.getNumber(), date, round.openedAtMillis())
-                    == restored.outdatedRequestMillis())
-        .filter(plans -> getFixedLoad(plans).computeDistanceWatts(backup.watts()) == 0)
-        .map(plans -> identity.computeDigest(round.request().getFirstRun(round.run()), plans))
-        .filter(digest -> restored.outdatedDigest().equals(Optional.of(digest)))
-        .isPresent();
+  /**
+   * Returns whether the latest plans are what an old disk had before {@code round} counted others.
+   */
+  public boolean hasOutdatedPlans(KnownRound round) {
+    int agent = identity.getNumber();
+    Token token = getToken(round);
+    return rounds
+            .findRestoredPlan(agent, token)
+            .filter(
+                restored ->
+                    source.getRequestMillis(agent, date, round.openedAtMillis())
+                        == restored.outdatedRequestMillis())
+            .flatMap(KnownRound.RestoredPlan::outdatedDigest)
+            .filter(
+                digest ->
+                    source
+                        .findLatestVersion(agent, date, round.openedAtMillis())
+                        .filter(
+                            plans ->
+                                identity.computeDigest(
+                                        round.request().getFirstRun(round.run()), plans)
+                                    == digest)
+                        .isPresent())
+            .isPresent()
+        && (rounds.rounds().stream().anyMatch(known -> known.wasFollowedBy(agent))
+            || createReader(round).resolve(token, 0).kind() == Selection.Kind.UNRESOLVED);
   }
 
   private Instruction followSelection(KnownRound round, PlanSet plans, Selection committed) {

@@ -71,10 +71,13 @@ final class SelectionService {
     finalRound = finalRound.filter(cached -> !cached.tokens().request().date().equals(date));
   }
 
-  /** Returns the selections of {@code round} that only a backup holds. */
+  /** Returns the selections of {@code round} that only a backup holds, or whose disk may be old. */
   List<KnownRound.RestoredPlan> listRestoredPlans(Resolved round) {
     return round.selections().selections().stream()
-        .filter(selection -> selection.planIndex() >= 0 && selection.plans().isEmpty())
+        .filter(
+            selection ->
+                selection.planIndex() >= 0
+                    && (selection.plans().isEmpty() || hasSkippedPlans(round.tokens(), selection)))
         .map(selection -> createRestoredPlan(round.tokens(), selection))
         .toList();
   }
@@ -86,22 +89,42 @@ final class SelectionService {
   private KnownRound.RestoredPlan createRestoredPlan(Reply.Tokens round, Selection selection) {
     int agent = selection.agent();
     RunRequest request = round.request();
-    int epoch = Scope.getEpoch(round.tokens().get(findRow(round, agent)).iteration());
-    int runIndex =
-        (int)
-            request.getAncestors().stream()
-                .takeWhile(ancestor -> ancestor.lastEpoch() < epoch)
-                .count();
+
     long requestMillis = plans.getRequestMillis(agent, request.date(), round.openedAtMillis());
     return new KnownRound.RestoredPlan(
         createBackup(round, selection),
         plans
             .findLatestVersion(agent, request.date(), round.openedAtMillis())
-            .filter(latest -> requestMillis < round.startMillisByRun()[runIndex])
+            .filter(latest -> requestMillis < getStartMillis(round, agent))
             .map(
                 latest ->
                     getIdentity(agent).computeDigest(request.getFirstRun(round.run()), latest)),
         requestMillis);
+  }
+
+  /** Returns whether the latest plans precede the run that has selected a plan of another set. */
+  private boolean hasSkippedPlans(Reply.Tokens round, Selection selection) {
+    int agent = selection.agent();
+    String date = round.request().date();
+    long requestMillis = plans.getRequestMillis(agent, date, round.openedAtMillis());
+    return round.isLast()
+        && requestMillis > 0
+        && requestMillis < getStartMillis(round, agent)
+        && plans
+            .findLatestVersion(agent, date, round.openedAtMillis())
+            .filter(latest -> selection.plans().filter(latest::hasSameContent).isEmpty())
+            .isPresent();
+  }
+
+  /** Returns the start of the run in which {@code agent} has made its token. */
+  private static long getStartMillis(Reply.Tokens round, int agent) {
+    int epoch = Scope.getEpoch(round.tokens().get(findRow(round, agent)).iteration());
+    return round
+        .startMillisByRun()[
+        (int)
+            round.request().getAncestors().stream()
+                .takeWhile(ancestor -> ancestor.lastEpoch() < epoch)
+                .count()];
   }
 
   /** Stores the selections of the last {@code round} at the ledger, each encrypted to its agent. */

@@ -96,6 +96,12 @@ final class HouseholdCluster {
     submitForHost(date, createSubmission(date, 400, 36, new int[] {18, 26}, "evening", "night"));
   }
 
+  /** Like {@link #submitPlansForHost} for today, without the plan whose charge has elapsed. */
+  void submitEveningPlansForHost() throws Exception {
+    submitForHost(
+        today, createSubmission(today, 400, 24, new int[] {18, 19, 21}, "evening", "late", "last"));
+  }
+
   private void submitForHost(LocalDate date, Map<String, Object> submission) throws Exception {
     for (AgentConfig other : HostConfig.read(configDirectory).agents()) {
       cluster
@@ -110,11 +116,17 @@ final class HouseholdCluster {
 
   private Map<String, Object> createSubmission(
       LocalDate date, int baseWatts, int hourCount, int[] startHours, String... ids) {
+    // Plans for today omit the slots in which the imported ones have been followed.
+    // Only a single plan replaces the current slot, which may end while a whole host submits.
+    int firstSlot =
+        date.equals(today)
+            ? LocalTime.now(timeZone).toSecondOfDay() / 900 + (ids.length > 1 ? 1 : 0)
+            : 0;
     var plans = new ArrayList<Map<String, Object>>();
     for (int index = 0; index < ids.length; index++) {
-      int[] watts = new int[hourCount];
+      int[] watts = new int[4 * hourCount];
       Arrays.fill(watts, baseWatts);
-      Arrays.fill(watts, startHours[index], startHours[index] + 3, baseWatts + 7400);
+      Arrays.fill(watts, 4 * startHours[index], 4 * (startHours[index] + 3), baseWatts + 7400);
       plans.add(
           Map.of(
               "id",
@@ -122,13 +134,13 @@ final class HouseholdCluster {
               "cost",
               0.25 * index,
               "start",
-              date.atStartOfDay(timeZone).toOffsetDateTime(),
+              date.atStartOfDay(timeZone).plusMinutes(15L * firstSlot).toOffsetDateTime(),
               "duration",
-              "PT" + hourCount + "H",
+              "PT" + 15 * (watts.length - firstSlot) + "M",
               "unit",
               "W",
               "values",
-              watts));
+              Arrays.copyOfRange(watts, firstSlot, watts.length)));
     }
     return Map.of("plans", plans);
   }

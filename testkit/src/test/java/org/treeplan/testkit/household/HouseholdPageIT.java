@@ -92,7 +92,7 @@ class HouseholdPageIT {
     assertChartShowsSelection(browser, cluster, cluster.tomorrow);
     browser.saveScreenshot("household-amended");
 
-    cluster.submitPlansForHost(cluster.today, 400, "evening", "night", "late", "last");
+    cluster.submitEveningPlansForHost();
     cluster.runWithFreeHours(cluster.today, 18);
     cluster.runWithFreeHours(cluster.today, 19);
     browser.assertText("#today-notice", "Today's plan changed");
