@@ -1,5 +1,6 @@
 package org.treeplan.core.cost;
 
+import java.util.OptionalDouble;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -33,6 +34,11 @@ final class CorrelationCost implements CostFunction {
     }
     Normalization.STANDARD.applyChainRule(normalized, factor, prices);
     return sum;
+  }
+
+  @Override
+  public OptionalDouble findNonconvexMinimum(int slotCount) {
+    return OptionalDouble.of(-getScale(slotCount, 1));
   }
 
   @Override

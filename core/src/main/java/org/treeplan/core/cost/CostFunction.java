@@ -1,5 +1,6 @@
 package org.treeplan.core.cost;
 
+import java.util.OptionalDouble;
 import java.math.BigInteger;
 
 /**
@@ -29,6 +30,14 @@ public interface CostFunction {
   /** Returns {@link #computeExact} in floating point. */
   default double computeValue(double[] watts) {
     return computeSurrogate(watts, 0, new double[watts.length]);
+  }
+
+  /**
+   * For a cost that is not convex, returns its minimum over all totals of {@code slotCount} slots.
+   * Its gradient gives no lower bound, so only a result near that minimum is optimal.
+   */
+  default OptionalDouble findNonconvexMinimum(int slotCount) {
+    return OptionalDouble.empty();
   }
 
   /** Returns the exact cost that is reported as 1 if power has a unit of {@code unitWatts}. */

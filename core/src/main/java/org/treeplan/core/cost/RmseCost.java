@@ -1,5 +1,6 @@
 package org.treeplan.core.cost;
 
+import java.util.OptionalDouble;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -33,6 +34,11 @@ final class RmseCost implements CostFunction {
                 ? (prices[slot] * rssValue + rssPrices[slot] * varianceValue) / (2 * value)
                 : 0);
     return value;
+  }
+
+  @Override
+  public OptionalDouble findNonconvexMinimum(int slotCount) {
+    return OptionalDouble.of(0);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.treeplan.core.cost;
 
+import java.util.OptionalDouble;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -38,6 +39,11 @@ final class RssCost implements CostFunction {
     }
     normalization.applyChainRule(normalized, factor, prices);
     return sum * ExactMath.FIXED_POINT_SCALE;
+  }
+
+  @Override
+  public OptionalDouble findNonconvexMinimum(int slotCount) {
+    return OptionalDouble.of(0);
   }
 
   @Override

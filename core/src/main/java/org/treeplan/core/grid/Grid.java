@@ -90,13 +90,18 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
   /** Returns the nodes that exceed a limit from {@code firstSlot} on, in ascending order. */
   public List<Violation> findViolations(List<long[]> zoneTotals, int firstSlot) {
+    return findViolations(zoneTotals, firstSlot, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #findViolations(List, int)}, for the slots before {@code endSlot}. */
+  public List<Violation> findViolations(List<long[]> zoneTotals, int firstSlot, int endSlot) {
     List<long[]> totals = computeNodeTotals(zoneTotals);
     List<Violation> violations = new ArrayList<>();
     for (int index = 0; index < totals.size(); index++) {
       long[] total = totals.get(index);
       List<Integer> slots = new ArrayList<>();
       List<Long> shortfalls = new ArrayList<>();
-      for (int slot = firstSlot; slot < Aggregate.getSlotCount(total); slot++) {
+      for (int slot = firstSlot; slot < Math.min(endSlot, Aggregate.getSlotCount(total)); slot++) {
         long shortfall = total[slot] - nodes.get(index).clampWatts(total[slot]);
         if (shortfall != 0) {
           slots.add(slot);
@@ -112,7 +117,12 @@ public record Grid(List<Node> nodes, List<Integer> zoneNodes) {
 
   /** Returns the sum of the magnitudes of all shortfalls of {@link #findViolations}. */
   public long computeViolationWatts(List<long[]> zoneTotals, int firstSlot) {
-    return findViolations(zoneTotals, firstSlot).stream()
+    return computeViolationWatts(zoneTotals, firstSlot, Integer.MAX_VALUE);
+  }
+
+  /** Like {@link #computeViolationWatts(List, int)}, for the slots before {@code endSlot}. */
+  public long computeViolationWatts(List<long[]> zoneTotals, int firstSlot, int endSlot) {
+    return findViolations(zoneTotals, firstSlot, endSlot).stream()
         .flatMap(violation -> violation.shortfallWatts().stream())
         .mapToLong(Math::abs)
         .sum();

@@ -22,6 +22,7 @@ final class PriceChooser implements MemberChooser {
 
   private final PlanSet plans;
   private final Weights ownWeights;
+  private final boolean refusesHigherLocalCost;
 
   /**
    * The start index of each plan's entries, then the entries: {@code difference << SLOT_BITS |
@@ -41,6 +42,7 @@ final class PriceChooser implements MemberChooser {
 
   PriceChooser(PlanSet plans, Weights weights) {
     ownWeights = weights.applyOwnBeta(plans.getBeta());
+    refusesHigherLocalCost = plans.refusesHigherLocalCost();
     this.plans = plans;
     int planCount = plans.getPlanCount();
     int[] first = plans.getWatts(0);
@@ -154,6 +156,7 @@ final class PriceChooser implements MemberChooser {
                 + Math.sqrt(distance) * (threshold + rule.noise() * random.nextDouble(-1, 1));
         // A mover with unchanged watts would count toward min_movers without hiding any other.
         if (distance > 0
+            && !(refusesHigherLocalCost && localCosts[plan] > localCosts[workingIndex])
             && !hasSameWatts(plan, inheritedIndex)
             && (score < bestScore || (score == bestScore && plan == plans.getDefaultIndex()))) {
           bestScore = score;

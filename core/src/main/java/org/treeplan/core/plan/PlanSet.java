@@ -65,6 +65,11 @@ public final class PlanSet {
     return beta;
   }
 
+  /** Returns whether the home's own beta of 1 forbids every move to a higher local cost. */
+  public boolean refusesHigherLocalCost() {
+    return beta.filter(own -> own >= 1).isPresent();
+  }
+
   public int getPlanCount() {
     return watts.length;
   }

@@ -1,5 +1,6 @@
 package org.treeplan.core.search;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -93,6 +94,13 @@ final class CostTerms {
       Vectors.addScaled(rises[zone], -1, from[0]);
     }
     return rises;
+  }
+
+  /** Returns whether a limit is violated although its price can rise no further. */
+  boolean hasSaturatedLimit(List<long[]> zoneTotals, double[][] prices, double priceUnit) {
+    return IntStream.range(0, limits.size())
+        .filter(index -> limits.get(index).isViolated(zoneTotals))
+        .anyMatch(index -> Arrays.stream(prices[1 + index]).anyMatch(price -> Math.abs(price) >= MAX_LIMIT_PRICE * priceUnit));
   }
 
   /** Returns the zones under a limit that {@code zoneTotals} violate. */

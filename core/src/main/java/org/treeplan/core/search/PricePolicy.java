@@ -48,6 +48,12 @@ final class PricePolicy implements SignalPolicy {
   /** Collectors merge adjacent proposals, which should have answered the same prices. */
   private static final int MAX_DRAW_COUNT = 128;
 
+  /** The weighted local terms fall by this factor in each iteration in which they outweigh a limit. They recover at half that rate while the limits are met. */
+  private static final double WEIGHT_DECAY = 4;
+
+  /** At this share, even a global cost with a weight of 0 outweighs the local terms. */
+  private static final double MIN_WEIGHT_SHARE = 1e-20;
+
   private final SearchProblem problem;
   private final Certifier certifier;
   private final CostTerms costTerms;
@@ -56,6 +62,9 @@ final class PricePolicy implements SignalPolicy {
   private final LocalCostPricer localCostPricer;
   private final double scaleWatts;
   private Optional<Schedule> lastSchedule = Optional.empty();
+
+  /** Limits precede the cost, so the local terms yield where no price of a limit moves the homes. */
+  private double weightShare = 1;
 
   PricePolicy(
       SearchProblem problem,
@@ -138,6 +147,7 @@ final class PricePolicy implements SignalPolicy {
     private final Gains gains;
     private final double priceUnit;
     private final double marginFactor;
+    private final boolean hasMetLimits;
     private final List<ChoiceRule> rules;
     private final Signal signal;
     private final List<ZoneSignal> zoneSignals;
@@ -145,6 +155,7 @@ final class PricePolicy implements SignalPolicy {
     PriceStep(List<long[]> zoneTotals, Schedule schedule, Progress progress) {
       this.zoneTotals = zoneTotals;
       this.schedule = schedule;
+      hasMetLimits = progress.best().meetsLimits();
       zoneWatts = Vectors.convertAllWatts(zoneTotals);
       int flexibleCount = response.getZones().stream().mapToInt(ZoneState::maxMoverCount).sum();
 
@@ -173,7 +184,7 @@ final class PricePolicy implements SignalPolicy {
               1 + problem.cohortCount() / MAX_DRAW_COUNT,
               weights[0],
               localCostPricer.createPrices(
-                  Aggregate.sum(zoneTotals), comfortValue, schedule.phase()));
+                  Aggregate.sum(zoneTotals), comfortValue, weightShare, schedule.phase()));
       boolean hasLargePools =
           progress.best().meetsLimits()
               && (!schedule.isSearching()
@@ -226,8 +237,20 @@ final class PricePolicy implements SignalPolicy {
       if (!problem.isSeparable() && schedule.isSearching()) {
         response.recordProposals(outcome, findRequiredZones(outcome));
         estimator.updatePrices(zoneWatts, outcome, gains, rules, this::createTerms);
+        updateWeightShare(outcome.zoneTotals());
       }
       return lowerBound;
+    }
+
+    private void updateWeightShare(List<long[]> nextTotals) {
+      if (problem.getObjective().weights().isZero() || (hasMetLimits && weightShare == 1)) {
+        return;
+      }
+      if (costTerms.hasSaturatedLimit(nextTotals, estimator.getPrices(), priceUnit)) {
+        weightShare = Math.max(MIN_WEIGHT_SHARE, weightShare / WEIGHT_DECAY);
+      } else if (costTerms.findViolatedZones(nextTotals).isEmpty()) {
+        weightShare = Math.min(1, weightShare * Math.sqrt(WEIGHT_DECAY));
+      }
     }
 
     private double priceLocalCosts(long[] delta) {

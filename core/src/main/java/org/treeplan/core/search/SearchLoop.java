@@ -169,9 +169,9 @@ public final class SearchLoop {
     }
   }
 
-  /** Returns whether the search has stopped without an answer of some connected home. */
+  /** Returns whether the search has stopped without an answer of some connected home, also at the deadline. */
   public boolean lacksReplies() {
-    return isStopped() && certifier.needsAllReplies() && phases.hasTimeLeft();
+    return isStopped() && certifier.needsAllReplies();
   }
 
   /** Makes a search that {@link #lacksReplies} await every home once more. */

@@ -1,5 +1,7 @@
 package org.treeplan.core.search;
 
+import java.util.OptionalDouble;
+import org.treeplan.core.cost.Objective;
 import java.util.Optional;
 
 /**
@@ -49,10 +51,16 @@ record StopPolicy(SearchProblem problem) {
     return Optional.of(StopReason.BUDGET).filter(unused -> isOverBudget);
   }
 
+  /** The regrets say nothing about the weighted local terms, unless each home minimizes its own. */
   boolean isOptimal(Progress progress) {
-    double gap = progress.computeGap();
+    Objective objective = problem.getObjective();
+    if (!objective.weights().isZero() && !problem.isSeparable()) {
+      return false;
+    }
+    OptionalDouble minimum = objective.getCostFunction().findNonconvexMinimum(objective.curve().length);
+    double gap = minimum.isPresent() ? progress.best().value() - minimum.getAsDouble() : progress.computeGap();
     return progress.isWithinShare(gap, OPTIMAL_GAP)
-        || (problem.getObjective().getCostFunction().isPeak()
+        || (objective.getCostFunction().isPeak()
             && gap <= NEGLIGIBLE_SHARE * Math.abs(progress.best().value()));
   }
 

@@ -90,6 +90,73 @@ class SearchLoopTest {
   }
 
   @Test
+  void theCoverageOfABoundDoesNotDecayInSmallSteps() {
+    loop = createLoop(PEAK, Grid.NONE, 200, PEAK_WATTS);
+    runIteration(PEAK_WATTS, AGENT_COUNT, 5000);
+
+    for (int missingCount = 1; missingCount <= 20; missingCount++) {
+      loop.awaitAllReplies();
+      runIteration(PEAK_WATTS, AGENT_COUNT - missingCount, 5000 - 100 * missingCount);
+    }
+
+    assertThat(loop.getCertificate()).contains(new Certificate(PEAK_WATTS - 5000, AGENT_COUNT));
+  }
+
+  @Test
+  void discardsABoundThatATotalUndercuts() {
+    runIteration(2 * PEAK_WATTS, AGENT_COUNT, 0);
+    assertThat(loop.getCertificate()).contains(new Certificate(2 * PEAK_WATTS, AGENT_COUNT));
+
+    runIteration(PEAK_WATTS, 900, 0);
+
+    assertThat(loop.getCertificate()).isEmpty();
+  }
+
+  @Test
+  void aReturnAfterTheDeadlineVoidsAProof() {
+    Limits limits = new Limits(new long[0], new long[] {90_000});
+    loop = createLoop(PEAK.withLimits(limits), Grid.NONE, 200, PEAK_WATTS);
+    runUntilStopped(PEAK_WATTS, AGENT_COUNT, 0);
+    assertThat(getReason()).isEqualTo(StopReason.LIMIT_INFEASIBLE);
+
+    loop.setTimeLimit(0);
+    loop.recordReturn();
+    loop.resume();
+
+    assertThat(loop.getStopReport()).isEmpty();
+    assertThat(loop.lacksReplies()).as("the returning homes still get a turn").isTrue();
+  }
+
+  @Test
+  void aResultIsNotOptimalWhileAConnectedHomeIsSilent() {
+    runUntilStopped(PEAK_WATTS, AGENT_COUNT - 1, 0);
+
+    assertThat(getReason()).isEqualTo(StopReason.STALLED);
+  }
+
+  @Test
+  void aStationaryPointOfANonconvexCostIsNotOptimal() {
+    loop = createLoop(Objective.of("rss-min-max", 1, 2, 3, 4), Grid.NONE, 200, 400_000, 300_000, 200_000, 100_000);
+
+    while (!loop.isStopped()) {
+      loop.recordOutcome(createOutcome(createTotals(100_000, 300_000, 200_000, 400_000), AGENT_COUNT, 0));
+    }
+
+    assertThat(getReason()).isNotEqualTo(StopReason.OPTIMAL);
+  }
+
+  @Test
+  void aNodeHasNoLimitInFrozenSlotsAfterMidnight() {
+    Grid grid = new Grid(List.of(new Grid.Node("feeder", Grid.NO_NODE, 90_000, 0)), List.of(0));
+    SearchProblem problem = new SearchProblem(SearchSettings.create(PEAK), grid, 2, 32, true, 1);
+    List<long[]> totals = createTotals(80_000, 100_000);
+
+    assertThat(problem.computeCost(totals).meetsLimits()).isTrue();
+    assertThat(problem.listLimits(totals)).noneMatch(limit -> limit.isViolated(totals));
+    assertThat(problem.computeCost(createTotals(100_000, 80_000)).meetsLimits()).isFalse();
+  }
+
+  @Test
   void provesALimitInfeasibleOnlyIfTheRegretIsBelowTheShortfall() {
     Grid grid = new Grid(List.of(new Grid.Node("feeder", Grid.NO_NODE, 90_000, 0)), List.of(0));
     loop = createLoop(PEAK, grid, 200, PEAK_WATTS);

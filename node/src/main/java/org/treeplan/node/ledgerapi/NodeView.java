@@ -37,9 +37,10 @@ public record NodeView(
   static List<NodeView> listNodes(RunStatus run, int[] zoneOffsetCounts) {
     Grid grid = run.runGrid().grid();
     int firstSlot = run.request().search().objective().frozenSlotCount();
+    int endSlot = run.request().getSlotCount() - run.request().getFrozenLookaheadCount();
     Map<Integer, List<Violation>> violations =
         run.latestRound().stream()
-            .flatMap(round -> grid.findViolations(round.listZoneTotals(), firstSlot).stream())
+            .flatMap(round -> grid.findViolations(round.listZoneTotals(), firstSlot, endSlot).stream())
             .collect(Collectors.toMap(Grid.Violation::nodeIndex, NodeView::convertViolation));
     int[] homeCounts = run.runGrid().countNodeAgents();
     int[] offsetCounts = run.runGrid().sumByNode(zoneOffsetCounts);

@@ -76,7 +76,7 @@ final class RoundSelector {
   boolean fitsLastRound(WorkingTotals working) {
     return hasNewBatches(working)
         && !hasRevisedShifts
-        && isNoWorse(last.totals().withBatchesOf(working));
+        && canCommit(last.totals().withBatchesOf(working));
   }
 
   /** Returns the shifts of the new last round, if there is one. */

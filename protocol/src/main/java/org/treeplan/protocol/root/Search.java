@@ -333,7 +333,7 @@ final class Search {
             spec.getGrid(),
             cohorts.countAll(),
             request.tree().minMovers(),
-            request.findBase().isPresent()),
+            request.findBase().isPresent(), request.getFrozenLookaheadCount()),
         totals.copyUnfrozenSlots(),
         saved);
   }

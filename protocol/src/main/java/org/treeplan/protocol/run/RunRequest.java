@@ -131,6 +131,11 @@ public record RunRequest(
     return search.objective().frozenSlotCount();
   }
 
+  /** Returns how many slots after midnight are frozen, because the next day has a result. */
+  public int getFrozenLookaheadCount() {
+    return amendment.filter(Amendment::freezesNextDay).isPresent() ? getSlotCount() - getDaySlotCount() : 0;
+  }
+
   public RunRequest withFrozenSlotCount(int count) {
     return withSearch(
         search.withObjective(search.objective().withFrozenSlotCount(count)), startAtMillis);

@@ -18,6 +18,7 @@ public final class Violation extends RuntimeException {
     CONTAINED,
     PERSISTENT,
     REPORTED,
+    CLAIMED,
     FENCED,
     DETERMINISTIC,
     NO_EXCEPTION

@@ -93,6 +93,35 @@ class ObjectiveSearchTest {
     assertThat(model.getCommittedTotal()[0]).isEqualTo(100_000);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void homesWithABetaOfOneYieldNeitherToALargeCostNorToALimit(Method method) {
+    List<PlanSet> homes = new ArrayList<>(Collections.nCopies(100, createHome(Optional.of(1.0))));
+    homes.addAll(HOMES);
+    Objective objective =
+        Objective.of("target", RAMP)
+            .withWeights(new Weights(0, 0, 0.01, homes.size()))
+            .withLimits(new Limits(new long[0], repeatWatts(90_000)));
+
+    SearchModel model = solvePlans(homes, objective, method);
+
+    assertThat(Arrays.copyOf(model.getCommittedSelections(), 100)).containsOnly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5})
+  void aLimitPrecedesWeightsThatAddUpToOne(double alpha) {
+    Limits limits = new Limits(new long[0], repeatWatts(200_000));
+    Objective objective =
+        Objective.of("peak").withWeights(new Weights(alpha, 1 - alpha, 1000, HOMES.size())).withLimits(limits);
+
+    long[] total = solvePlans(HOMES, objective, Method.PRIVATE).getCommittedTotal();
+
+    assertThat(limits.findViolations(total)).isEmpty();
+    // The cheapest selection within the limit moves 160 homes at a local cost of 1 each.
+    assertThat(Aggregate.getLocalCost(total)).isLessThan(2 * 160 * Aggregate.LOCAL_COST_SCALE);
+  }
+
   @Test
   void reshufflingLeavesTheLocalMinimumOfClassic() {
     Random random = new Random(1);

@@ -1,5 +1,6 @@
 package org.treeplan.testkit.search;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -112,6 +113,12 @@ class SearchModelTest {
     model.setAbsentAgents(agent -> false);
     IntStream.range(0, 20).forEach(iteration -> model.runIteration());
     assertThat(getPeak(model)).isLessThan(targetWatts);
+  }
+
+  @Test
+  @ExpectedToFail(value = "4,096 homes take a second refinement, and so about 117 polls", withExceptions = AssertionError.class)
+  void stopsOnASmallRosterWithinSeventyFivePolls() {
+    assertThat(createModel(HOMES, HOMES.size(), PEAK).runUntilConverged().size()).isLessThan(75);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.treeplan.testkit.simulation;
 
+import java.util.Collections;
+import static org.treeplan.testkit.simulation.SimulatedDate.createPeakWithLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
@@ -117,6 +119,19 @@ class RevisedShiftTest {
 
     assertThat(date.streamEstimatedAgents().filter(agent -> agent >= 150))
         .hasSizeLessThanOrEqualTo(32);
+  }
+
+  @Test
+  void aBatchDoesNotRaiseTheWorstShortfall() {
+    int[] zero = new int[SLOT_COUNT];
+    SimulatedDate date =
+        new SimulatedDate(Collections.nCopies(140, createPlans(addLoad(zero, 0, SLOT_COUNT, 700))), 0);
+    date.startRun(createPeakWithLimit(60_000), 60);
+
+    date.submitPlans(IntStream.range(0, 40), agent -> createPlans(addLoad(zero, 75, 1, 11_000)));
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getPeakWatts()).isEqualTo(140 * 700);
   }
 
   private static void resubmitSelections(SimulatedDate date, int addedWatts) {

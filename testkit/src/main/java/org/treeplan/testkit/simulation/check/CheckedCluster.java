@@ -192,6 +192,7 @@ public final class CheckedCluster {
                   && simulation.getHosts().stream().allMatch(Machine::isRunning));
       IntPredicate isAvailable = agent -> awaitsAgents && liveness.isAvailable(run, agent);
       LimitChecker.checkFinal(run, getStopReason(run), isAvailable);
+      ClaimChecker.checkFinal(simulation, run, isAvailable);
       offsets.checkFinal(run, isAvailable);
       liveness.checkParticipation(run, getStopReason(run), isAvailable);
     }

@@ -71,7 +71,7 @@ public final class LimitChecker {
   }
 
   /** Returns the limit of the total, and then that of each node. */
-  private static List<GroupLimit> listLimits(RunTruth run) {
+  static List<GroupLimit> listLimits(RunTruth run) {
     Limits total = run.getRequest().search().objective().limits();
     List<GroupLimit> limits = new ArrayList<>();
     limits.add(

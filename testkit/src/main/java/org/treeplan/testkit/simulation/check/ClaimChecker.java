@@ -1,0 +1,79 @@
+package org.treeplan.testkit.simulation.check;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.testkit.benchmark.PeakBound;
+import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.simulation.Simulation;
+import org.treeplan.testkit.simulation.Violation;
+
+/** Compares a final run's proofs, bound and {@code optimal} with the homes' real plan sets. */
+final class ClaimChecker {
+  /** The central bound of a larger roster takes seconds. */
+  private static final int MAX_AGENT_COUNT = 1000;
+
+  /** The share of the peak by which {@link PeakBound} may miss the relaxation's optimum. */
+  private static final double BOUND_TOLERANCE = 0.001;
+
+  private ClaimChecker() {}
+
+  /** Skips runs with frozen slots or a lookahead, in which a home cannot take each of its plans. */
+  static void checkFinal(Simulation simulation, RunTruth run, IntPredicate isAvailable) {
+    RunRequest request = run.getRequest();
+    Round round = run.getLatestRound();
+    if (round.agentCount() > MAX_AGENT_COUNT
+        || run.findSpec().isEmpty()
+        || request.getFrozenSlotCount() > 0
+        || request.lookahead().isPresent()) {
+      return;
+    }
+    List<int[][]> options =
+        IntStream.range(0, round.agentCount())
+            .mapToObj(
+                agent ->
+                    isAvailable.test(agent)
+                        ? Workload.listWatts(
+                            simulation.getHosts().get(simulation.getShape().getHost(agent)).getDisk().getVersions(agent, request.date()).get(0))
+                        : new int[][] {run.getLatestSelection(agent).countedWatts()})
+            .toList();
+    StopReport report =
+        simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow();
+    requireClaim(
+        run,
+        report.proofs().isEmpty() || !new SelectionSpace(options).canMeet(LimitChecker.listLimits(run)),
+        "proves a limit infeasible that a central search meets");
+    if (request.search().objective().isPlainPeak() && run.getSpec().getGrid().isEmpty()) {
+      checkPeak(run, report.reason(), PeakBound.computeBound(options));
+    }
+  }
+
+  private static void checkPeak(RunTruth run, StopReason reason, double boundWatts) {
+    Round round = run.getLatestRound();
+    long peakWatts = Aggregate.getPeakWatts(round.total());
+    double maxBoundWatts = boundWatts + BOUND_TOLERANCE * Math.abs(peakWatts) + 1;
+    round
+        .certificate()
+        .filter(bound -> bound.coveredAgentCount() == round.agentCount())
+        .map(Certificate::lowerBoundWatts)
+        .ifPresent(
+            watts ->
+                requireClaim(run, watts <= maxBoundWatts, "has a bound of %s W, but the central one is %s W".formatted(watts, boundWatts)));
+    double savingWatts = Aggregate.getPeakWatts(run.getRounds().get(0).round().total()) - boundWatts;
+    requireClaim(
+        run,
+        reason != StopReason.OPTIMAL
+            || peakWatts <= maxBoundWatts + Math.max(0.0015 * savingWatts, 0.001 * Math.abs(peakWatts)),
+        "is optimal at %s W, but the central bound is %s W".formatted(peakWatts, boundWatts));
+  }
+
+  private static void requireClaim(RunTruth run, boolean isTrue, String description) {
+    Violation.require(isTrue, Violation.Invariant.CLAIMED, () -> "run " + run.getId() + " " + description);
+  }
+}
