@@ -1,8 +1,8 @@
 package org.treeplan.core.cost;
 
-import java.util.OptionalDouble;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.OptionalDouble;
 
 /** The negated Pearson correlation of the total and the target; 0 if either is constant. */
 final class CorrelationCost implements CostFunction {

@@ -1,7 +1,7 @@
 package org.treeplan.core.cost;
 
-import java.util.OptionalDouble;
 import java.math.BigInteger;
+import java.util.OptionalDouble;
 
 /**
  * A global cost: the exact value that the ledger checks, and a smooth surrogate for the search.

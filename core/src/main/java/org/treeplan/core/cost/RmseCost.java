@@ -1,8 +1,8 @@
 package org.treeplan.core.cost;
 
-import java.util.OptionalDouble;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.OptionalDouble;
 
 /**
  * The root mean square error between the total and the target, after the target has been given the

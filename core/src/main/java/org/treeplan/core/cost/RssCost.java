@@ -1,8 +1,8 @@
 package org.treeplan.core.cost;
 
-import java.util.OptionalDouble;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.OptionalDouble;
 
 /** The residual sum of squares between the normalized total and the normalized target. */
 final class RssCost implements CostFunction {

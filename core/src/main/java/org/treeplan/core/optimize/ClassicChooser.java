@@ -23,14 +23,16 @@ public final class ClassicChooser {
     return choosePlan(objective, plans, otherTotal, plans.getDefaultIndex());
   }
 
-  private static int choosePlan(Objective objective, PlanSet plans, long[] otherTotal, int workingIndex) {
+  private static int choosePlan(
+      Objective objective, PlanSet plans, long[] otherTotal, int workingIndex) {
     Function<long[], ApproximateCost> computeCost =
         ApproximateCost.createFunction(
             objective.withWeights(objective.weights().applyOwnBeta(plans.getBeta())));
     int bestIndex = 0;
     ApproximateCost bestCost = null;
     for (int index = 0; index < plans.getPlanCount(); index++) {
-      if (plans.refusesHigherLocalCost() && plans.getLocalCost(index) > plans.getLocalCost(workingIndex)) {
+      if (plans.refusesHigherLocalCost()
+          && plans.getLocalCost(index) > plans.getLocalCost(workingIndex)) {
         continue;
       }
       long[] total = otherTotal.clone();

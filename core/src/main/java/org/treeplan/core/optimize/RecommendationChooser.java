@@ -82,7 +82,10 @@ public final class RecommendationChooser {
     double maxCost = costs[defaultIndex] - (function.isPeak() ? MIN_PEAK_GAIN_WATTS : 0);
     return IntStream.range(0, costs.length)
         .filter(index -> costs[index] < maxCost && violations[index] <= violations[defaultIndex])
-        .filter(index -> !plans.refusesHigherLocalCost() || plans.getLocalCost(index) <= plans.getLocalCost(defaultIndex))
+        .filter(
+            index ->
+                !plans.refusesHigherLocalCost()
+                    || plans.getLocalCost(index) <= plans.getLocalCost(defaultIndex))
         .boxed()
         .min(Comparator.comparingDouble(index -> costs[index]))
         .orElse(defaultIndex);

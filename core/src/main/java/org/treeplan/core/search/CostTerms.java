@@ -1,7 +1,7 @@
 package org.treeplan.core.search;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,7 +100,10 @@ final class CostTerms {
   boolean hasSaturatedLimit(List<long[]> zoneTotals, double[][] prices, double priceUnit) {
     return IntStream.range(0, limits.size())
         .filter(index -> limits.get(index).isViolated(zoneTotals))
-        .anyMatch(index -> Arrays.stream(prices[1 + index]).anyMatch(price -> Math.abs(price) >= MAX_LIMIT_PRICE * priceUnit));
+        .anyMatch(
+            index ->
+                Arrays.stream(prices[1 + index])
+                    .anyMatch(price -> Math.abs(price) >= MAX_LIMIT_PRICE * priceUnit));
   }
 
   /** Returns the zones under a limit that {@code zoneTotals} violate. */

@@ -15,7 +15,8 @@ record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
    * The summed local cost of {@code total} is worth {@code comfortValue}, if the run has comfort.
    * {@code weightShare} scales the weighted local terms.
    */
-  LocalCostPrices createPrices(long[] total, double comfortValue, double weightShare, Schedule.Phase phase) {
+  LocalCostPrices createPrices(
+      long[] total, double comfortValue, double weightShare, Schedule.Phase phase) {
     Weights weights = problem.getObjective().weights();
     CostFunction function = problem.getObjective().getCostFunction();
     double sum = (double) Aggregate.getLocalCost(total);
@@ -29,7 +30,8 @@ record LocalCostPricer(SearchProblem problem, long initialLocalCost) {
             && costScale > 0;
     float comfortPrice = hasComfort ? (float) Vectors.roundCoarsely(comfortValue / costScale) : 0;
     float weightedPrice =
-        (float) (weightShare * function.getScale(Aggregate.getSlotCount(total), weights.unitWatts()));
+        (float)
+            (weightShare * function.getScale(Aggregate.getSlotCount(total), weights.unitWatts()));
     // The slope of the unfairness is infinite where all local costs are equal, as at the start.
     if (weights.alpha() == 0 || phase == Schedule.Phase.DESCENT) {
       return new LocalCostPrices(comfortPrice, weightedPrice, 0, 0);

@@ -48,7 +48,10 @@ final class PricePolicy implements SignalPolicy {
   /** Collectors merge adjacent proposals, which should have answered the same prices. */
   private static final int MAX_DRAW_COUNT = 128;
 
-  /** The weighted local terms fall by this factor in each iteration in which they outweigh a limit. They recover at half that rate while the limits are met. */
+  /**
+   * The weighted local terms fall by this factor in each iteration in which they outweigh a limit.
+   * They recover at half that rate while the limits are met.
+   */
   private static final double WEIGHT_DECAY = 4;
 
   /** At this share, even a global cost with a weight of 0 outweighs the local terms. */
@@ -63,7 +66,9 @@ final class PricePolicy implements SignalPolicy {
   private final double scaleWatts;
   private Optional<Schedule> lastSchedule = Optional.empty();
 
-  /** Limits precede the cost, so the local terms yield where no price of a limit moves the homes. */
+  /**
+   * Limits precede the cost, so the local terms yield where no price of a limit moves the homes.
+   */
   private double weightShare = 1;
 
   PricePolicy(

@@ -169,7 +169,10 @@ public final class SearchLoop {
     }
   }
 
-  /** Returns whether the search has stopped without an answer of some connected home, also at the deadline. */
+  /**
+   * Returns whether the search has stopped without an answer of some connected home, also at the
+   * deadline.
+   */
   public boolean lacksReplies() {
     return isStopped() && certifier.needsAllReplies();
   }

@@ -19,8 +19,14 @@ import org.treeplan.core.plan.Aggregate;
  * @param frozenLookaheadCount how many of the last slots are frozen, and so have no node limits
  */
 public record SearchProblem(
-    SearchSettings settings, Grid grid, int cohortCount, int minMovers, boolean isAmendment, int frozenLookaheadCount) {
-  public SearchProblem(SearchSettings settings, Grid grid, int cohortCount, int minMovers, boolean isAmendment) {
+    SearchSettings settings,
+    Grid grid,
+    int cohortCount,
+    int minMovers,
+    boolean isAmendment,
+    int frozenLookaheadCount) {
+  public SearchProblem(
+      SearchSettings settings, Grid grid, int cohortCount, int minMovers, boolean isAmendment) {
     this(settings, grid, cohortCount, minMovers, isAmendment, 0);
   }
 
@@ -29,7 +35,10 @@ public record SearchProblem(
     ApproximateCost cost =
         ApproximateCost.createFunction(getObjective()).apply(Aggregate.sum(zoneTotals));
     return new ApproximateCost(
-        grid.computeViolationWatts(zoneTotals, 0, Aggregate.getSlotCount(zoneTotals.get(0)) - frozenLookaheadCount), cost.limitViolationWatts(), cost.value());
+        grid.computeViolationWatts(
+            zoneTotals, 0, Aggregate.getSlotCount(zoneTotals.get(0)) - frozenLookaheadCount),
+        cost.limitViolationWatts(),
+        cost.value());
   }
 
   Objective getObjective() {
@@ -51,8 +60,10 @@ public record SearchProblem(
       long[] upperWatts = new long[slotCount];
       Arrays.fill(lowerWatts, -node.exportLimitWatts());
       Arrays.fill(upperWatts, node.importLimitWatts());
-      Arrays.fill(lowerWatts, slotCount - frozenLookaheadCount, slotCount, -Objective.MAX_CURVE_VALUE);
-      Arrays.fill(upperWatts, slotCount - frozenLookaheadCount, slotCount, Objective.MAX_CURVE_VALUE);
+      Arrays.fill(
+          lowerWatts, slotCount - frozenLookaheadCount, slotCount, -Objective.MAX_CURVE_VALUE);
+      Arrays.fill(
+          upperWatts, slotCount - frozenLookaheadCount, slotCount, Objective.MAX_CURVE_VALUE);
       limits.add(
           NodeLimit.create(
               index, findZones(index), new Limits(lowerWatts, upperWatts), zoneTotals));

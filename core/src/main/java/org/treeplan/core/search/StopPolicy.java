@@ -1,8 +1,8 @@
 package org.treeplan.core.search;
 
+import java.util.Optional;
 import java.util.OptionalDouble;
 import org.treeplan.core.cost.Objective;
-import java.util.Optional;
 
 /**
  * Decides when and why a search ends, and owns the budget of polls. A gap is a share of the cost
@@ -57,8 +57,12 @@ record StopPolicy(SearchProblem problem) {
     if (!objective.weights().isZero() && !problem.isSeparable()) {
       return false;
     }
-    OptionalDouble minimum = objective.getCostFunction().findNonconvexMinimum(objective.curve().length);
-    double gap = minimum.isPresent() ? progress.best().value() - minimum.getAsDouble() : progress.computeGap();
+    OptionalDouble minimum =
+        objective.getCostFunction().findNonconvexMinimum(objective.curve().length);
+    double gap =
+        minimum.isPresent()
+            ? progress.best().value() - minimum.getAsDouble()
+            : progress.computeGap();
     return progress.isWithinShare(gap, OPTIMAL_GAP)
         || (objective.getCostFunction().isPeak()
             && gap <= NEGLIGIBLE_SHARE * Math.abs(progress.best().value()));

@@ -136,10 +136,19 @@ class SearchLoopTest {
 
   @Test
   void aStationaryPointOfANonconvexCostIsNotOptimal() {
-    loop = createLoop(Objective.of("rss-min-max", 1, 2, 3, 4), Grid.NONE, 200, 400_000, 300_000, 200_000, 100_000);
+    loop =
+        createLoop(
+            Objective.of("rss-min-max", 1, 2, 3, 4),
+            Grid.NONE,
+            200,
+            400_000,
+            300_000,
+            200_000,
+            100_000);
 
     while (!loop.isStopped()) {
-      loop.recordOutcome(createOutcome(createTotals(100_000, 300_000, 200_000, 400_000), AGENT_COUNT, 0));
+      loop.recordOutcome(
+          createOutcome(createTotals(100_000, 300_000, 200_000, 400_000), AGENT_COUNT, 0));
     }
 
     assertThat(getReason()).isNotEqualTo(StopReason.OPTIMAL);

@@ -40,7 +40,8 @@ public record NodeView(
     int endSlot = run.request().getSlotCount() - run.request().getFrozenLookaheadCount();
     Map<Integer, List<Violation>> violations =
         run.latestRound().stream()
-            .flatMap(round -> grid.findViolations(round.listZoneTotals(), firstSlot, endSlot).stream())
+            .flatMap(
+                round -> grid.findViolations(round.listZoneTotals(), firstSlot, endSlot).stream())
             .collect(Collectors.toMap(Grid.Violation::nodeIndex, NodeView::convertViolation));
     int[] homeCounts = run.runGrid().countNodeAgents();
     int[] offsetCounts = run.runGrid().sumByNode(zoneOffsetCounts);

@@ -77,7 +77,7 @@ function describeQuality(run, rounds, display) {
   const [label, value] = run.amends
     ? ["Lower bound", display.formatPower(run.lower_bound_watts)] : [display.gap.label, display.gap.text];
   if (!hasApplicableBound(run)) return [label, MISSING, "no lower bound while a limit is not met"];
-  if (run.lower_bound_watts === null) return [label, MISSING, "no lower bound"];
+  if (run.lower_bound_watts === null) return [label, MISSING, `no lower bound${describeEstimates(run.offset_count)}`];
   const coveredHomes = formatCount(latest.lower_bound_agent_count, "home");
   const caveat = run.amends ? "; an amendment moves few homes and does not aim for it" : "";
   return [label, value, `bound covers ${coveredHomes}${describeEstimates(run.offset_count)}${caveat}`];

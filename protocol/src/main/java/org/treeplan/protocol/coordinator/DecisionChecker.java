@@ -40,7 +40,11 @@ final class DecisionChecker {
           task.baseline().isEmpty()
               && (hasRounds
                   || (decision.round().isPresent() && decision.approvedPools().length > 0));
-      case FINALIZE -> hasRounds && spec.request().finalizeWhenConverged();
+      case FINALIZE ->
+          hasRounds
+              && spec.request().finalizeWhenConverged()
+              && decision.status().isIdle()
+              && decision.order().isEmpty();
       case ITERATE ->
           (hasRounds || !changesTotal)
               && decision

@@ -25,6 +25,9 @@ final class RoundSelector {
   private boolean hasNewDeferredRound;
   private boolean hasRevisedShifts;
 
+  /** The best totals with the new plans, while all of them are worse than the last round. */
+  private Optional<Candidate> bestWithNewPlans = Optional.empty();
+
   /**
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
    */
@@ -43,18 +46,22 @@ final class RoundSelector {
     return isDeferred;
   }
 
-  /** Returns whether the reserve has kept the totals of the last call of {@link #offerTotals}. */
+  /** Returns true once if the totals of the last call of {@link #offerTotals} have been kept. */
   boolean hasNewDeferredRound() {
-    return hasNewDeferredRound;
+    boolean isNew = hasNewDeferredRound;
+    hasNewDeferredRound = false;
+    return isNew;
   }
 
   void discardDeferredRound() {
+    bestWithNewPlans = Optional.empty();
     reserve.discardRound();
   }
 
   /** Records that the working shifts have replaced some that must not get a new batch. */
   void recordRevisedShifts() {
     hasRevisedShifts = true;
+    bestWithNewPlans = Optional.empty();
   }
 
   boolean hasRevisedShifts() {
@@ -88,7 +95,19 @@ final class RoundSelector {
     isDeferred = isEligible && reserveShare > 0;
     hasNewDeferredRound = false;
     Candidate latest = new Candidate(working, loop.getState());
-    if (isDeferred) {
+    Optional<Candidate> better =
+        bestWithNewPlans.filter(
+            best ->
+                best.totals().batches().size() == working.batches().size()
+                    && canPublish(best.totals())
+                    && (!canPublish(working)
+                        || best.totals().computeCost().compareTo(working.computeCost()) < 0));
+    if (mayRaiseCost && better.isPresent()) {
+      isDeferred = false;
+      hasRevisedShifts = false;
+      return Optional.of(selectRound(better.get(), RoundNotice.Shifts.DEFERRED));
+    } else if (isDeferred) {
+      bestWithNewPlans = Optional.empty();
       Optional<Candidate> earlier =
           reserve.deferRound(latest, loop.computeSaving(working.copyUnfrozenSlots()), reserveShare);
       hasNewDeferredRound = reserve.findDeferredRound().equals(Optional.of(latest));
@@ -101,6 +120,14 @@ final class RoundSelector {
     } else if (reserveShare == 0 && fitsLastRound(working)) {
       Candidate extended = new Candidate(last.totals().withBatchesOf(working), latest.state());
       return Optional.of(selectRound(extended, RoundNotice.Shifts.LAST_ROUND));
+    } else if (reserveShare == 0
+        && (hasNewBatches(working) || hasRevisedShifts)
+        && better.isEmpty()
+        && canPublish(working)) {
+      // The coordinator keeps the tokens of only one deferred round.
+      reserve.discardRound();
+      bestWithNewPlans = Optional.of(latest);
+      hasNewDeferredRound = true;
     }
     return Optional.empty();
   }
@@ -119,6 +146,7 @@ final class RoundSelector {
       reserve.discardRound();
     }
     hasRevisedShifts &= shifts != RoundNotice.Shifts.WORKING;
+    bestWithNewPlans = Optional.empty();
     last = candidate;
     guard = guard.addSketches(candidate.totals().concatSketches());
     return shifts;

@@ -333,7 +333,8 @@ final class Search {
             spec.getGrid(),
             cohorts.countAll(),
             request.tree().minMovers(),
-            request.findBase().isPresent(), request.getFrozenLookaheadCount()),
+            request.findBase().isPresent(),
+            request.getFrozenLookaheadCount()),
         totals.copyUnfrozenSlots(),
         saved);
   }

@@ -133,7 +133,9 @@ public record RunRequest(
 
   /** Returns how many slots after midnight are frozen, because the next day has a result. */
   public int getFrozenLookaheadCount() {
-    return amendment.filter(Amendment::freezesNextDay).isPresent() ? getSlotCount() - getDaySlotCount() : 0;
+    return amendment.filter(Amendment::freezesNextDay).isPresent()
+        ? getSlotCount() - getDaySlotCount()
+        : 0;
   }
 
   public RunRequest withFrozenSlotCount(int count) {
@@ -163,6 +165,11 @@ public record RunRequest(
     return getAncestors().isEmpty()
         ? search.objective().name().equals("price")
         : amendment.orElseThrow().countsUnderPrices();
+  }
+
+  /** Returns whether the cost has the price of a short plan's morning again in the lookahead. */
+  public boolean pricesMorningTwice() {
+    return search.objective().name().equals("price") && includesLookahead() && !countsUnderPrices();
   }
 
   /** Returns the settings of the search, whose vectors and signals omit the frozen slots. */

@@ -113,7 +113,9 @@ class ObjectiveSearchTest {
   void aLimitPrecedesWeightsThatAddUpToOne(double alpha) {
     Limits limits = new Limits(new long[0], repeatWatts(200_000));
     Objective objective =
-        Objective.of("peak").withWeights(new Weights(alpha, 1 - alpha, 1000, HOMES.size())).withLimits(limits);
+        Objective.of("peak")
+            .withWeights(new Weights(alpha, 1 - alpha, 1000, HOMES.size()))
+            .withLimits(limits);
 
     long[] total = solvePlans(HOMES, objective, Method.PRIVATE).getCommittedTotal();
 

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
 
@@ -104,6 +105,20 @@ class ClaimCoverageTest {
 
     assertThat((double) date.getLatestRound().certificate().orElseThrow().lowerBoundWatts())
         .isGreaterThan(0.99 * date.computeBoundWatts());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no bound holds while a connected home's offset is unopened",
+      withExceptions = AssertionError.class)
+  void aPeakRunWithAnEstimateHasABound() {
+    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 1);
+    date.startRun(PEAK, 60);
+
+    date.submitPlans(IntStream.of(0), HOMES::get);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.getLatestRound().certificate()).isPresent();
   }
 
   /** Returns once the search has proved a feasible limit infeasible for half of the homes. */

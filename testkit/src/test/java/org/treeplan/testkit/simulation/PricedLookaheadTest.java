@@ -1,18 +1,23 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.PlanSet;
 
 /** Price runs whose horizon includes the lookahead. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -38,6 +43,41 @@ class PricedLookaheadTest {
     executePriceRun(date);
 
     assertThat(date.getLatestRound().total()[72]).isEqualTo(carCount < 32 ? 1000L * carCount : 0);
+  }
+
+  @Test
+  void anAmendmentOfAPeakResultMovesNoShortPlanToAHigherPrice() {
+    SimulatedDate date = amendPeakResult(12, 84);
+
+    assertThat(date.getLatestRound().total()[84]).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "an amendment of a peak result has the price of a short plan's morning twice in its cost",
+      withExceptions = AssertionError.class)
+  void anAmendmentOfAPeakResultMovesShortPlansToACheaperMorning() {
+    assertThat(amendPeakResult(84, 12).getLatestRound().total()[84]).isZero();
+  }
+
+  /** The first 40 homes have one long plan, and the others an appliance at one of two slots. */
+  private static SimulatedDate amendPeakResult(int defaultSlot, int otherSlot) {
+    int[] baseWatts = addLoad(new int[SLOT_COUNT], 72, 8, 3000);
+    PlanSet shortPlans =
+        new PlanSet(
+            new int[][] {
+              addLoad(baseWatts, defaultSlot, 8, 2000), addLoad(baseWatts, otherSlot, 8, 2000)
+            },
+            new long[] {0, 1},
+            0);
+    SimulatedDate date = new SimulatedDate(Collections.nCopies(AGENT_COUNT, shortPlans), 0);
+    date.submitPlans(
+        IntStream.range(0, 40),
+        agent -> createPlans(Arrays.copyOf(baseWatts, SLOT_COUNT + LOOKAHEAD_COUNT)));
+    date.executeRun(date.createRequest(PEAK, 120, true).withLookahead(LOOKAHEAD_COUNT, PEAK));
+    executePriceRun(date);
+    return date;
   }
 
   /** The price is 20 before noon and 30 after it. */

@@ -1,14 +1,14 @@
 package org.treeplan.testkit.simulation;
 
-import java.util.Collections;
-import static org.treeplan.testkit.simulation.SimulatedDate.createPeakWithLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
 import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+import static org.treeplan.testkit.simulation.SimulatedDate.createPeakWithLimit;
 import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
 
+import java.util.Collections;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
 
@@ -125,13 +126,72 @@ class RevisedShiftTest {
   void aBatchDoesNotRaiseTheWorstShortfall() {
     int[] zero = new int[SLOT_COUNT];
     SimulatedDate date =
-        new SimulatedDate(Collections.nCopies(140, createPlans(addLoad(zero, 0, SLOT_COUNT, 700))), 0);
+        new SimulatedDate(
+            Collections.nCopies(140, createPlans(addLoad(zero, 0, SLOT_COUNT, 700))), 0);
     date.startRun(createPeakWithLimit(60_000), 60);
 
     date.submitPlans(IntStream.range(0, 40), agent -> createPlans(addLoad(zero, 75, 1, 11_000)));
     date.waitUntil(date.cluster.getLatestRun()::isFinal);
 
     assertThat(date.getPeakWatts()).isEqualTo(140 * 700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anAmendmentThatRaisesTheCostCommitsItsBestTotal(long seed) {
+    SimulatedDate date =
+        new SimulatedDate(seed, WorkloadRun.generateHomes(240), 0, LinkModel.DATA_CENTER);
+    date.executeRun(PEAK);
+    long limitWatts = date.getPeakWatts() + 240 * 200 + 500;
+
+    date.raisePlans(IntStream.range(0, 240), 200);
+    date.executeRun(createPeakWithLimit(limitWatts));
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.getPeakWatts()).isLessThanOrEqualTo(limitWatts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a batch adds the offsets of fewer than min_movers resubmitted selections, whose moves cannot be opened",
+      withExceptions = AssertionError.class)
+  void aFewResubmittedSelectionsInABatchAreCountedOnce() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+
+    date.submitPlans(IntStream.range(0, 20), agent -> createPlans(date.getCountedWatts(agent)));
+    date.raisePlans(IntStream.range(0, 60), 5);
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a whole pool stays behind if the result would be within min_movers homes of an earlier round",
+      withExceptions = AssertionError.class)
+  void oneOfflineHomeKeepsFewHomesFromReturningToAnEarlierResult() {
+    int[] zero = new int[SLOT_COUNT];
+    SimulatedDate date =
+        new SimulatedDate(
+            Collections.nCopies(
+                400,
+                createPlans(
+                    addLoad(zero, 40, 8, 2000),
+                    addLoad(zero, 8, 8, 2000),
+                    addLoad(zero, 80, 8, 2000))),
+            0);
+    Objective rising = Objective.of("price", LongStream.range(0, SLOT_COUNT).toArray());
+    date.executeRun(rising);
+    date.executeRun(
+        Objective.of("price", LongStream.range(0, SLOT_COUNT).map(slot -> 100 - slot).toArray()));
+
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    date.executeRun(rising);
+
+    assertThat(date.getLatestRound().total()[8]).isGreaterThanOrEqualTo(2000L * (400 - 2 * 32));
   }
 
   private static void resubmitSelections(SimulatedDate date, int addedWatts) {

@@ -40,14 +40,20 @@ final class ClaimChecker {
                 agent ->
                     isAvailable.test(agent)
                         ? Workload.listWatts(
-                            simulation.getHosts().get(simulation.getShape().getHost(agent)).getDisk().getVersions(agent, request.date()).get(0))
+                            simulation
+                                .getHosts()
+                                .get(simulation.getShape().getHost(agent))
+                                .getDisk()
+                                .getVersions(agent, request.date())
+                                .get(0))
                         : new int[][] {run.getLatestSelection(agent).countedWatts()})
             .toList();
     StopReport report =
         simulation.getLog().getCommittedState().getRun(run.getId()).findStopReport().orElseThrow();
     requireClaim(
         run,
-        report.proofs().isEmpty() || !new SelectionSpace(options).canMeet(LimitChecker.listLimits(run)),
+        report.proofs().isEmpty()
+            || !new SelectionSpace(options).canMeet(LimitChecker.listLimits(run)),
         "proves a limit infeasible that a central search meets");
     if (request.search().objective().isPlainPeak() && run.getSpec().getGrid().isEmpty()) {
       checkPeak(run, report.reason(), PeakBound.computeBound(options));
@@ -64,16 +70,23 @@ final class ClaimChecker {
         .map(Certificate::lowerBoundWatts)
         .ifPresent(
             watts ->
-                requireClaim(run, watts <= maxBoundWatts, "has a bound of %s W, but the central one is %s W".formatted(watts, boundWatts)));
-    double savingWatts = Aggregate.getPeakWatts(run.getRounds().get(0).round().total()) - boundWatts;
+                requireClaim(
+                    run,
+                    watts <= maxBoundWatts,
+                    "has a bound of %s W, but the central one is %s W"
+                        .formatted(watts, boundWatts)));
+    double savingWatts =
+        Aggregate.getPeakWatts(run.getRounds().get(0).round().total()) - boundWatts;
     requireClaim(
         run,
         reason != StopReason.OPTIMAL
-            || peakWatts <= maxBoundWatts + Math.max(0.0015 * savingWatts, 0.001 * Math.abs(peakWatts)),
+            || peakWatts
+                <= maxBoundWatts + Math.max(0.0015 * savingWatts, 0.001 * Math.abs(peakWatts)),
         "is optimal at %s W, but the central bound is %s W".formatted(peakWatts, boundWatts));
   }
 
   private static void requireClaim(RunTruth run, boolean isTrue, String description) {
-    Violation.require(isTrue, Violation.Invariant.CLAIMED, () -> "run " + run.getId() + " " + description);
+    Violation.require(
+        isTrue, Violation.Invariant.CLAIMED, () -> "run " + run.getId() + " " + description);
   }
 }
