@@ -8,3 +8,6 @@
 home is counted at 0 W in them; `EarlierTokens.addedRows` tells its host so. Leaving new homes out was simpler, but would have taken away their selection.
 
 **Tests.** `ContinuedRunTest.keepsFrozenSlotsAfterARemoval` and `countsANewHomeFromTheFirstUnfrozenSlot`; both failed before.
+
+**A bug of the fix.** A model tester of the fix found that `addedRows` was also derived for amendments of format 5, whose selections then no longer
+summed to their total. It now depends on the format in which the run opened; the test has a case for each.

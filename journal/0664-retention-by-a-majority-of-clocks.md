@@ -15,3 +15,6 @@ the monotonic one before a report is the next thing to try.
 **Tests.** `RetentionClockTest.deletesSelectionsOnlyByTheClocksOfAMajority` and `keepsTheResultThatAnUnfinishedRunContinues`; both failed before.
 
 **Cost.** One entry per replica and hour. Data is deleted up to an hour later.
+
+**The same mistake elsewhere.** A model tester of the fix found that one invitation under a fast leader deleted all unused tokens. That uses the majority's
+time too: `RetentionClockTest.keepsInvitationsUnderOneFastClock`, which failed before.

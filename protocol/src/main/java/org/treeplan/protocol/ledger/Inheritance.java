@@ -126,7 +126,11 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
     return earlier;
   }
 
+  /** Returns none for a run of ledger format 5 or older, which counts new agents in all slots. */
   private static BitSet findAddedRows(RunRecord parent, RunRecord run, int[] agents) {
+    if (!run.getSpec().wasOpenedInFormat6()) {
+      return new BitSet();
+    }
     RosterIndex before = parent.getSpec().createRosterIndex();
     RosterIndex after = run.getSpec().createRosterIndex();
     return IntStream.range(0, agents.length)

@@ -26,6 +26,7 @@ import org.treeplan.protocol.message.CommittedTokens;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -345,7 +346,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     } else if (command instanceof Command.Write write) {
       applyWrite(write, version, nowMillis);
     } else if (command instanceof Command.Administer administer) {
-      registry.apply(administer.command(), nowMillis);
+      // An invitation deletes the expired ones.
+      boolean deletesByTime = administer.command() instanceof RegistryCommand.Invite;
+      registry.apply(
+          administer.command(), deletesByTime ? getConfirmedMillis(nowMillis) : nowMillis);
       revocationCount = registry.getRevocationCount();
     } else if (command instanceof Command.PutSetting setting) {
       putSetting(setting);

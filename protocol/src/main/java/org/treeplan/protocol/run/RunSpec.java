@@ -88,8 +88,13 @@ public record RunSpec(
     return getFinalizeAtMillis() - getBackupTimeoutMillis();
   }
 
+  /** Returns whether an entry of ledger format 6 or later opened the run. */
+  public boolean wasOpenedInFormat6() {
+    return windowStartMillis != 0;
+  }
+
   public long getWindowStartMillis() {
-    return windowStartMillis == 0 ? openedAtMillis : windowStartMillis;
+    return wasOpenedInFormat6() ? windowStartMillis : openedAtMillis;
   }
 
   private long getMarginMillis() {

@@ -58,8 +58,10 @@ class ContinuedRunTest {
     assertThat(getTotal(amendResult(2))).startsWith(Arrays.copyOf(getTotal(base), 2));
   }
 
-  @Test
-  void countsANewHomeFromTheFirstUnfrozenSlot() {
+  @ParameterizedTest
+  @CsvSource({"6,false", "5,true"})
+  void countsANewHomeFromTheFirstUnfrozenSlot(byte formatVersion, boolean countsFrozenSlots) {
+    ledger.formatVersion = formatVersion;
     ledger.enrollHome("new", 10_000);
 
     for (int frozenSlotCount : List.of(2, 3)) {
@@ -79,7 +81,7 @@ class ContinuedRunTest {
                   0)
               .countedWatts();
       assertThat(IntStream.of(watts).mapToObj(value -> value > 0))
-          .containsExactly(false, false, true, true);
+          .containsExactly(countsFrozenSlots, countsFrozenSlots, true, true);
       assertThat(getTotal(run))
           .startsWith(
               IntStream.range(0, 4)

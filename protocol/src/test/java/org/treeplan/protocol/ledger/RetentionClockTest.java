@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
+import org.treeplan.protocol.registry.Fingerprints;
+import org.treeplan.protocol.registry.Invitation;
+import org.treeplan.protocol.registry.RegistryCommand;
 
 class RetentionClockTest {
   private final TestLedger ledger = new TestLedger();
@@ -64,6 +68,25 @@ class RetentionClockTest {
     RunRecord repeat = ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS));
 
     assertThat(repeat.createSnapshot().guard()).usingRecursiveComparison().isEqualTo(expected);
+  }
+
+  @Test
+  void keepsInvitationsUnderOneFastClock() {
+    reportClocks(3, 0, 1, 2);
+    inviteHome("first");
+    ledger.advanceClock(Duration.ofDays(100));
+
+    inviteHome("second");
+
+    List<Invitation> pending =
+        ledger.state.readRegistry(registry -> registry.getInvitations().listPending("first"));
+    assertThat(pending).hasSize(1);
+  }
+
+  private void inviteHome(String id) {
+    var invitation =
+        new Invitation(Fingerprints.hashToken(id), id, 1000, ledger.nowMillis + 60_000, false);
+    ledger.execute(new Command.Administer(new RegistryCommand.Invite(List.of(invitation))));
   }
 
   private void reportClocks(int replicaCount, int... replicas) {

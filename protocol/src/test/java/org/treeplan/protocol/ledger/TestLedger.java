@@ -38,6 +38,7 @@ final class TestLedger {
 
   final LedgerState state;
   long nowMillis = Instant.parse("2027-01-11T12:00:00Z").toEpochMilli();
+  byte formatVersion = LedgerFormat.VERSION;
   private long nonce;
 
   TestLedger() {
@@ -137,7 +138,9 @@ final class TestLedger {
   }
 
   private Reply apply(Command command) {
-    byte[] reply = state.apply(LedgerFormat.encodeCommand(command), nowMillis);
+    byte[] entry = LedgerFormat.encodeCommand(command);
+    entry[0] = formatVersion;
+    byte[] reply = state.apply(entry, nowMillis);
     var snapshot = new ByteArrayOutputStream();
     try {
       state.captureSnapshot().writeTo(snapshot);
