@@ -17,6 +17,10 @@ function getAgentPath(agentId) {
   return `agents/${encodeURIComponent(agentId)}`;
 }
 
+function getOptOutPath({ agentId, date }) {
+  return `${getAgentPath(agentId)}/opt-out/${date}`;
+}
+
 /** Returns undefined for a date without plans. */
 function fetchDay(agentId, date) {
   return fetchJson(`${getAgentPath(agentId)}/days/${date}`).catch((error) => {
@@ -49,7 +53,7 @@ async function fetchOverview() {
   ]);
   const slots = [...schedule.slots, ...listOvernightSlots(day, nextSchedule)]
     .map((slot) => ({ ...slot, start: Date.parse(slot.start), end: Date.parse(slot.end) }));
-  const isOptedOut = (day ?? await fetchJson(`${getAgentPath(agentId)}/opt-out/${date}`)).opted_out;
+  const isOptedOut = (day ?? await fetchJson(getOptOutPath({ agentId, date }))).opted_out;
   // The history reads every stored date from disk, so it is not polled.
   const historyKey = JSON.stringify([agentId, today, date, status.connected, day?.instruction.confirmed_at]);
   const history = session.overview?.historyKey === historyKey
@@ -58,14 +62,22 @@ async function fetchOverview() {
   return { status, agentId, today, date, planning, day, currentDay, slots, isOptedOut, historyKey, history };
 }
 
-function renderStatus({ status, agentId }) {
+/** Names the failed choices that the displayed day does not show. */
+function listOtherFailures(overview) {
+  return Object.values(session.optOutRequests ?? {})
+    .filter((request) => request.failure && getOptOutPath(request) !== getOptOutPath(overview))
+    .map(({ agentId, date }) => `The choice of home ${agentId} for ${formatTime(date, "UTC", { dateStyle: "full" })} is not confirmed. Open that day and try again.`);
+}
+
+function renderStatus(overview) {
+  const { status, agentId } = overview;
   const hasChoice = status.agent_ids.length > 1;
   updateChildren("home", [hasChoice ? "Home" : `Home ${agentId}`]);
   getElement("agent").hidden = !hasChoice;
   updateChildren("agent", status.agent_ids.map((id) => createElement("option", { value: id }, id)));
   updateChildren("connection", [createBadge(status.connected ? "connected" : "not_connected")]);
   const connectionWarning = REFUSALS[status.refusal] ?? (!status.connected && DISCONNECTED);
-  updateChildren("host-warnings", [connectionWarning, ...status.warnings].filter(Boolean)
+  updateChildren("host-warnings", [connectionWarning, ...status.warnings, ...listOtherFailures(overview)].filter(Boolean)
     .map((text) => createElement("li", {}, createElement("p", {}, text))));
 }
 
@@ -85,9 +97,9 @@ function renderHistory({ history, date }) {
 
 /** Each choice has its own button, so a repeated tap changes nothing. Disabling one would drop the focus. */
 function renderOptOut(overview) {
-  const { status, agentId, today, date, day, isOptedOut } = overview;
-  const request = session.optOutRequest;
-  const isUnconfirmed = request?.agentId === agentId && request.date === date && request.isOptedOut !== isOptedOut;
+  const { status, today, date, day, isOptedOut } = overview;
+  const request = session.optOutRequests?.[getOptOutPath(overview)];
+  const isUnconfirmed = request !== undefined && request.isOptedOut !== isOptedOut;
   getElement("choice").hidden = date < today || (status.refusal === "revoked" && !day);
   getElement("take-part").ariaPressed = String(!isOptedOut);
   getElement("opt-out").ariaPressed = String(isOptedOut);
@@ -134,22 +146,26 @@ async function pollHost() {
   if (result.value) {
     session.overview = result.value;
     // The host's state now answers a request that succeeded, or that failed only in its response.
-    const request = session.optOutRequest;
-    if (request?.isSaved || (request?.failure && request.isOptedOut === result.value.isOptedOut)) delete session.optOutRequest;
+    const path = getOptOutPath(result.value);
+    const request = session.optOutRequests?.[path];
+    if (request?.isSaved || (request?.failure && request.isOptedOut === result.value.isOptedOut)) delete session.optOutRequests[path];
     renderOverview(result.value);
   }
 }
 
-/** Sends the requests one after another, so that the last choice wins. */
+/** Sends the requests for one day one after another, so that its last choice wins. */
 function setOptOut(isOptedOut) {
   const { agentId, date } = session.overview;
   const request = { agentId, date, isOptedOut };
-  session.optOutRequest = request;
+  const path = getOptOutPath(request);
+  const requests = session.optOutRequests ??= {};
+  const previous = requests[path];
+  requests[path] = request;
   renderOptOut(session.overview);
-  session.optOutQueue = Promise.resolve(session.optOutQueue).then(async () => {
-    if (session.optOutRequest !== request) return;
+  request.completion = Promise.resolve(previous?.completion).then(async () => {
+    if (session.optOutRequests?.[path] !== request) return;
     try {
-      await fetchResponse(`${getAgentPath(agentId)}/opt-out/${date}`, isOptedOut ? "PUT" : "DELETE");
+      await fetchResponse(path, isOptedOut ? "PUT" : "DELETE");
       request.isSaved = true;
     } catch (error) {
       request.failure = `Your choice is not confirmed: ${error.message}. Try again.`;

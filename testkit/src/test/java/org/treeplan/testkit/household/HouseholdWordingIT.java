@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import com.microsoft.playwright.Route;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -137,6 +140,36 @@ class HouseholdWordingIT {
     openPage(date);
     browser.assertText("#progress", "your plan is final today at");
     assertThat(getText("#next-step")).contains("opt out, do so now");
+  }
+
+  @Test
+  void slowOptOutNeitherDropsOtherDaysNorFailsUnnoticed() throws Exception {
+    LocalDate firstDate = cluster.today.plusDays(12);
+    List<Route> heldRequests = new ArrayList<>();
+    browser.page.route(
+        "**/opt-out/" + firstDate,
+        route -> {
+          if (route.request().method().equals("PUT")) {
+            heldRequests.add(route);
+          } else {
+            route.resume();
+          }
+        });
+    openPage(firstDate);
+    for (int offset = 1; offset <= 3; offset++) {
+      browser.page.click("#opt-out");
+      browser.page.click("#next-day");
+      browser.assertText("#subtitle", " " + firstDate.plusDays(offset).getDayOfMonth() + " ");
+    }
+    heldRequests.forEach(Route::abort);
+
+    for (int offset = 2; offset >= 1; offset--) {
+      browser.page.click("#previous-day");
+      browser.assertText("#subtitle", " " + firstDate.plusDays(offset).getDayOfMonth() + " ");
+      browser.assertText("#state", "opted out");
+    }
+    browser.assertText("#host-warnings", "is not confirmed");
+    browser.page.unrouteAll();
   }
 
   /** Completes a price run, and shows its result. */
