@@ -37,6 +37,11 @@ final class RatisSettings {
     // By default a process pause of 60 s closes the server.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
 
+    // A leader sends a follower no heartbeat while a batch waits behind another, and a batch that
+    // has timed out no longer counts as outstanding. A full batch takes 60 s at 0.6 Mbit/s.
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 1);
+    Rpc.setRequestTimeout(properties, toDuration(60_000));
+
     // One thread keeps the chunks of a command consecutive.
     RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);

@@ -140,6 +140,20 @@ class RatisLogTest {
   }
 
   @ClusterTest
+  void followerBehindASlowLinkCatchesUpWhileTheQuorumNeedsIt() throws Exception {
+    try (var cluster = TestCluster.startWithCommands(directory)) {
+      int leader = cluster.awaitLeader();
+      int follower = (leader + 1) % 3;
+      cluster.throttleLinks(follower);
+      cluster.isolateReplicas(follower);
+      cluster.commitCommands(leader, 90, 100_000);
+      cluster.stopReplica((leader + 2) % 3);
+      cluster.isolateReplicas();
+      cluster.assertConfirmedCommands();
+    }
+  }
+
+  @ClusterTest
   void onlyReplicaCertificatesReachRaft() throws Exception {
     try (var cluster = new TestCluster(directory, 1)) {
       cluster.startReplicas();

@@ -9,13 +9,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
-/** Forwards loopback connections, and can stop forwarding without closing them. */
+/** Forwards loopback connections, and can slow down or stop forwarding without closing them. */
 final class TcpProxy implements Closeable {
+  private static final int SLOW_BYTES_PER_MILLISECOND = 400;
+
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final BooleanSupplier isBlocked;
+  private final BooleanSupplier isSlow;
 
-  TcpProxy(int targetPort, BooleanSupplier isBlocked) throws IOException {
+  TcpProxy(int targetPort, BooleanSupplier isBlocked, BooleanSupplier isSlow) throws IOException {
+    this.isSlow = isSlow;
     this.isBlocked = isBlocked;
     threads.execute(() -> acceptConnection(targetPort));
   }
@@ -43,6 +47,9 @@ final class TcpProxy implements Closeable {
       for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
         while (isBlocked.getAsBoolean()) {
           Thread.sleep(10);
+        }
+        if (isSlow.getAsBoolean()) {
+          Thread.sleep(count / SLOW_BYTES_PER_MILLISECOND);
         }
         destination.getOutputStream().write(buffer, 0, count);
       }

@@ -41,6 +41,7 @@ final class TestCluster implements Closeable {
   private final Map<Integer, CommandSet> states = new ConcurrentHashMap<>();
   private final List<Integer> confirmedIds = new ArrayList<>();
   private volatile Set<Integer> isolated = Set.of();
+  private volatile int slowReplica = -1;
   private volatile Set<Integer> stalled = Set.of();
 
   TestCluster(Path directory, int replicaCount) throws IOException {
@@ -81,7 +82,11 @@ final class TestCluster implements Closeable {
     if (source == target) {
       return port;
     }
-    var proxy = new TcpProxy(port, () -> isolated.contains(source) != isolated.contains(target));
+    var proxy =
+        new TcpProxy(
+            port,
+            () -> isolated.contains(source) != isolated.contains(target),
+            () -> slowReplica == target);
     proxies.add(proxy);
     return proxy.getPort();
   }
@@ -156,6 +161,11 @@ final class TestCluster implements Closeable {
    */
   void isolateReplicas(Integer... indexes) {
     isolated = Set.of(indexes);
+  }
+
+  /** Limits the rate of the other replicas' connections to {@code index}. */
+  void throttleLinks(int index) {
+    slowReplica = index;
   }
 
   /** Blocks the log syncs of {@code indexes}; no arguments let all of them continue. */
