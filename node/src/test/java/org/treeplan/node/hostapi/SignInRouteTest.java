@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.config.SignInConfig;
 import org.treeplan.node.enrollment.EnrollmentToken;
@@ -55,6 +56,18 @@ class SignInRouteTest {
     createRoute();
     DurableFiles.deleteRecursively(directory.resolve("data"));
     assertThatThrownBy(() -> exchangeWithKey("first")).hasMessageContaining("already signed in");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the host's two directories record that the token was used",
+      withExceptions = AssertionError.class)
+  void usedTokenStaysUsedWithAConfigurationFromBeforeTheSignIn() throws IOException {
+    exchangeToken(TOKEN, PHONE, EXPIRY);
+    DurableFiles.deleteRecursively(directory);
+    writeConfig();
+    assertThatThrownBy(() -> exchangeToken(TOKEN, PHONE, EXPIRY))
+        .hasMessageContaining("already signed in");
   }
 
   @Test
