@@ -149,7 +149,8 @@ final class RunWarnings {
         AgentStatus.INCOMPATIBLE,
         attendance.countAgents(AgentCondition.REFUSING),
         "with privacy floors above this run's settings",
-        "Use the default privacy settings or stricter ones, and " + repeatStep);
+        "A site above 25 kW RMS must accept exposure. Otherwise use the default privacy settings or stricter ones, and "
+            + repeatStep);
   }
 
   private void checkParticipation(int offsetCount) {

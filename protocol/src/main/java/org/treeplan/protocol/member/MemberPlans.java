@@ -70,7 +70,7 @@ final class MemberPlans {
         source.pinVersion(identity.getNumber(), request.date(), latest.source().getStored());
       }
     }
-    if (!identity.accepts(context.getRosterPolicy()) || (withholdsLatest && !token.isJoined())) {
+    if (!identity.accepts(context.getRosterPolicy()) || withholdsLatest) {
       return MemberStatus.REFUSING;
     }
     LoadedPlans shiftSet =

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
+import org.treeplan.protocol.attendance.AgentStatus;
 
 /** A bound, a proof and {@code optimal} hold for the latest plans of all connected homes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -119,6 +120,24 @@ class ClaimCoverageTest {
     date.cluster.awaitFinalRuns();
 
     assertThat(date.getLatestRound().certificate()).isPresent();
+  }
+
+  @Test
+  void aSiteThatWithholdsItsRevisionIsNotSelected() {
+    TestRun run = TestRun.createForHomes(1);
+    run.simulation.getPopulation().declineExposure(0);
+    run.openRun().waitUntil(() -> !run.getTruth().getRounds().isEmpty());
+
+    run.submitConstantPlan(0, 40_000);
+    run.cluster.awaitFinalRuns();
+
+    assertThat(
+            run.simulation
+                .getLog()
+                .getCommittedState()
+                .getAttendance(run.getTruth().getId())
+                .getStatus(0))
+        .isEqualTo(AgentStatus.INCOMPATIBLE);
   }
 
   /** Returns once the search has proved a feasible limit infeasible for half of the homes. */

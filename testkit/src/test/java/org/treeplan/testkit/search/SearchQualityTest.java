@@ -1,0 +1,121 @@
+package org.treeplan.testkit.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.cli.generate.HomeGenerator;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.model.SearchModel;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.PeakBound;
+import org.treeplan.testkit.benchmark.Workload;
+import org.treeplan.testkit.simulation.check.GroupLimit;
+import org.treeplan.testkit.simulation.check.SelectionSpace;
+
+/** Results that are truthful, but worse than they should be. */
+class SearchQualityTest {
+  private static final int SLOT_COUNT = HomeGenerator.SLOT_COUNT;
+
+  @Test
+  @ExpectedToFail(
+      value = "prices do not find the best plans of a few very large sites",
+      withExceptions = AssertionError.class)
+  void aFeasibleLimitIsMetWithSixLargeSites() {
+    LongStream.rangeClosed(1, 20).forEach(SearchQualityTest::assertLimitIsMet);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an amendment commits any lower peak, however many homes that moves",
+      withExceptions = AssertionError.class)
+  void liftingACapMovesFewHomesUnlessThePeakFallsByOnePercent() {
+    LongStream.rangeClosed(1, 20).forEach(SearchQualityTest::assertFewHomesMove);
+  }
+
+  private static void assertLimitIsMet(long seed) {
+    List<PlanSet> homes = new ArrayList<>(generateHomes(seed));
+    SplittableRandom random = new SplittableRandom(seed);
+    IntStream.range(0, 6).forEach(site -> homes.set(site, createSite(random)));
+    double boundWatts = PeakBound.computeBound(homes.stream().map(Workload::listWatts).toList());
+    long[] feasibleWatts =
+        SelectionSpace.createForPlans(homes, SLOT_COUNT, SLOT_COUNT)
+            .minimizeShortfall(List.of(createCap(0, SLOT_COUNT, boundWatts)))
+            .get(0);
+    Limits limits =
+        createLimits(0, SLOT_COUNT, 1.03 * Arrays.stream(feasibleWatts).max().orElseThrow());
+
+    SearchModel model = solvePlans(homes, limits, seed);
+
+    assertThat(limits.findViolations(model.getCommittedTotal())).as("seed %s", seed).isEmpty();
+  }
+
+  private static void assertFewHomesMove(long seed) {
+    SearchModel model = solvePlans(generateHomes(seed), Limits.NONE, seed);
+    model.startAmendment(
+        createLimits(
+            84, 92, 0.95 * Arrays.stream(model.getCommittedTotal(), 84, 92).max().orElseThrow()));
+    model.runUntilConverged();
+    long cappedPeakWatts = Aggregate.getPeakWatts(model.getCommittedTotal());
+    int[] before = model.getCommittedSelections();
+
+    model.startAmendment(Limits.NONE);
+    model.runUntilConverged();
+
+    int[] after = model.getCommittedSelections();
+    long movedCount =
+        IntStream.range(0, after.length).filter(agent -> before[agent] != after[agent]).count();
+    if (movedCount > after.length / 10) {
+      assertThat((double) Aggregate.getPeakWatts(model.getCommittedTotal()))
+          .as("seed %s moves %s homes", seed, movedCount)
+          .isLessThan(0.99 * cappedPeakWatts);
+    }
+  }
+
+  private static SearchModel solvePlans(List<PlanSet> homes, Limits limits, long seed) {
+    SearchModel model =
+        new SearchModel(
+            homes,
+            homes.size(),
+            SearchSettings.create(Objective.of("peak").withLimits(limits)),
+            TreeSettings.create(12, 512, 32, seed));
+    model.runUntilConverged();
+    return model;
+  }
+
+  private static List<PlanSet> generateHomes(long seed) {
+    return IntStream.range(0, 600)
+        .mapToObj(agent -> HomeGenerator.generateHome(seed, agent))
+        .toList();
+  }
+
+  /** Returns eight start times of one load of 300-450 kW. The default is 18:00. */
+  private static PlanSet createSite(SplittableRandom random) {
+    int loadWatts = random.nextInt(300_000, 450_000);
+    int slotCount = random.nextInt(8, 14);
+    int[][] watts = new int[8][SLOT_COUNT];
+    for (int plan = 0; plan < watts.length; plan++) {
+      int firstSlot = plan == 0 ? 72 : random.nextInt(SLOT_COUNT - slotCount);
+      Arrays.fill(watts[plan], firstSlot, firstSlot + slotCount, loadWatts);
+    }
+    return new PlanSet(watts, new long[watts.length], 0);
+  }
+
+  private static Limits createLimits(int firstSlot, int endSlot, double upperWatts) {
+    return new Limits(new long[0], createCap(firstSlot, endSlot, upperWatts).upperWatts());
+  }
+
+  private static GroupLimit createCap(int firstSlot, int endSlot, double upperWatts) {
+    return GroupLimit.createCap(agent -> true, SLOT_COUNT, firstSlot, endSlot, (long) upperWatts);
+  }
+}
