@@ -13,7 +13,7 @@ import org.conscrypt.XdhKeySpec;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
 
-/** {@link PortableCryptography} in BoringSSL (journal/0048-key-agreement.md). Not thread-safe. */
+/** {@link PortableCryptography} in BoringSSL (journal/0048-key-agreement.md). Thread-safe. */
 public final class NativeCryptography implements Cryptography {
   private static final String HPKE_SUITE = "DHKEM_X25519_HKDF_SHA256/HKDF_SHA256/AES_128_GCM";
   private static final byte[] NO_ASSOCIATED_DATA = {};
@@ -22,14 +22,12 @@ public final class NativeCryptography implements Cryptography {
   private final Provider provider;
   private final PublicKey ledgerKey;
   private final KeyFactory keyFactory;
-  private final KeyAgreement agreement;
 
   private NativeCryptography(Provider provider, PublicKey ledgerKey)
       throws GeneralSecurityException {
     this.provider = provider;
     this.ledgerKey = ledgerKey;
     keyFactory = KeyFactory.getInstance("XDH", provider);
-    agreement = KeyAgreement.getInstance("XDH", provider);
   }
 
   /**
@@ -53,6 +51,7 @@ public final class NativeCryptography implements Cryptography {
   @Override
   public byte[] agreeSecret(byte[] privateKey, byte[] peerPublicKey) {
     try {
+      KeyAgreement agreement = KeyAgreement.getInstance("XDH", provider);
       agreement.init(keyFactory.generatePrivate(new XdhKeySpec(privateKey)));
       agreement.doPhase(keyFactory.generatePublic(new XdhKeySpec(peerPublicKey)), true);
       return agreement.generateSecret();

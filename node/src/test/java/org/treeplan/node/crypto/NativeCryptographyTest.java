@@ -6,6 +6,7 @@ import java.security.KeyPair;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.tls.Certificates;
 import org.treeplan.protocol.crypto.Cryptography;
@@ -18,6 +19,14 @@ class NativeCryptographyTest {
           NativeCryptography.create(ledgerKeys.getPublic()),
           new PortableCryptography(ledgerKeys.getPublic()));
   private final Random random = new Random(1);
+
+  @Test
+  void computesPublicKeysOnSeveralThreads() {
+    List<byte[]> privateKeys = Stream.generate(this::generateBytes).limit(2_000).toList();
+
+    assertThat(privateKeys.parallelStream().map(implementations.get(0)::computePublicKey).toArray())
+        .isEqualTo(privateKeys.stream().map(Keys::computePublicKey).toArray());
+  }
 
   @Test
   void agreesTheSameSecretsAsTheJavaImplementation() {
