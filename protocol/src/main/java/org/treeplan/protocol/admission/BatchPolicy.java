@@ -22,6 +22,7 @@ public final class BatchPolicy {
 
   private final ArrivalMonitor arrivals = new ArrivalMonitor();
   private final boolean isAwaited;
+  private final SearchDelay delay;
 
   /** Times are in milliseconds until the run closes, so they fall. */
   private final long[] scheduledMillis;
@@ -33,12 +34,23 @@ public final class BatchPolicy {
   private int openedCount;
   private int failedCount;
   private int subtractionCount;
+  private boolean isDelayedBatchDue;
   private boolean fitsAgain;
+  private int lastBatchSize;
+
+  /** Whether the coordinator may have split the batch that was subtracted last. */
+  private boolean retriesPart;
+
+  private boolean isLastBatchRetry;
   private long exposedRetryMillis = Long.MAX_VALUE;
 
-  public BatchPolicy(RunSpec spec) {
+  /** {@code hasSearchRound} tells whether the run has committed a round of its search. */
+  public BatchPolicy(RunSpec spec, boolean hasSearchRound) {
     long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     isAwaited = spec.request().finalizeWhenConverged() || spec.request().findBase().isPresent();
+    delay =
+        new SearchDelay(
+            spec, !isAwaited && !hasSearchRound && !spec.request().search().isClassic());
     scheduledMillis =
         new long[] {
           windowMillis / 3,
@@ -53,13 +65,24 @@ public final class BatchPolicy {
     memberCounts = latest;
     nowMillis = millisUntilClose;
     arrivals.recordArrivals(latest.arrivalCount(), millisSinceStart);
+    boolean wasDelayed = delaysSearch();
+    delay.recordMemberCounts(latest, millisUntilClose, arrivals.expectsArrivals());
+    isDelayedBatchDue =
+        wasDelayed
+            && !delay.isActive()
+            && latest.batchSize() > 0
+            && failedCount < MAX_AWAITED_ATTEMPTS;
   }
 
   /** Records the outcome of an iteration that was to open a batch. */
   public void recordAttempt(boolean wasOpened) {
     if (wasOpened) {
       openedCount++;
+      isDelayedBatchDue = false;
       fitsAgain = false;
+      isLastBatchRetry = hasPartToRetry();
+      retriesPart = false;
+      lastBatchSize = memberCounts.batchSize();
       failedCount = 0;
       lastBatchMillis = nowMillis;
       // The member counts of this iteration still have the offsets that it has opened.
@@ -71,10 +94,12 @@ public final class BatchPolicy {
   }
 
   /**
-   * A batch that did not fit is opened again only at a fixed time, when more offsets may wait.
-   * Exposed sites need no privacy, so they are retried after an exponential backoff.
+   * A batch that did not fit is opened again only at a fixed time, when more offsets may wait. If
+   * they do not fit together, the new ones are retried alone. Exposed sites need no privacy, so
+   * they are retried after an exponential backoff.
    */
   public void recordSubtraction() {
+    retriesPart = subtractionCount > 0 && !isLastBatchRetry;
     exposedRetryMillis =
         nowMillis - (FIRST_BACKOFF_MILLIS << Math.min(2 * ++subtractionCount, Integer.SIZE));
   }
@@ -105,6 +130,15 @@ public final class BatchPolicy {
         && arrivals.expectsArrivals();
   }
 
+  private boolean hasPartToRetry() {
+    return retriesPart && memberCounts.batchSize() < lastBatchSize;
+  }
+
+  /** Returns whether the first move waits for arriving plans, or for the batch of those. */
+  public boolean delaysSearch() {
+    return delay.isActive() || isDelayedBatchDue;
+  }
+
   long getLastBatchMillis() {
     return lastBatchMillis;
   }
@@ -118,9 +152,14 @@ public final class BatchPolicy {
         subtractionCount == 0
             && openedCount < MAX_UNSCHEDULED_COUNT
             && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
+    // An uncommitted offset that is revised again no longer counts toward a batch.
+    boolean awaitsRevisions = delay.isActive() && memberCounts.revisedDefaultCount() > 0;
     return memberCounts.batchSize() > 0
+        && !awaitsRevisions
         && (isScheduled
+            || isDelayedBatchDue
             || fitsAgain
+            || hasPartToRetry()
             || isUnscheduled
             || (memberCounts.hasExposedBatch() && nowMillis <= exposedRetryMillis));
   }

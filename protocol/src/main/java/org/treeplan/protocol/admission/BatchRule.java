@@ -22,6 +22,18 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
 
   /** Returns as many of the {@code available} offers as may be opened. */
   public OfferTable selectBatch(OfferTable available) {
+    OfferTable batch = selectPerGroup(available);
+    if (batch.getSize() == available.getSize() || released.reversals().groups().isEmpty()) {
+      return batch;
+    }
+    // Reversals that too few new offers would hide can still be opened without those.
+    return Stream.of(batch, selectPerGroup(released.filterGrouped(available)))
+        .filter(this::permitsBatch)
+        .max(Comparator.comparingInt(OfferTable::getSize))
+        .orElse(OfferTable.EMPTY);
+  }
+
+  private OfferTable selectPerGroup(OfferTable available) {
     OfferTable batch =
         released.splitGroups(available).stream()
             .map(this::selectInside)
@@ -55,7 +67,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
     OfferTable inside = split.inside();
     if (inside.countTrait(LOOKAHEAD) == 0
         || inside.countTrait(Offer.IS_EXPOSED) == inside.getSize()
-        || released.groups().isEmpty()) {
+        || released.isEmpty()) {
       return true;
     }
     if (split.isReleased()) {
@@ -63,8 +75,8 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
       return !split.outside().hasUnknownOffer(0)
           || split.outside().countTrait(LOOKAHEAD) >= policy.minMovers();
     }
-    // A released offset that has been revised lacks ENERGY, and may have the same lookahead.
-    return inside.countTrait(ENERGY | LOOKAHEAD) >= policy.minMovers()
+    return inside.countTrait(LOOKAHEAD) - inside.countTrait(LOOKAHEAD | Offer.REPEATS_LOOKAHEAD)
+            >= policy.minMovers()
         && !released.hasUnknownOffer(Offer.OMITS_LOOKAHEAD);
   }
 

@@ -3,7 +3,8 @@ package org.treeplan.protocol.admission;
 /**
  * What a member states about its offset: its latest default plan minus its anchor.
  *
- * @param id a keyed hash of that default plan, which is the same in all runs of a date
+ * @param id a keyed hash of that default plan XOR one of the anchor, both the same in all runs of a
+ *     date. An offer and its reversal thus have the same id
  * @param anchorDigest of the token that the offset applies to
  * @param traits the bits below
  * @param isReplied whether the answer's masked reply is this offset, and not a move
@@ -20,6 +21,18 @@ public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) 
 
   /** It covers only the delivery day of a default plan that would change the lookahead. */
   public static final int OMITS_LOOKAHEAD = 8;
+
+  /** Its id has the two fields below. Offers of ledger format 5 lack them. */
+  public static final int HAS_ID_FIELDS = 16;
+
+  /** Its lookahead cancels against earlier offers. {@link OfferHistory} sets this. */
+  static final int REPEATS_LOOKAHEAD = 32;
+
+  /** The bits of an id that depend only on the energy of the delivery day. */
+  public static final long ENERGY_ID_MASK = 0xFFFFL;
+
+  /** The bits of an id that depend only on the load after midnight, minus the morning. */
+  public static final long LOOKAHEAD_ID_MASK = 0xFFFFL << 16;
 
   public boolean hasTrait(int trait) {
     return (traits & trait) != 0;

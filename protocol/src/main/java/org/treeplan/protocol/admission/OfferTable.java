@@ -2,6 +2,8 @@ package org.treeplan.protocol.admission;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -12,6 +14,9 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
   public static final OfferTable EMPTY = new OfferTable(new int[0], new long[0], new byte[0]);
 
   private static final int UNKNOWN_AGENT = -1;
+
+  /** Identifies an offer in all runs of a date. */
+  record Key(int agent, long id) {}
 
   /** Collects rows. Not thread-safe. */
   public static final class Builder {
@@ -70,6 +75,25 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
 
   public int countTrait(int trait) {
     return (int) streamRows().filter(row -> hasTrait(row, trait)).count();
+  }
+
+  Key getKey(int row) {
+    return new Key(agents[row], ids[row]);
+  }
+
+  /** Returns a mutable map of the rows, in their order. */
+  Map<Key, Integer> indexRows() {
+    Map<Key, Integer> rows = new LinkedHashMap<>();
+    streamRows().forEach(row -> rows.put(getKey(row), row));
+    return rows;
+  }
+
+  OfferTable clearTrait(int trait, IntPredicate agentFilter) {
+    byte[] next = traits.clone();
+    streamRows()
+        .filter(row -> agentFilter.test(agents[row]))
+        .forEach(row -> next[row] &= (byte) ~trait);
+    return new OfferTable(agents, ids, next);
   }
 
   public OfferTable selectRows(IntStream rows) {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
 
 /**
  * What the coordinator knows about each member's latest plans: its offset, and whether its shift is
@@ -22,11 +23,15 @@ public final class OffsetState {
   /** The first token iteration whose shift is one of the latest plans, or {@link #REVISED}. */
   private final long[] currentSinceIterations;
 
+  /** The digest of the plan set that each member's last verified move has named, or 0. */
+  private final long[] namedDigests;
+
   private int arrivalCount;
 
   public OffsetState(int agentCount) {
     ids = new long[agentCount];
     traits = new byte[agentCount];
+    namedDigests = new long[agentCount];
     currentSinceIterations = new long[agentCount];
   }
 
@@ -42,12 +47,25 @@ public final class OffsetState {
   public void recordOffers(BitSet answeredAgents, OfferTable offers) {
     for (int row = 0; row < offers.getSize(); row++) {
       int agent = offers.agents()[row];
-      arrivalCount += isEstimated(agent) ? 0 : 1;
+      boolean isReplaced = hasOffer(agent) && ids[agent] != offers.ids()[row];
+      arrivalCount += isReplaced || !isEstimated(agent) ? 1 : 0;
       ids[agent] = offers.ids()[row];
       traits[agent] = offers.traits()[row];
     }
     offeringAgents.andNot(answeredAgents);
     Arrays.stream(offers.agents()).forEach(offeringAgents::set);
+  }
+
+  /** Records the {@code tokens} of verified moves, whether they are opened or not. */
+  public void recordMoves(int[] agents, TokenTable tokens) {
+    for (int row = 0; row < agents.length; row++) {
+      namedDigests[agents[row]] = tokens.digests()[row];
+    }
+  }
+
+  /** Returns the digest of plans that {@code agent} keeps stored for this run, or 0. */
+  public long getNamedDigest(int agent) {
+    return namedDigests[agent];
   }
 
   /** Records that the root has approved the shift in {@code token}. */

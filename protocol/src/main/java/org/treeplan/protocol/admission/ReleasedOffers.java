@@ -2,8 +2,6 @@ package org.treeplan.protocol.admission;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,15 +13,11 @@ import java.util.stream.Stream;
  * The offsets of one date that may have been opened but are not committed, by agent number. Those
  * of one group have been in exactly the same batches, so no linear combination of the batches
  * separates them. Immutable.
+ *
+ * @param reversals the offers that would undo the committed groups
  */
-public record ReleasedOffers(List<OfferTable> groups) {
-  public static final ReleasedOffers NONE = new ReleasedOffers(List.of());
-
-  private record Key(int agent, long id) {
-    Key(OfferTable table, int row) {
-      this(table.agents()[row], table.ids()[row]);
-    }
-  }
+public record ReleasedOffers(List<OfferTable> groups, Reversals reversals) {
+  public static final ReleasedOffers NONE = new ReleasedOffers(List.of(), Reversals.NONE);
 
   /**
    * How a set of offers divides one group.
@@ -36,22 +30,37 @@ public record ReleasedOffers(List<OfferTable> groups) {
 
   /** Returns the groups after the release of {@code batch}. Repeating it changes nothing. */
   public ReleasedOffers addBatch(OfferTable batch) {
-    return new ReleasedOffers(
-        splitGroups(batch).stream()
-            .flatMap(split -> Stream.of(split.inside(), split.outside()))
-            .filter(group -> group.getSize() > 0)
-            .toList());
+    List<Split> splits = splitGroups(batch);
+    List<OfferTable> next = new ArrayList<>();
+    for (int index = 0; index < splits.size(); index++) {
+      next.add(splits.get(index).inside());
+      if (index < groups.size()) {
+        next.add(splits.get(index).outside());
+      }
+    }
+    next.removeIf(group -> group.getSize() == 0);
+    return new ReleasedOffers(List.copyOf(next), reversals.removeOffers(batch));
   }
 
-  /** Drops each group in which every agent {@code hasNewAnchor}, as its offsets cannot recur. */
-  public ReleasedOffers removeCommitted(IntPredicate hasNewAnchor) {
-    return new ReleasedOffers(
-        groups.stream()
-            .filter(
-                group ->
-                    !Arrays.stream(group.agents())
-                        .allMatch(agent -> agent >= 0 && hasNewAnchor.test(agent)))
-            .toList());
+  /**
+   * Drops each group in which every agent {@code hasNewAnchor}. Only the offers of agents that
+   * {@code wasAnchored} selects can be undone.
+   */
+  public ReleasedOffers removeCommitted(IntPredicate hasNewAnchor, IntPredicate wasAnchored) {
+    List<OfferTable> uncommitted = new ArrayList<>();
+    Reversals next = reversals;
+    for (OfferTable group : groups) {
+      if (Arrays.stream(group.agents()).allMatch(agent -> agent >= 0 && hasNewAnchor.test(agent))) {
+        next = next.addCommitted(group, wasAnchored);
+      } else {
+        uncommitted.add(group);
+      }
+    }
+    return new ReleasedOffers(List.copyOf(uncommitted), next);
+  }
+
+  boolean isEmpty() {
+    return groups.isEmpty() && reversals.groups().isEmpty();
   }
 
   boolean hasUnknownOffer(int trait) {
@@ -65,32 +74,49 @@ public record ReleasedOffers(List<OfferTable> groups) {
         .reduce(OfferTable.EMPTY, OfferTable::appendRows);
   }
 
-  /** Returns one split per group, and then one for the {@code offers} that are in no group. */
+  /** Returns those of {@code offers} that are in a group, or undo a committed one. */
+  OfferTable filterGrouped(OfferTable offers) {
+    Map<OfferTable.Key, Integer> rows = offers.indexRows();
+    return Stream.concat(groups.stream(), reversals.findGroups(offers).stream())
+        .map(group -> takeGroup(group, rows).inside())
+        .reduce(OfferTable.EMPTY, OfferTable::appendRows);
+  }
+
+  /**
+   * Returns one split per group, and then one for the {@code offers} that are in no group. If all
+   * of those are reversals, nothing new hides them, so they split the groups that they undo.
+   */
   List<Split> splitGroups(OfferTable offers) {
-    if (groups.isEmpty()) {
+    if (isEmpty()) {
       return List.of(new Split(offers, OfferTable.EMPTY, false));
     }
-    Map<Key, Integer> ungroupedRows = new LinkedHashMap<>();
-    offers.streamRows().forEach(row -> ungroupedRows.put(new Key(offers, row), row));
+    Map<OfferTable.Key, Integer> rows = offers.indexRows();
     List<Split> splits = new ArrayList<>();
-    Set<Integer> releasedAgents = new HashSet<>();
     for (OfferTable group : groups) {
-      OfferTable.Builder inside = new OfferTable.Builder();
-      OfferTable.Builder outside = new OfferTable.Builder();
-      for (int row = 0; row < group.getSize(); row++) {
-        releasedAgents.add(group.agents()[row]);
-        (ungroupedRows.remove(new Key(group, row)) == null ? outside : inside).addRow(group, row);
-      }
-      splits.add(new Split(inside.build(), outside.build(), true));
+      splits.add(takeGroup(group, rows));
     }
-    // A released offset that has been revised may have the same energy, which then cancels.
-    OfferTable.Builder ungrouped = new OfferTable.Builder();
-    ungroupedRows.forEach(
-        (key, row) -> {
-          int cancelledTraits = releasedAgents.contains(key.agent()) ? Offer.CHANGES_ENERGY : 0;
-          ungrouped.add(key.agent(), key.id(), (byte) (offers.traits()[row] & ~cancelledTraits));
-        });
-    splits.add(new Split(ungrouped.build(), OfferTable.EMPTY, false));
+    OfferTable ungrouped = offers.selectRows(rows.values().stream().mapToInt(Integer::intValue));
+    List<OfferTable> earlier = new ArrayList<>(reversals.findGroups(ungrouped));
+    List<Split> undone = new ArrayList<>();
+    earlier.forEach(group -> undone.add(takeGroup(group, rows)));
+    if (rows.isEmpty()) {
+      splits.addAll(undone);
+      return splits;
+    }
+    earlier.addAll(groups);
+    splits.add(
+        new Split(OfferHistory.markRepetitions(ungrouped, earlier), OfferTable.EMPTY, false));
     return splits;
+  }
+
+  /** Removes the offers of {@code group} from {@code rows}. */
+  private static Split takeGroup(OfferTable group, Map<OfferTable.Key, Integer> rows) {
+    OfferTable.Builder inside = new OfferTable.Builder();
+    OfferTable.Builder outside = new OfferTable.Builder();
+    group
+        .streamRows()
+        .forEach(
+            row -> (rows.remove(group.getKey(row)) == null ? outside : inside).addRow(group, row));
+    return new Split(inside.build(), outside.build(), true);
   }
 }

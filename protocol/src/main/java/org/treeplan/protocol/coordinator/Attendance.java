@@ -216,6 +216,7 @@ final class Attendance {
     int waitingCount = 0;
     int returnedCount = 0;
     int revisedCount = 0;
+    int revisedDefaultCount = 0;
     for (int agent = 0; agent < statuses.length; agent++) {
       MemberStatus status = statuses[agent];
       boolean isReachable = isReachable(agent, nowNanos);
@@ -228,6 +229,8 @@ final class Attendance {
       if (isActive) {
         activeCount++;
         revisedCount += run.offsets.isRevised(agent) ? 1 : 0;
+        revisedDefaultCount +=
+            run.offsets.hasOffer(agent) && tokens.get(agent).isAnchored() ? 1 : 0;
         if (absentAgents.get(agent) && settledAgents.get(agent)) {
           absentAgents.clear(agent);
           returnedCount++;
@@ -253,7 +256,8 @@ final class Attendance {
         batches.stream().mapToInt(OfferTable::getSize).sum(),
         batches.stream().anyMatch(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize()),
         changedCount,
-        revisedCount);
+        revisedCount,
+        revisedDefaultCount);
   }
 
   private void recordAnswer(int agent, Message.AnswerGroup group) {

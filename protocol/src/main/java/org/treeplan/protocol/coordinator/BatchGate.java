@@ -35,6 +35,14 @@ final class BatchGate {
   private BitSet plannedAgents = new BitSet();
 
   private BitSet lackedAgents = new BitSet();
+
+  /**
+   * The members of the batches that the root has subtracted, and those that were new in the last.
+   */
+  private final BitSet subtractedAgents = new BitSet();
+
+  private BitSet retriedAgents = new BitSet();
+
   private int firstAttemptCount;
   private long firstAttemptNanos;
 
@@ -51,8 +59,19 @@ final class BatchGate {
 
   /** Returns the offsets of each zone that could be opened now, by agent number. */
   List<OfferTable> selectBatches() {
-    List<OfferTable> batches = selectBatches(agent -> !lackedAgents.get(agent));
+    List<OfferTable> batches =
+        retriedAgents.isEmpty() ? List.of() : selectBatches(retriedAgents::get);
+    if (batches.isEmpty()) {
+      batches = selectBatches(agent -> !lackedAgents.get(agent));
+    }
     return batches.isEmpty() && !lackedAgents.isEmpty() ? selectBatches(agent -> true) : batches;
+  }
+
+  /** Offsets that have not fitted before must not keep out later ones, so those go next, alone. */
+  void recordSubtraction(BitSet agents) {
+    retriedAgents = agents.intersects(subtractedAgents) ? (BitSet) agents.clone() : new BitSet();
+    retriedAgents.andNot(subtractedAgents);
+    subtractedAgents.or(agents);
   }
 
   /**
@@ -118,6 +137,9 @@ final class BatchGate {
         permitted.add(pool);
         batches.add(hasUnrecordedRelease ? batch.addUnknownOffer() : batch);
       }
+    }
+    if (!permitted.isEmpty()) {
+      retriedAgents.clear();
     }
     long nowNanos = run.scheduler.getNanoTime();
     lackedAgents.stream()

@@ -174,7 +174,10 @@ final class Epoch {
       approved.forEach(tokens::addMoves);
     }
     decision.round().ifPresent(this::commitRound);
-    tokens.subtractBatchesAfter(decision.batchCount());
+    BitSet subtractedAgents = tokens.subtractBatchesAfter(decision.batchCount());
+    if (!subtractedAgents.isEmpty()) {
+      batchGate.recordSubtraction(subtractedAgents);
+    }
     if (decision.defersRound()) {
       committer.deferRound(tokens);
     }

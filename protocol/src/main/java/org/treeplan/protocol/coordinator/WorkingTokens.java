@@ -1,11 +1,13 @@
 package org.treeplan.protocol.coordinator;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -48,6 +50,26 @@ final class WorkingTokens {
     WorkingTokens copy = new WorkingTokens(run, tokens);
     copy.batches.addAll(batches);
     later.batches.stream().limit(batchCount).skip(batches.size()).forEach(copy::applyBatch);
+    return copy;
+  }
+
+  /**
+   * Returns a copy in which each member that has replied, but is in no approved sum, selects its
+   * default plan. That is a shift of zero from its standard profile, so no total changes.
+   */
+  WorkingTokens withDefaultSelections(WorkingTokens committed) {
+    WorkingTokens copy = copy();
+    for (int agent = 0; agent < tokens.getSize(); agent++) {
+      long digest = run.offsets.getNamedDigest(agent);
+      if (digest != 0 && !tokens.isJoined(agent)) {
+        // The default plan of a REVISED member disagrees with what it does in the frozen slots.
+        copy.tokens.set(
+            agent,
+            run.attendance.getStatus(agent) == MemberStatus.ACTIVE
+                ? Token.STANDARD_PROFILE.withShift(0, (byte) 0, digest).withBlindedChecksum(0)
+                : committed.tokens.get(agent));
+      }
+    }
     return copy;
   }
 
@@ -96,15 +118,19 @@ final class WorkingTokens {
     added.forEach(offset -> run.offsets.recordOffset(offset.agent(), true));
   }
 
-  void subtractBatchesAfter(int batchCount) {
+  /** Returns the members of the subtracted batches. */
+  BitSet subtractBatchesAfter(int batchCount) {
+    BitSet agents = new BitSet();
     while (batches.size() > batchCount) {
       for (AddedOffset added : batches.remove(batches.size() - 1).offsets()) {
         tokens.set(
             added.agent(),
             tokens.get(added.agent()).withAnchor(added.previousAnchor(), -added.checksumChange()));
         run.offsets.recordOffset(added.agent(), false);
+        agents.set(added.agent());
       }
     }
+    return agents;
   }
 
   private void applyBatch(AddedBatch batch) {

@@ -43,7 +43,8 @@ record Anchors(ReleasedOffers released, ZoneTotals totals, Optional<TokenTable> 
               int index = roster.findIndex(number);
               return index >= 0
                   && base.get(index).getAnchorDigest() != next.get(index).getAnchorDigest();
-            }),
+            },
+            number -> base.get(roster.findIndex(number)).isAnchored()),
         hasTotals() && addedTotals.words().length > 0
             ? new ZoneTotals(Aggregate.sum(List.of(totals.words(), addedTotals.words())))
             : totals,

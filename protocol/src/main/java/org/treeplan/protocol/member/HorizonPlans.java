@@ -174,6 +174,22 @@ public final class HorizonPlans {
     return Arrays.hashCode(stored.getWatts(stored.getDefaultIndex()));
   }
 
+  /** Like {@link #hashDefaultPlan}, for the energy of the delivery day. */
+  int hashDefaultEnergy() {
+    return Arrays.stream(stored.getWatts(stored.getDefaultIndex()), 0, request.getDaySlotCount())
+        .sum();
+  }
+
+  /** Like {@link #hashDefaultPlan}, for the load after midnight minus the morning. */
+  int hashDefaultLookahead() {
+    int[] watts = stored.getWatts(stored.getDefaultIndex());
+    int daySlotCount = request.getDaySlotCount();
+    return Arrays.hashCode(
+        IntStream.range(daySlotCount, watts.length)
+            .map(slot -> watts[slot] - watts[slot - daySlotCount])
+            .toArray());
+  }
+
   private int[] getExtensionSource(int index) {
     return stored.getWatts(request.countsUnderPrices() ? stored.getDefaultIndex() : index);
   }

@@ -85,7 +85,8 @@ final class MemberOffset {
             || poll.request().tree().minMovers() == 1
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
     int traits =
-        (changesEnergy ? Offer.CHANGES_ENERGY : 0)
+        Offer.HAS_ID_FIELDS
+            | (changesEnergy ? Offer.CHANGES_ENERGY : 0)
             | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
             | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
             | (identity.isExposed(
@@ -94,11 +95,19 @@ final class MemberOffset {
                 : 0);
     return Optional.of(
         new Offer(
-            key.hashLoad(latest.hashDefaultPlan(), 1),
+            hashDefaultPlan(nextAnchor) ^ plans.findAnchor().map(this::hashDefaultPlan).orElse(0L),
             token.getAnchorDigest(),
             (byte)
                 (context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0),
             false));
+  }
+
+  private long hashDefaultPlan(LoadedPlans set) {
+    HorizonPlans source = set.source();
+    return (key.hashLoad(source.hashDefaultPlan(), 1)
+            & ~(Offer.ENERGY_ID_MASK | Offer.LOOKAHEAD_ID_MASK))
+        | (key.hashLoad(source.hashDefaultEnergy(), 2) & Offer.ENERGY_ID_MASK)
+        | (key.hashLoad(source.hashDefaultLookahead(), 3) & Offer.LOOKAHEAD_ID_MASK);
   }
 
   private boolean isDayOnly(MemberPoll poll) {

@@ -15,6 +15,7 @@ package org.treeplan.protocol.message;
  * @param changedCount members that have reported other plans or a restart in this iteration
  * @param revisedCount active members whose working shift was none of their latest plans' before
  *     this iteration
+ * @param revisedDefaultCount those of {@code waitingCount} whose anchor is a default plan
  */
 public record MemberCounts(
     int presentCount,
@@ -27,8 +28,9 @@ public record MemberCounts(
     int batchSize,
     boolean hasExposedBatch,
     int changedCount,
-    int revisedCount) {
-  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0);
+    int revisedCount,
+    int revisedDefaultCount) {
+  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0);
 
   /** Returns whether the working total counts an active member at none of its latest plans. */
   public boolean hasEstimates() {

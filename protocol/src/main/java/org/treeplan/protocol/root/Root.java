@@ -52,7 +52,7 @@ public final class Root {
     REVISING,
     /** A move that awaits every connected member, so that its proof covers them all. */
     CERTIFYING,
-    /** A roll call after convergence. */
+    /** A roll call after convergence, or while the first move waits for arriving plans. */
     IDLE,
     FINISHED;
 
@@ -91,7 +91,7 @@ public final class Root {
     this.spec = spec;
     start = new StartPolicy(spec);
     resumption = new ResumptionPolicy(spec);
-    batches = new BatchPolicy(spec);
+    batches = new BatchPolicy(spec, baseline.round().iterationCount() > 0);
     revisions = new RevisionPolicy(spec.request().tree().minMovers());
     reserve = new ReservePolicy(spec, batches);
     search = new Search(spec, baseline, Optional.empty());
@@ -169,7 +169,8 @@ public final class Root {
         createOrder(task),
         new RoleResult.SearchStatus(
             search.getIterationCount(),
-            (state == State.IDLE && !search.isDeferred()) || state == State.FINISHED),
+            (state == State.IDLE && !search.isDeferred() && !isSearchDelayed(task))
+                || state == State.FINISHED),
         offsets,
         search.getBatchCount());
   }
@@ -255,6 +256,9 @@ public final class Root {
     if (batches.isDue()) {
       return State.ADMITTING;
     }
+    if (isSearchDelayed(task)) {
+      return State.IDLE;
+    }
     if (!search.isConverged() && task.memberCounts().joinedCount() > 0) {
       return search.getLoop().needsAllReplies() ? State.CERTIFYING : State.SEARCHING;
     }
@@ -268,6 +272,10 @@ public final class Root {
     // that.
     idlesAfterLoading = search.hasUncommittedMoves() && state.canPrecede(State.LOADING);
     return idlesAfterLoading ? State.LOADING : State.IDLE;
+  }
+
+  private boolean isSearchDelayed(RoleTask.Decide task) {
+    return batches.delaysSearch() && task.memberCounts().joinedCount() > 0;
   }
 
   private void transitionTo(State next) {

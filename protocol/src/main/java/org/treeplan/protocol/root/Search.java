@@ -53,6 +53,9 @@ final class Search {
   /** Whether {@link #proposedBound} is for plans that a home no longer has. */
   private boolean isProposedBoundVoid;
 
+  /** Whether late homes may have had their first turn since the last round was proposed. */
+  private boolean hasPolledLateHomes;
+
   private boolean isInherited;
 
   /** Continues with the loop of {@code stopped}, if that is present. */
@@ -242,6 +245,7 @@ final class Search {
     SealedContent.Report report = sums.report();
     totals = totals.addSums(sumByZone(moves));
     iterationCount++;
+    hasPolledLateHomes |= memberCounts.waitingCount() > memberCounts.revisedDefaultCount();
     loop.recordOutcome(
         new IterationOutcome(
             totals.copyUnfrozenSlots(),
@@ -279,12 +283,18 @@ final class Search {
     }
     Optional<StopReport> report =
         loop.getStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
-    if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
+    // Any round gives a selection to the late homes that are in no approved sum.
+    boolean hasNewSelections = hasPolledLateHomes && report.isPresent();
+    if (!advances
+        && !hasNewSelections
+        && certificate.equals(proposedBound)
+        && report.equals(proposedReport)) {
       return Optional.empty();
     }
     isInherited = false;
     proposedBound = certificate;
     isProposedBoundVoid = false;
+    hasPolledLateHomes = false;
     proposedReport = report;
     return Optional.of(
         withheld.addRound(

@@ -13,7 +13,7 @@ import org.treeplan.protocol.run.TestSpecs;
 class BatchPolicyTest {
   private final RunSpec spec = TestSpecs.createSpec(false);
   private final long windowSeconds = (spec.getCloseAtMillis() - spec.getStartAtMillis()) / 1000;
-  private final BatchPolicy policy = new BatchPolicy(spec);
+  private final BatchPolicy policy = new BatchPolicy(spec, true);
 
   @Test
   void opensASteadyStreamOnlyAtTheFixedTimes() {
@@ -56,7 +56,7 @@ class BatchPolicyTest {
 
   private void recordCounts(long seconds, int arrivalCount, int batchSize) {
     policy.recordMemberCounts(
-        new MemberCounts(0, 0, 0, 0, 0, arrivalCount, 0, batchSize, false, 0, 0),
+        new MemberCounts(0, 0, 0, 0, 0, arrivalCount, 0, batchSize, false, 0, 0, 0),
         1000 * seconds,
         1000 * (windowSeconds - seconds));
   }

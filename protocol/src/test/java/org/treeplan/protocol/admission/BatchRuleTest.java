@@ -12,6 +12,8 @@ class BatchRuleTest {
   private static final int MIN_MOVERS = 4;
   private static final int ENERGY = Offer.CHANGES_ENERGY;
   private static final int LOOKAHEAD = ENERGY | Offer.CHANGES_LOOKAHEAD;
+  private static final long FIRST_ID = 0x1_0001_0001L;
+  private static final long SECOND_ID = 0x2_0002_0002L;
 
   @Test
   void requiresMinMoversOffsetsThatChangeTheEnergy() {
@@ -121,6 +123,54 @@ class BatchRuleTest {
     }
   }
 
+  @Test
+  void undoesACommittedBatchWholeOrWithoutMinMoversOfIt() {
+    BatchRule rule = createRuleAfterCommits(createRevisions(0, 12, FIRST_ID));
+
+    assertThat(rule.selectBatch(createRevisions(0, 12, FIRST_ID)).getSize()).isEqualTo(12);
+    assertThat(rule.selectBatch(createRevisions(0, 13, FIRST_ID)).getSize()).isEqualTo(12);
+    assertThat(rule.permitsBatch(createRevisions(1, 12, FIRST_ID))).isFalse();
+    assertThat(rule.selectBatch(createRevisions(1, 12, FIRST_ID)).getSize())
+        .isEqualTo(12 - MIN_MOVERS);
+  }
+
+  @Test
+  void newOffersHideAnyReversals() {
+    assertThat(
+            createRuleAfterCommits(createRevisions(0, 12, FIRST_ID))
+                .permitsBatch(createRevisions(1, 12 + MIN_MOVERS, FIRST_ID)))
+        .isTrue();
+  }
+
+  @Test
+  void refusesToUndoAllButOneHomeInSeveralSteps() {
+    OfferTable first = createRevisions(0, 12, FIRST_ID);
+
+    assertThat(
+            createRuleAfterCommits(first, createRevisions(0, 5, FIRST_ID))
+                .permitsBatch(createRevisions(5, 11, FIRST_ID)))
+        .isFalse();
+    assertThat(
+            createRuleAfterCommits(first, createRevisions(0, 12, SECOND_ID))
+                .permitsBatch(createRevisions(1, 12, FIRST_ID ^ SECOND_ID)))
+        .isFalse();
+    assertThat(
+            createRuleAfterCommits(first, createRevisions(0, 12, FIRST_ID))
+                .permitsBatch(createRevisions(1, 12, FIRST_ID)))
+        .isFalse();
+  }
+
+  @Test
+  void opensRevisionsOfReleasedOffsetsOnlyIfTheirEnergyAndLookaheadAreNew() {
+    BatchRule rule = createRule(createRevisions(0, 12, FIRST_ID));
+
+    assertThat(rule.selectBatch(createRevisions(1, 12, SECOND_ID)).getSize()).isEqualTo(11);
+    for (long mask : new long[] {Offer.ENERGY_ID_MASK, Offer.LOOKAHEAD_ID_MASK}) {
+      assertThat(rule.permitsBatch(createRevisions(1, 12, (FIRST_ID & mask) | (SECOND_ID & ~mask))))
+          .isFalse();
+    }
+  }
+
   /** A linear combination of batches is constant on the agents that were in the same batches. */
   @Test
   void agentsThatShareAllBatchesAreNeverFewerThanMinMovers() {
@@ -156,6 +206,20 @@ class BatchRuleTest {
       released = released.addBatch(batch);
     }
     return new BatchRule(new OpeningPolicy(MIN_MOVERS), released);
+  }
+
+  private static BatchRule createRuleAfterCommits(OfferTable... batches) {
+    ReleasedOffers released = ReleasedOffers.NONE;
+    for (OfferTable batch : batches) {
+      released = released.addBatch(batch).removeCommitted(agent -> true, agent -> true);
+    }
+    return new BatchRule(new OpeningPolicy(MIN_MOVERS), released);
+  }
+
+  private static OfferTable createRevisions(int firstAgent, int endAgent, long id) {
+    OfferTable offers = createOffers(firstAgent, endAgent, LOOKAHEAD | Offer.HAS_ID_FIELDS);
+    Arrays.fill(offers.ids(), id);
+    return offers;
   }
 
   private static OfferTable createOffers(int firstAgent, int endAgent, int traits) {

@@ -26,11 +26,12 @@ import org.treeplan.protocol.tree.Collector;
 class RootTest {
   private static final int AGENT_COUNT = TestSpecs.AGENT_COUNT;
   private static final long MILLIS_UNTIL_FINAL = 500_000;
-  private static final MemberCounts ABSENT = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0);
+  private static final MemberCounts ABSENT =
+      new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0);
   private static final MemberCounts READY =
-      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false, 0, 0);
+      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false, 0, 0, 0);
   private static final MemberCounts JOINED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false, 0, 0, 0);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 
@@ -64,7 +65,7 @@ class RootTest {
         root.revealRound(new RoleTask.Reveal(decision.round().orElseThrow().number()));
     assertThat(((RoleResult.RevealedRound) revealed).round().total()).isEqualTo(total);
     assertThat(root.expectsTask(createTask(JOINED, 0))).isFalse();
-    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.MOVE);
+    assertSearchStartsAfterASilence();
   }
 
   @Test
@@ -73,14 +74,25 @@ class RootTest {
         .isTrue();
     MemberCounts late =
         new MemberCounts(
-            AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, AGENT_COUNT, false, 0, 0);
+            AGENT_COUNT,
+            AGENT_COUNT,
+            AGENT_COUNT,
+            AGENT_COUNT,
+            0,
+            0,
+            0,
+            AGENT_COUNT,
+            false,
+            0,
+            0,
+            0);
     assertThat(decideKind(createTask(late, 0))).isEqualTo(IterationKind.JOIN);
   }
 
   @Test
   void expectsABaselineExactlyWhileLoading() {
     assertRefused(createTask(JOINED, 0));
-    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.MOVE);
+    assertSearchStartsAfterASilence();
 
     assertRefused(createLoadTask(true, JOINED));
     assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.MOVE);
@@ -115,6 +127,15 @@ class RootTest {
   })
   void permitsOnlyLegalTransitions(Root.State state, Root.State next, boolean isLegal) {
     assertThat(state.canPrecede(next)).isEqualTo(isLegal);
+  }
+
+  private void assertSearchStartsAfterASilence() {
+    assertThat(decideKind(createLoadTask(true, JOINED))).isEqualTo(IterationKind.ROLL_CALL);
+    assertThat(decideKind(createTask(JOINED, 0))).isEqualTo(IterationKind.ROLL_CALL);
+    var later =
+        new RoleTask.Decide(
+            Optional.empty(), JOINED, Optional.empty(), -3_000, MILLIS_UNTIL_FINAL - 3_000);
+    assertThat(decideKind(later)).isEqualTo(IterationKind.MOVE);
   }
 
   private void assertRefused(RoleTask.Decide task) {

@@ -68,8 +68,9 @@ class JoinFaultTest {
     WorkloadRun run = new WorkloadRun(homes, 4, agent -> 1);
     List<int[]> batches = BatchRecorder.attachTo(run.simulation);
 
-    run.executeRun(lateCount);
+    RunTruth truth = run.executeRun(lateCount);
 
+    assertThat(truth.getLatestRound().standardProfileCount()).isZero();
     assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct()).hasSize(expectedCount);
   }
 

@@ -85,7 +85,7 @@ class LateAdmissionTest {
 
     cluster.checkFinalState();
     assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct()).hasSize(endAgent);
-    assertThat(listWaitingAgents()).startsWith(IntStream.range(0, LATE_COUNT).toArray());
+    assertThat(listWaitingAgents()).isEqualTo(IntStream.range(0, LATE_COUNT).toArray());
   }
 
   @Test

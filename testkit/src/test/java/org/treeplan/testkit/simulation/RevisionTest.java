@@ -118,7 +118,7 @@ class RevisionTest {
   @ValueSource(booleans = {false, true})
   void doesNotConfirmPlansThatAnUncommittedRevisionReplaces(boolean restartsHost) {
     revisePlans(1);
-    run.waitUntil(() -> !run.getTruth().getRounds().isEmpty());
+    run.waitUntil(() -> run.getTruth().getRounds().size() > 1);
     List<int[]> batches = BatchRecorder.attachTo(run.simulation);
     // While plans keep arriving, the reserve defers the round that counts a revision.
     for (int agent = 100; agent < 130; agent++) {

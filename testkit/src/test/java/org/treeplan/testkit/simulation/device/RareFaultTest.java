@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -206,14 +207,18 @@ class RareFaultTest {
 
   @Test
   void rootThatPausesInItsFirstMoveIsReplacedWithinASecond() {
+    AtomicLong firstMoveNanos = new AtomicLong();
+    steps.addTrigger(
+        1,
+        matchStep(IterationKind.MOVE, Message.RelayPoll.class, 0),
+        step -> firstMoveNanos.set(simulation.getEvents().getNanos()));
     steps.addTrigger(
         1,
         matchStep(IterationKind.MOVE, RoleTask.CheckList.class, 0),
         step -> simulation.getAgentFaults().pauseAgent(step.getRoot(), 5 * SECOND));
 
     assertThat(executeRun(createRequest(3)).epoch()).isEqualTo(2);
-    assertThat(getRounds().get(1).commitNanos() - getRounds().get(0).commitNanos())
-        .isLessThan(SECOND);
+    assertThat(getRounds().get(1).commitNanos() - firstMoveNanos.get()).isLessThan(SECOND);
   }
 
   @Test

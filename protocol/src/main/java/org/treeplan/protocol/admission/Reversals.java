@@ -1,0 +1,51 @@
+package org.treeplan.protocol.admission;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * The offers that would undo a date's committed revisions, by agent number and oldest first. The
+ * sum of each group is known, because it is the negative of an opened one. Immutable.
+ */
+public record Reversals(List<OfferTable> groups) {
+  static final Reversals NONE = new Reversals(List.of());
+
+  /** Three revisions of 40,000 homes, which take 1.7 MB. */
+  private static final int MAX_OFFER_COUNT = 1 << 17;
+
+  /** Adds the reversal of {@code group}, unless all of its agents have joined with it. */
+  Reversals addCommitted(OfferTable group, IntPredicate wasAnchored) {
+    if (Arrays.stream(group.agents()).noneMatch(wasAnchored)) {
+      return this;
+    }
+    List<OfferTable> next = new ArrayList<>(groups);
+    next.add(group);
+    int offerCount = next.stream().mapToInt(OfferTable::getSize).sum();
+    while (offerCount > MAX_OFFER_COUNT && next.size() > 1) {
+      offerCount -= next.remove(0).getSize();
+    }
+    return new Reversals(List.copyOf(next));
+  }
+
+  Reversals removeOffers(OfferTable released) {
+    Set<OfferTable.Key> keys = released.indexRows().keySet();
+    return new Reversals(
+        groups.stream()
+            .map(group -> group.filterRows(row -> !keys.contains(group.getKey(row))))
+            .filter(group -> group.getSize() > 0)
+            .toList());
+  }
+
+  /** Returns the groups that share an agent with {@code offers}. */
+  List<OfferTable> findGroups(OfferTable offers) {
+    BitSet agents = new BitSet();
+    Arrays.stream(offers.agents()).filter(agent -> agent >= 0).forEach(agents::set);
+    return groups.stream()
+        .filter(group -> Arrays.stream(group.agents()).anyMatch(agents::get))
+        .toList();
+  }
+}
