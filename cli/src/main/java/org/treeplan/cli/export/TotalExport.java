@@ -27,6 +27,7 @@ import org.treeplan.node.series.InputErrors;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record TotalExport(
     String run,
+    @JsonIgnore int revision,
     int round,
     @Nullable String nodeId,
     @JsonIgnore int nodeNumber,
@@ -69,6 +70,7 @@ public record TotalExport(
             .toList();
     return new TotalExport(
         run.id(),
+        run.revision(),
         round.round(),
         nodeId,
         node + 1,

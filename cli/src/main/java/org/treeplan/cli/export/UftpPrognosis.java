@@ -80,7 +80,7 @@ public record UftpPrognosis(String senderDomain, String recipientDomain, String 
    * periods and congestion points. Its 15 digits are exact in a double.
    */
   private static String formatRevision(TotalExport total) {
-    int runNumber = Integer.parseInt(total.run().substring(total.run().lastIndexOf('-') + 1));
+    int runNumber = total.revision();
     Arguments.requireRange("the run's number for its date", runNumber, 1, 999);
     Arguments.requireRange("the node's number", total.nodeNumber(), 0, 9999);
     return String.format(

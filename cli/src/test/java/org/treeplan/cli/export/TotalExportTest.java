@@ -127,6 +127,8 @@ class TotalExportTest {
         Map.of(
             "id",
             date + "-3",
+            "revision",
+            3,
             "date",
             date,
             "time_zone",

@@ -156,7 +156,7 @@ record AgentRoutes(Ledger ledger, InstantSource clock) {
               : "contact lost before it joined";
       case HAS_PLANS -> isJoined ? "" : "its plans are not in a committed round";
       case NO_PLANS -> isJoined ? "" : "no plans submitted for this date";
-      case HAS_REVISION -> ESTIMATE_REASON;
+      case HAS_REVISION, UNREACHABLE_WITH_REVISION -> ESTIMATE_REASON;
       case LOST_PLANS -> "its host has lost the plans with which it joined";
       case REFUSING -> "the run's settings are below its privacy floors";
       case TOO_FEW_ENROLLED -> "the enrolled homes are fewer than twice min_movers";

@@ -82,7 +82,7 @@ record Baselines(LedgerState state) {
             shift,
             request.getHorizon().mapToDaySlots(),
             request.getDaySlotCount(),
-            !request.countsUnderPrices()));
+            !request.countsUnderPrices() && !state.hasOnlyLongPlans(result.id())));
   }
 
   private Round getRoundZero(RunStatus run) {

@@ -37,6 +37,7 @@ import org.treeplan.protocol.run.TreeSettings;
  */
 public record RunView(
     String id,
+    int revision,
     String state,
     LocalDate date,
     ZoneId timeZone,

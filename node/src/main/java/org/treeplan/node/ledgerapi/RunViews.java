@@ -19,7 +19,6 @@ import org.treeplan.core.cost.Objective;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
-import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.ledger.LedgerState;
@@ -106,6 +105,7 @@ final class RunViews {
         request.findBase().map(base -> state.getRun(state.getRunId(base.run())));
     return new RunView(
         run.id(),
+        state.computeRunRevision(run.id()),
         run.phase().name().toLowerCase(Locale.ROOT),
         LocalDate.parse(request.date()),
         zone,
@@ -215,7 +215,7 @@ final class RunViews {
         health.cohortCount(),
         health.failedCohortCount(),
         health.replyCount(),
-        attendance.countAgents(AgentCondition.UNREACHABLE, true),
+        attendance.countUnreachableAgents(),
         health.offsetCount(),
         health.latencyMicros(),
         health.iterationCount(),

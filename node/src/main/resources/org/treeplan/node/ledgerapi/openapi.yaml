@@ -767,6 +767,7 @@ components:
       type: object
       properties:
         id: {type: string}
+        revision: {type: integer, description: "Counts the runs of the date from 1. A result has a higher one than the result that it replaces."}
         state: {enum: [joining, optimizing, final, abandoned]}
         date: {type: string, format: date}
         time_zone: {type: string}
@@ -804,7 +805,7 @@ components:
         stop_reason:
           type: [string, "null"]
           enum: [optimal, stalled, limit_infeasible, budget, deadline, null]
-          description: Why the search has ended. Null unless the run is final.
+          description: Why the search has ended. Null unless the run is final, and for a search of ledger format 4 or older.
         infeasible_limits:
           type: array
           description: The limits that no selection of the connected homes meets. Empty unless the run is final.

@@ -262,6 +262,7 @@ class DailyInputsTest {
   void liftsTheInheritedLimitsButKeepsTheAmendmentsOwn() {
     readSuccess(patchInputs("upper_limit_watts", 7));
     readSuccess(openRun(CUTOFF, formatCurve("prices", 2)));
+    replica.includeLookahead();
     replica.advanceClock(CUTOFF);
     readSuccess(openRun(LATER_CUTOFF, "'no_limits': true, " + formatCurve("lower_limit_watts", 9)));
 

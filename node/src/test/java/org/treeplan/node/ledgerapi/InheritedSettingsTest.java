@@ -19,6 +19,7 @@ class InheritedSettingsTest {
   @BeforeEach
   void openBase() {
     openRun(BASE_CUTOFF, ", 'upper_limit_watts': " + Collections.nCopies(96, CAP_WATTS));
+    replica.includeLookahead();
   }
 
   @Test

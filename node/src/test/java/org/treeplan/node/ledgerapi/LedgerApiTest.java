@@ -239,6 +239,7 @@ class LedgerApiTest {
   @Test
   void amendsAResultAndFreezesTheSlotsBeforeItsCutoff() {
     openRun(REQUIRED);
+    replica.includeLookahead();
     replica.advanceClock("2027-01-12T17:00:00+01:00");
     String fields = "'date': '2027-01-12', 'cutoff': '2027-01-12T17:12:00+01:00'";
 

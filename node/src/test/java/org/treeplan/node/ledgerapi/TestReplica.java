@@ -129,6 +129,11 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
             new Message.Heartbeat(run, 1, health, new Message.LayoutState(0, 0, new int[0])));
   }
 
+  /** Fixes the horizon of the oldest unfinished run, as plans past midnight would. */
+  void includeLookahead() {
+    ledger.execute(new Command.SetHorizon(createNode().checkRuns().get(0).key(), 0, true)).join();
+  }
+
   /** Commits observations for the oldest unfinished run. */
   void recordAttendance(AttendanceUpdate.Change... changes) {
     long run = createNode().checkRuns().get(0).key();

@@ -4,7 +4,7 @@ package org.treeplan.protocol.attendance;
 public enum AgentCondition {
   /** No coordinator has had an answer from it in this run. */
   UNREPORTED,
-  /** It has answered, and is now disconnected or silent. */
+  /** It has answered in this run or one that it continues, and is now disconnected or silent. */
   UNREACHABLE,
   HAS_PLANS,
   NO_PLANS,
@@ -18,9 +18,22 @@ public enum AgentCondition {
   /** Its host dials a gateway with another wire version. */
   WRONG_WIRE_VERSION,
   /** The latest round counts its latest plans only by an estimate. */
-  HAS_REVISION;
+  HAS_REVISION,
+  /** Both {@link #UNREACHABLE} and {@link #HAS_REVISION}. */
+  UNREACHABLE_WITH_REVISION;
+
+  /** Returns the condition of an agent that has lost contact while in this one. */
+  public AgentCondition toUnreachable() {
+    return this == HAS_REVISION || this == UNREACHABLE_WITH_REVISION
+        ? UNREACHABLE_WITH_REVISION
+        : UNREACHABLE;
+  }
+
+  public boolean isUnreachable() {
+    return this == UNREACHABLE || this == UNREACHABLE_WITH_REVISION;
+  }
 
   public boolean isInContact() {
-    return this != UNREPORTED && this != UNREACHABLE;
+    return this != UNREPORTED && !isUnreachable();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.Roster;
 
 /**
@@ -13,6 +14,7 @@ import org.treeplan.protocol.topology.Roster;
  *
  * @param lastSeenSeconds unsigned epoch seconds at which contact was lost; 0 if unknown
  * @param versionNumbers 1-based indexes into {@code versions}; 0 if unknown
+ * @param counts present once the agents are discarded, unless all of them were selected
  */
 public record AttendanceTable(
     int revision,
@@ -20,9 +22,11 @@ public record AttendanceTable(
     int[] lastSeenSeconds,
     byte[] versionNumbers,
     List<String> versions,
-    Optional<TreeHealth> health) {
+    Optional<TreeHealth> health,
+    Optional<AttendanceCounts> counts) {
   public static final AttendanceTable EMPTY =
-      new AttendanceTable(0, new byte[0], new int[0], new byte[0], List.of(), Optional.empty());
+      new AttendanceTable(
+          0, new byte[0], new int[0], new byte[0], List.of(), Optional.empty(), Optional.empty());
 
   private static final List<AgentCondition> CONDITIONS = List.of(AgentCondition.values());
 
@@ -39,7 +43,41 @@ public record AttendanceTable(
       }
     }
     return new AttendanceTable(
-        0, new byte[indexes.length], lastSeenSeconds, versionNumbers, versions, Optional.empty());
+        0,
+        new byte[indexes.length],
+        lastSeenSeconds,
+        versionNumbers,
+        versions,
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  /**
+   * Returns the table of a new run that has inherited {@code tokens} from the run of {@code base}.
+   * They prove no contact, so their agents are unreachable until they answer.
+   */
+  public AttendanceTable withInheritedAgents(Roster roster, TokenTable tokens, RunAttendance base) {
+    int[] baseIndexes = roster.streamAgents().map(base::findIndex).toArray();
+    byte[] inherited = new byte[baseIndexes.length];
+    for (int agent = 0; agent < inherited.length; agent++) {
+      if (tokens.isJoined(agent)) {
+        inherited[agent] =
+            (byte) CONDITIONS.indexOf(base.getCondition(baseIndexes[agent]).toUnreachable());
+      }
+    }
+    return new AttendanceTable(
+        revision, inherited, lastSeenSeconds, versionNumbers, versions, health, counts);
+  }
+
+  public AttendanceTable withCounts(AttendanceCounts finalCounts) {
+    return new AttendanceTable(
+        revision,
+        conditions,
+        lastSeenSeconds,
+        versionNumbers,
+        versions,
+        health,
+        Optional.of(finalCounts));
   }
 
   /** Returns the next revision, or this one if {@code update} has another base. */
@@ -54,7 +92,8 @@ public record AttendanceTable(
             Arrays.copyOf(lastSeenSeconds, agentCount),
             Arrays.copyOf(versionNumbers, agentCount),
             new ArrayList<>(versions),
-            Optional.of(update.health()));
+            Optional.of(update.health()),
+            counts);
     update.changes().forEach(change -> next.applyChange(change, nowMillis));
     return next;
   }
@@ -85,7 +124,8 @@ public record AttendanceTable(
   }
 
   public AttendanceTable withoutAgents() {
-    return new AttendanceTable(revision, new byte[0], new int[0], new byte[0], List.of(), health);
+    return new AttendanceTable(
+        revision, new byte[0], new int[0], new byte[0], List.of(), health, counts);
   }
 
   long getLastSeenSeconds(int agent) {

@@ -19,7 +19,7 @@ public final class RunAttendance {
   private final BitSet shiftedProfiles = new BitSet();
   private final BitSet offsetAgents = new BitSet();
   private final long finalizedAtMillis;
-  private final int[][] conditionCounts = new int[AgentCondition.values().length][2];
+  private final int[] conditionCounts = new int[2 * AgentCondition.values().length];
   private final int[] statusCounts = new int[AgentStatus.values().length];
 
   /** {@code finalizedAtMillis} is 0 for an unfinished run. */
@@ -36,8 +36,22 @@ public final class RunAttendance {
           getStatus(agent) == AgentStatus.WAITING
               && getCondition(agent) != AgentCondition.TOO_FEW_ENROLLED);
       statusCounts[getStatus(agent).ordinal()]++;
-      conditionCounts[getCondition(agent).ordinal()][isJoined(agent) ? 1 : 0]++;
+      conditionCounts[getCountIndex(getCondition(agent), isJoined(agent))]++;
     }
+    if (table.counts().isPresent()) {
+      AttendanceCounts stored = table.counts().get();
+      System.arraycopy(
+          stored.conditionCounts(), 0, conditionCounts, 0, stored.conditionCounts().length);
+      System.arraycopy(stored.statusCounts(), 0, statusCounts, 0, stored.statusCounts().length);
+    }
+  }
+
+  private static int getCountIndex(AgentCondition condition, boolean isJoined) {
+    return 2 * condition.ordinal() + (isJoined ? 1 : 0);
+  }
+
+  public AttendanceCounts createCounts(RunGrid grid) {
+    return new AttendanceCounts(conditionCounts, statusCounts, countOffsets(grid));
   }
 
   /** Returns the roster size, or 0 if the run is abandoned or past retention. */
@@ -72,7 +86,7 @@ public final class RunAttendance {
       case HAS_PLANS -> isJoined(agent) ? counted : AgentStatus.WAITING;
       case NO_PLANS -> isJoined(agent) ? counted : AgentStatus.NO_PLANS;
       case LOST_PLANS -> AgentStatus.NO_PLANS;
-      case TOO_FEW_ENROLLED, HAS_REVISION -> AgentStatus.WAITING;
+      case TOO_FEW_ENROLLED, HAS_REVISION, UNREACHABLE_WITH_REVISION -> AgentStatus.WAITING;
       case FAULTY -> AgentStatus.FAULTY;
       case REFUSING, WRONG_WIRE_VERSION -> AgentStatus.INCOMPATIBLE;
     };
@@ -85,14 +99,13 @@ public final class RunAttendance {
 
   /** Returns the epoch second of the last contact in this run or an earlier one, or 0. */
   public long getLastSeenSeconds(int agent, long nowMillis) {
-    return getStatus(agent) == AgentStatus.OFFLINE
-            || getCondition(agent) == AgentCondition.UNREACHABLE
+    return getStatus(agent) == AgentStatus.OFFLINE || getCondition(agent).isUnreachable()
         ? table.getLastSeenSeconds(agent)
         : (finalizedAtMillis > 0 ? finalizedAtMillis : nowMillis) / 1000;
   }
 
   public int countAgents(AgentCondition condition, boolean isJoined) {
-    return conditionCounts[condition.ordinal()][isJoined ? 1 : 0];
+    return conditionCounts[getCountIndex(condition, isJoined)];
   }
 
   public int countAgents(AgentCondition condition) {
@@ -103,11 +116,19 @@ public final class RunAttendance {
     return statusCounts[status.ordinal()];
   }
 
+  /** Counts the joined agents that are disconnected or silent; none before the first report. */
+  public int countUnreachableAgents() {
+    return hasReport() || finalizedAtMillis > 0
+        ? countAgents(AgentCondition.UNREACHABLE, true)
+            + countAgents(AgentCondition.UNREACHABLE_WITH_REVISION, true)
+        : 0;
+  }
+
   /** Counts, by zone of {@code grid}, the agents whose latest plans the tokens do not name. */
   public int[] countOffsets(RunGrid grid) {
     int[] zoneCounts = new int[grid.grid().getZoneCount()];
     offsetAgents.stream().forEach(agent -> zoneCounts[grid.getZone(agent)]++);
-    return zoneCounts;
+    return table.counts().map(stored -> stored.zoneOffsetCounts().clone()).orElse(zoneCounts);
   }
 
   /**

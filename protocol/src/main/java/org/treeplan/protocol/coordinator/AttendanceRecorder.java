@@ -60,6 +60,15 @@ final class AttendanceRecorder {
 
   /** Returns the command that brings the ledger up to date, unless it is. */
   Optional<Command> createCommand() {
+    // The log can abandon the run between two reads, and before this coordinator is stopped.
+    synchronized (run.getState()) {
+      return run.getState().getCommittedTokens(run.spec.key()).tokens().getSize() == 0
+          ? Optional.empty()
+          : createUpdate();
+    }
+  }
+
+  private Optional<Command> createUpdate() {
     AttendanceTable stored = run.getState().getAttendanceTable(run.spec.key());
     List<AttendanceUpdate.Change> changes = listChanges(stored);
     TreeHealth reported = health.get();
@@ -139,26 +148,27 @@ final class AttendanceRecorder {
       int agent, RunAttendance committed, TokenTable committedTokens, long nowNanos) {
     AgentCondition previous = committed.getCondition(agent);
     MemberStatus status = run.attendance.getStatus(agent);
-    if (status != MemberStatus.FAULTY
-        && (!run.attendance.isReachable(agent, nowNanos) || isHostSilent(agent, nowNanos))) {
-      boolean hasAnswered = status != MemberStatus.UNKNOWN || previous.isInContact();
-      return hasAnswered ? AgentCondition.UNREACHABLE : previous;
-    }
-    return switch (status) {
-      case UNKNOWN -> previous;
-      case NO_PLANS -> AgentCondition.NO_PLANS;
-      case REVISED, ACTIVE ->
-          committed.isJoined(agent)
-                  && run.offsets.isEstimated(
-                      agent, committedTokens.get(agent), workingTokens.get().get(agent))
-              ? AgentCondition.HAS_REVISION
-              : AgentCondition.HAS_PLANS;
-      case UNRESOLVED -> AgentCondition.LOST_PLANS;
-      case REFUSING ->
-          run.rosterPolicy.protectsAgent(agent)
-              ? AgentCondition.REFUSING
-              : AgentCondition.TOO_FEW_ENROLLED;
-      case FAULTY -> AgentCondition.FAULTY;
-    };
+    AgentCondition answered =
+        switch (status) {
+          case UNKNOWN -> previous;
+          case NO_PLANS -> AgentCondition.NO_PLANS;
+          case REVISED, ACTIVE ->
+              committed.isJoined(agent)
+                      && run.offsets.isEstimated(
+                          agent, committedTokens.get(agent), workingTokens.get().get(agent))
+                  ? AgentCondition.HAS_REVISION
+                  : AgentCondition.HAS_PLANS;
+          case UNRESOLVED -> AgentCondition.LOST_PLANS;
+          case REFUSING ->
+              run.rosterPolicy.protectsAgent(agent)
+                  ? AgentCondition.REFUSING
+                  : AgentCondition.TOO_FEW_ENROLLED;
+          case FAULTY -> AgentCondition.FAULTY;
+        };
+    boolean hasLostContact =
+        status != MemberStatus.FAULTY
+            && answered.isInContact()
+            && (!run.attendance.isReachable(agent, nowNanos) || isHostSilent(agent, nowNanos));
+    return hasLostContact ? answered.toUnreachable() : answered;
   }
 }

@@ -4,6 +4,7 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -173,6 +174,16 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.findResult(spec.request().date())
         .filter(run -> run.getSpec().number() > spec.number())
         .map(run -> run.getSpec().id());
+  }
+
+  /** Returns {@link RunCatalog#computeRevision} of run {@code id}. */
+  public synchronized int computeRunRevision(String id) {
+    return runs.computeRevision(runs.getById(id));
+  }
+
+  /** Returns whether every plan that run {@code id} counts is known to go on past midnight. */
+  public synchronized boolean hasOnlyLongPlans(String id) {
+    return runs.getById(id).getPlanLengths().hasOnlyLongPlans();
   }
 
   public synchronized RunAttendance getAttendance(String id) {
@@ -367,7 +378,12 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       clocks = clocks.addReport(report);
     } else if (command instanceof Command.EraseRemovedAgents) {
       applyRetention(lifecycle);
-      grid = grid.withoutAgents(registry.eraseRemovedAgents(runs.findListedAgents()));
+      BitSet listedAgents = runs.findListedAgents();
+      grid =
+          grid.withoutAgents(
+              lifecycle.usesFormat6()
+                  ? registry.eraseRemovedHomes(listedAgents, getConfirmedMillis(nowMillis))
+                  : registry.eraseRemovedAgents(listedAgents));
     } else if (command instanceof Command.MarkRestored restore) {
       restoreId = restore.restoreId();
       writeOutcomes = new WriteOutcomes();
@@ -397,7 +413,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private Reply openRun(RunRequest request, RunLifecycle lifecycle) {
     if (runs.findByNonce(request.nonce()).isEmpty()) {
       lifecycle.validateRequest(request);
-      lifecycle.openRun(request);
+      lifecycle.openRuns(List.of(request));
     }
     applyRetention(lifecycle);
     return new Reply.Opened(runs.findByNonce(request.nonce()).orElseThrow().getSpec().id());
@@ -416,7 +432,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     RunLifecycle next = lifecycle.withGrid(nextGrid);
     change.requests().forEach((lifecycle.usesFormat6() ? next : lifecycle)::validateRequest);
     grid = nextGrid;
-    change.requests().forEach(next::openRun);
+    next.openRuns(change.requests());
     applyRetention(lifecycle);
     change.settings().forEach(this::putSetting);
     settings.put(REVISION_KEY, Long.toString(change.revision() + 1));
@@ -448,8 +464,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       run.setHorizon(horizon.includesLookahead());
     } else if (command instanceof Command.ReleaseBatches release) {
       run.releaseBatches(release.batches());
+      if (lifecycle.usesFormat6()) {
+        run.recordPlanLengths(release.batches());
+      }
     } else if (command instanceof Command.RecordSketches sketches) {
-      run.recordSketches(sketches.sketches());
+      run.recordSketches(sketches.sketches(), lifecycle.usesFormat6());
     } else if (command instanceof Command.OpenJoins) {
       run.recordJoinOpening();
     } else if (command instanceof Command.CommitJoins commit) {

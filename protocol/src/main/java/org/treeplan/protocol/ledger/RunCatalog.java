@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
@@ -90,6 +91,24 @@ final class RunCatalog {
     return date + "-" + (streamByDate(date).map(run -> run.getSpec().id()).distinct().count() + 1);
   }
 
+  /**
+   * Returns a number that is higher for each run that can replace {@code run}. It is the number in
+   * the id, unless a run of the date has opened again after a later one.
+   */
+  int computeRevision(RunRecord run) {
+    List<String> ids =
+        streamByDate(run.getRequest().date())
+            .map(RunRecord::getSpec)
+            .filter(spec -> spec.number() <= run.getSpec().number())
+            .map(RunSpec::id)
+            .toList();
+    return 1
+        + (int)
+            IntStream.range(1, ids.size())
+                .filter(index -> !ids.get(index).equals(ids.get(index - 1)))
+                .count();
+  }
+
   Stream<RunRecord> streamByDate(String date) {
     return getAll().stream().filter(run -> run.getRequest().date().equals(date));
   }
@@ -114,7 +133,7 @@ final class RunCatalog {
   RunRecord getByDate(String date) {
     return findResult(date)
         .or(() -> findNewest(date, RunPhase.OPTIMIZING::equals))
-        .or(() -> findNewest(date, RunPhase.ABANDONED::equals))
+        .or(() -> streamByDate(date).filter(this::decidesResult).reduce((older, newer) -> newer))
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no round is committed for " + date));
   }
 
@@ -170,6 +189,9 @@ final class RunCatalog {
       }
       if (!retainedAncestors.contains(run.getSpec().key())
           && ((overBudget && !inUse) || ageMillis > SELECTION_RETENTION_MILLIS)) {
+        if (usesFormat6) {
+          run.storeAttendanceCounts();
+        }
         run.discardSelections();
       } else {
         retainAncestors(run, retainedAncestors);

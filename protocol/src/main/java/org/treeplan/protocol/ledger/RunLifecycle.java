@@ -43,7 +43,7 @@ record RunLifecycle(
     return new RunLifecycle(runs, registry, firstEnrolledHost, other, version, nowMillis);
   }
 
-  /** Throws {@link RefusedException} unless {@link #openRun} may open {@code request}. */
+  /** Throws {@link RefusedException} unless {@link #openRuns} may open {@code request}. */
   void validateRequest(RunRequest requested) {
     RunRequest request = inheritMinMovers(requested);
     Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
@@ -69,6 +69,7 @@ record RunLifecycle(
     base.ifPresent(result -> validateBase(result, request));
     runs.findResult(request.date()).ifPresent(result -> requireEnrolledHomes(result, request));
     if (base.isPresent()
+        || (request.amendment().isPresent() && runs.findResult(request.date()).isPresent())
         || request.getFrozenSlotCount() > 0
         || opensPlansOnce(request)
         || hasUnfinishedEnrolledRun(request.date())) {
@@ -154,12 +155,15 @@ record RunLifecycle(
   }
 
   /**
-   * Opens a validated {@code request}. A run's specification is immutable, so a joining run with
-   * the same nonce is abandoned, and its id passes to a run with a new key.
+   * Opens validated {@code requests}. A run's specification is immutable, so a joining run with the
+   * same nonce is abandoned, and its id passes to a run with a new key.
    */
-  void openRun(RunRequest request) {
-    RunRequest resolved = inheritMinMovers(request);
-    openRun(resolved, createRoster(resolved));
+  void openRuns(List<RunRequest> requests) {
+    for (RunRequest request : requests) {
+      RunRequest resolved = delayStart(inheritMinMovers(request));
+      openRun(resolved, createRoster(resolved));
+    }
+    requests.forEach(request -> findConflictingAmendment(request).ifPresent(this::freezeNextDay));
   }
 
   /**
@@ -173,6 +177,27 @@ record RunLifecycle(
         .map(base -> base.getRequest().tree())
         .filter(tree -> tree.minMovers() > request.tree().minMovers())
         .map(request::withTree)
+        .orElse(request);
+  }
+
+  /**
+   * Returns the amendment that could move load into the date of {@code request} too late for it.
+   */
+  private Optional<RunRecord> findConflictingAmendment(RunRequest request) {
+    return NextDayGuard.findUnfrozenAmendment(runs, request)
+        .filter(run -> usesFormat6() && NextDayGuard.mayCloseFirst(request, run.getRequest()));
+  }
+
+  /**
+   * Gives the homes a join period to carry over the load of an amendment that {@code request} ends.
+   */
+  private RunRequest delayStart(RunRequest request) {
+    return findConflictingAmendment(request)
+        .filter(amendment -> amendment.getPhase() == RunPhase.OPTIMIZING)
+        .map(
+            unused ->
+                JoinPeriod.prepareReopening(request, Instant.ofEpochMilli(nowMillis))
+                    .withFixedStart())
         .orElse(request);
   }
 
@@ -255,7 +280,7 @@ record RunLifecycle(
     run.getRequest()
         .findParent()
         .ifPresent(base -> Inheritance.copyBackups(runs.getByKey(base.run()), run));
-    NextDayGuard.findUnfrozenAmendment(runs, run).ifPresent(this::freezeNextDay);
+    NextDayGuard.findUnfrozenAmendment(runs, run.getRequest()).ifPresent(this::freezeNextDay);
   }
 
   /**
@@ -281,7 +306,15 @@ record RunLifecycle(
     return runs.findResult(request.date())
         .filter(
             run ->
-                request.amendment().isPresent() || (opensPlansOnce(request) && run.countsPlans()));
+                request.amendment().isPresent() || (opensPlansOnce(request) && run.countsPlans()))
+        .filter(run -> !usesFormat6() || !hasUndecidedHorizon(run));
+  }
+
+  /** The first plans of a date decide whether it has a lookahead, which an amendment cannot add. */
+  private static boolean hasUndecidedHorizon(RunRecord result) {
+    RunRequest request = result.getRequest();
+    return !result.countsPlans()
+        && request.withLookaheadIncluded(true).getSlotCount() > request.getSlotCount();
   }
 
   GridPlanner createGridPlanner(Roster roster, TreeSettings tree) {
@@ -305,7 +338,7 @@ record RunLifecycle(
   private RunRequest resolveAmendment(RunRequest request, Optional<RunRecord> base) {
     boolean isAmendment = request.amendment().isPresent();
     boolean freezesNextDay =
-        isAmendment && NextDayGuard.freezesNextDay(runs, request, base.isPresent());
+        isAmendment && NextDayGuard.freezesNextDay(runs, request, base.isPresent(), usesFormat6());
     if (base.isPresent()) {
       return Inheritance.createRequest(base.get(), request, freezesNextDay);
     }

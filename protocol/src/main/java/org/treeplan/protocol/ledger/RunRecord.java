@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.attendance.RunAttendance;
@@ -20,6 +21,7 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.registry.Registry;
+import org.treeplan.protocol.root.RootCheckpoint;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
@@ -59,7 +61,9 @@ final class RunRecord {
       boolean isClosed,
       Optional<Inheritance> inheritance,
       Anchors anchors,
-      boolean mayRepeatLostBatch) {
+      boolean mayRepeatLostBatch,
+      PlanLengths planLengths,
+      RevealedSketches revealedSketches) {
     RunState getState() {
       if (isAbandoned) {
         return RunState.ABANDONED;
@@ -86,6 +90,8 @@ final class RunRecord {
   private Anchors anchors = Anchors.NONE;
   private Claim claim = new Claim(0, -1, 0);
   private PublicationGuard guard = PublicationGuard.EMPTY;
+  private RevealedSketches revealedSketches = RevealedSketches.NONE;
+  private PlanLengths planLengths = PlanLengths.UNKNOWN;
   private byte[] checkpoint = {};
   private long startedAtMillis;
   private long finalizedAtMillis;
@@ -124,6 +130,8 @@ final class RunRecord {
     hasOpenedJoins = snapshot.hasOpenedJoins();
     limitWatts = snapshot.limitWatts();
     mayRepeatLostBatch = snapshot.mayRepeatLostBatch();
+    planLengths = snapshot.planLengths();
+    revealedSketches = snapshot.revealedSketches();
     state = snapshot.getState();
   }
 
@@ -153,6 +161,25 @@ final class RunRecord {
     limitWatts = base.limitWatts;
     checkpoint = base.checkpoint;
     guard = base.guard;
+    planLengths = base.planLengths;
+    if (usesFormat6) {
+      attendance = attendance.withInheritedAgents(spec.roster(), tokens, base.getAttendance());
+      inheritSketches(base);
+    }
+  }
+
+  private void inheritSketches(RunRecord base) {
+    var mapping =
+        new RevealedSketches.ZoneMapping(
+            Inheritance.mapZones(base.spec, spec),
+            base.spec.getGrid().getZoneCount(),
+            spec.getGrid().getZoneCount());
+    guard = base.revealedSketches.mapGuard(base.guard, mapping);
+    revealedSketches = base.revealedSketches.mapZones(mapping);
+    checkpoint =
+        getRequest().dropsShifts()
+            ? new byte[0]
+            : RootCheckpoint.mapSketches(base.checkpoint, mapping::mapSketches);
   }
 
   /**
@@ -185,6 +212,14 @@ final class RunRecord {
     mayRepeatLostBatch = false;
   }
 
+  void recordPlanLengths(List<OfferTable> batches) {
+    planLengths = planLengths.addBatches(batches, spec.createRosterIndex(), tokens);
+  }
+
+  PlanLengths getPlanLengths() {
+    return planLengths;
+  }
+
   void markLostBatch() {
     mayRepeatLostBatch = true;
   }
@@ -205,13 +240,17 @@ final class RunRecord {
     anchors = new Anchors(anchors.released(), ZoneTotals.NONE, Optional.empty());
   }
 
-  void recordSketches(long[] sketches) {
+  void recordSketches(long[] sketches, boolean usesFormat6) {
     guard = guard.addSketches(sketches);
+    if (usesFormat6) {
+      revealedSketches = revealedSketches.addTotal(sketches, spec.getGrid().getZoneCount());
+    }
   }
 
   void discardCheckpoint() {
     checkpoint = new byte[0];
     guard = PublicationGuard.EMPTY;
+    revealedSketches = RevealedSketches.NONE;
   }
 
   /** Returns the tokens of the result that this unfinished run continues. */
@@ -237,7 +276,9 @@ final class RunRecord {
         state == RunState.CLOSED,
         inheritance,
         anchors,
-        mayRepeatLostBatch);
+        mayRepeatLostBatch,
+        planLengths,
+        revealedSketches);
   }
 
   RoundLog getRoundLog() {
@@ -587,6 +628,16 @@ final class RunRecord {
     return rounds.estimateBytes()
         + (2L * Long.BYTES + 1) * tokens.getSize()
         + attendance.estimateBytes();
+  }
+
+  /**
+   * Keeps the figures and warnings of this final run for the time after {@link #discardSelections}.
+   */
+  void storeAttendanceCounts() {
+    RunAttendance view = getAttendance();
+    if (view.countAgents(AgentStatus.SELECTED) < view.getSize()) {
+      attendance = attendance.withCounts(view.createCounts(spec.runGrid()));
+    }
   }
 
   void discardSelections() {

@@ -14,7 +14,7 @@ public record PublicationGuard(List<Zone> zones) {
   public static final PublicationGuard EMPTY = new PublicationGuard(List.of());
 
   /** The sketches of all zones together, which limits a guard to 72 KB. */
-  private static final int MAX_SKETCH_COUNT = 1024;
+  public static final int MAX_SKETCH_COUNT = 1024;
 
   /** Distinct sketches, concatenated from the latest to the oldest. */
   public record Zone(long[] sketches) {}

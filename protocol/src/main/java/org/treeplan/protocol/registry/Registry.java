@@ -43,7 +43,8 @@ public final class Registry {
       List<Invitation> closedInvitations,
       List<ApiCredential> credentials,
       List<String> revokedCredentials,
-      List<GatewayRecord> gateways) {}
+      List<GatewayRecord> gateways,
+      List<String> reinvitedIds) {}
 
   private final List<HostEntry> hosts = new ArrayList<>();
   private final NavigableMap<Integer, Integer> hostsByFirstAgent = new TreeMap<>();
@@ -54,6 +55,10 @@ public final class Registry {
   private final InvitationStore invitations;
   private final CredentialStore credentials;
   private final GatewayStore gateways;
+
+  /** The erased agents' ids that a pending invitation has kept in the invitations and the grid. */
+  private final Set<String> reinvitedIds;
+
   private int nextAgent;
 
   public Registry() {
@@ -61,6 +66,7 @@ public final class Registry {
         new Snapshot(
             List.of(),
             new BitSet(),
+            List.of(),
             List.of(),
             List.of(),
             List.of(),
@@ -75,6 +81,7 @@ public final class Registry {
     invitations = new InvitationStore(snapshot.pendingInvitations(), snapshot.closedInvitations());
     credentials = new CredentialStore(snapshot.credentials(), snapshot.revokedCredentials());
     gateways = new GatewayStore(snapshot.gateways(), revokedKeys::contains);
+    reinvitedIds = new TreeSet<>(snapshot.reinvitedIds());
     snapshot.hosts().forEach(this::insertHost);
   }
 
@@ -87,7 +94,8 @@ public final class Registry {
         invitations.listClosed(),
         credentials.listValid(),
         credentials.listRevokedHashes(),
-        gateways.listAll());
+        gateways.listAll(),
+        List.copyOf(reinvitedIds));
   }
 
   /** Applies {@code command}, or throws {@link RefusedException} and changes nothing. */
@@ -127,7 +135,7 @@ public final class Registry {
 
   /** Returns whether a removed agent is not erased yet. */
   public boolean hasErasableAgents() {
-    return streamErasableAgents().findAny().isPresent();
+    return !reinvitedIds.isEmpty() || streamErasableAgents().findAny().isPresent();
   }
 
   /**
@@ -135,10 +143,29 @@ public final class Registry {
    * Returns the erased ids that are neither enrolled nor invited again.
    */
   public Set<String> eraseRemovedAgents(BitSet listedAgents) {
+    return eraseInvitations(eraseUnlistedAgents(listedAgents));
+  }
+
+  /**
+   * Like {@link #eraseRemovedAgents}, and completes the erasure of a home that was invited again,
+   * once that invitation is cancelled or has expired at {@code nowMillis}.
+   */
+  public Set<String> eraseRemovedHomes(BitSet listedAgents, long nowMillis) {
+    invitations.removeExpired(nowMillis);
+    reinvitedIds.addAll(eraseUnlistedAgents(listedAgents));
+    Set<String> erasedIds = eraseInvitations(reinvitedIds);
+    reinvitedIds.removeIf(id -> erasedIds.contains(id) || agentsById.containsKey(id));
+    return erasedIds;
+  }
+
+  private Set<String> eraseUnlistedAgents(BitSet listedAgents) {
     List<AgentRecord> agents =
         streamErasableAgents().filter(agent -> !listedAgents.get(agent.number())).toList();
     agents.stream().collect(Collectors.groupingBy(AgentRecord::host)).forEach(this::eraseAgents);
-    Set<String> ids = agents.stream().map(AgentRecord::id).collect(Collectors.toSet());
+    return agents.stream().map(AgentRecord::id).collect(Collectors.toSet());
+  }
+
+  private Set<String> eraseInvitations(Set<String> ids) {
     invitations.eraseAgents(ids);
     return ids.stream()
         .filter(id -> !agentsById.containsKey(id) && invitations.listPending(id).isEmpty())

@@ -5,7 +5,7 @@ import java.time.Instant;
 
 /** The time that homes get to join a run before it starts. */
 public final class JoinPeriod {
-  private static final long MAX_JOIN_WAIT_MILLIS = Duration.ofSeconds(30).toMillis();
+  public static final long MAX_JOIN_WAIT_MILLIS = Duration.ofSeconds(30).toMillis();
 
   private JoinPeriod() {}
 

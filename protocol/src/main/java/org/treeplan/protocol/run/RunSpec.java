@@ -45,6 +45,10 @@ public record RunSpec(
   }
 
   private static final long MAX_BACKUP_TIMEOUT_MILLIS = 8_000;
+  private static final long MAX_MARGIN_MILLIS = 60_000;
+
+  /** The longest time by which {@link #getCloseAtMillis} precedes the cutoff. */
+  public static final long MAX_CLOSING_MILLIS = MAX_MARGIN_MILLIS + MAX_BACKUP_TIMEOUT_MILLIS;
 
   /** Returns the enforced nodes and their zones. */
   public Grid getGrid() {
@@ -99,7 +103,7 @@ public record RunSpec(
 
   private long getMarginMillis() {
     long window = request.cutoffMillis() - getWindowStartMillis();
-    return Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, 60_000));
+    return Math.max(Math.min(window / 3, 5_000), Math.min(window / 10, MAX_MARGIN_MILLIS));
   }
 
   public long getStartAtMillis() {

@@ -28,9 +28,17 @@ public record RunStatus(
     long startedAtMillis,
     long finalizedAtMillis,
     RunGrid runGrid) {
-  /** Returns why a final run has ended. It has met its deadline unless its search had stopped. */
+  /**
+   * Returns why a final run has ended. It has met its deadline unless its search had stopped. The
+   * search of ledger format 4 or older did not record that, so its reason is unknown.
+   */
   public Optional<StopReport> findStopReport() {
-    return phase == RunPhase.FINAL
+    boolean isReasonUnknown =
+        !health.countsOffsets()
+            && latestRound
+                .filter(round -> round.iteration() > 0 && round.stopReport().isEmpty())
+                .isPresent();
+    return phase == RunPhase.FINAL && !isReasonUnknown
         ? latestRound
             .flatMap(Round::stopReport)
             .or(() -> Optional.of(new StopReport(StopReason.DEADLINE, List.of())))

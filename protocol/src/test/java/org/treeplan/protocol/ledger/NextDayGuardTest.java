@@ -26,6 +26,8 @@ class NextDayGuardTest {
 
   private final LedgerState state = new LedgerState(TestRegistries.createRegistry(0), 3);
   private long nowMillis;
+  private byte version = LedgerFormat.VERSION;
+  private boolean endsAtConvergence;
 
   @BeforeEach
   void finalizeTheFirstDay() {
@@ -43,7 +45,41 @@ class NextDayGuardTest {
   }
 
   @Test
+  void freezesAtTheOpeningIfTheNextDayEndsAtConvergence() {
+    endsAtConvergence = true;
+    openRun("2027-01-13", 5_000_000, Amendment.REQUESTED);
+    openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
+
+    assertThat(isFrozen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500000,true", "1030000,true", "1100000,false"})
+  void freezesAnAmendmentWhenTheNextDayOpens(long nextCutoffMillis, boolean expected) {
+    openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
+    openRun("2027-01-13", nextCutoffMillis, Amendment.REQUESTED);
+
+    assertThat(isFrozen()).isEqualTo(expected);
+    assertThat(state.getRun(AMENDMENT).phase()).isEqualTo(RunPhase.JOINING);
+    assertThat(state.getRun(AMENDMENT).request().startAtMillis() > nowMillis).isEqualTo(expected);
+  }
+
+  @Test
+  void endsAnAmendmentWithRoundsAJoinPeriodBeforeTheNextDayStarts() {
+    openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
+    state.readRuns(runs -> runs.getById(AMENDMENT)).startWithoutRoot(nowMillis);
+    endsAtConvergence = true;
+    openRun("2027-01-13", 5_000_000, Amendment.REQUESTED);
+
+    assertThat(state.getRun(AMENDMENT).phase()).isEqualTo(RunPhase.FINAL);
+    RunRequest next = state.getRun("2027-01-13-1").request();
+    assertThat(next.waitsForStart()).isTrue();
+    assertThat(next.startAtMillis()).isEqualTo(nowMillis + 30_000);
+  }
+
+  @Test
   void reopensAnAmendmentWithoutRounds() {
+    version = 5;
     openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
     long key = getKey(AMENDMENT);
     finalizeTheNextDay();
@@ -86,7 +122,7 @@ class NextDayGuardTest {
             StandardProfile.createShape(24),
             nowMillis,
             cutoffMillis,
-            false,
+            endsAtConvergence,
             TreeSettings.create(4, 512, 32, 1),
             SearchSettings.create(PEAK));
     assertThat(
@@ -108,6 +144,8 @@ class NextDayGuardTest {
   }
 
   private Reply apply(Command command) {
-    return LedgerFormat.REPLY.decode(state.apply(LedgerFormat.encodeCommand(command), nowMillis));
+    byte[] entry = LedgerFormat.encodeCommand(command);
+    entry[0] = version;
+    return LedgerFormat.REPLY.decode(state.apply(entry, nowMillis));
   }
 }

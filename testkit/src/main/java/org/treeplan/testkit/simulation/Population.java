@@ -38,6 +38,7 @@ public final class Population {
 
   Population(
       ClusterShape shape,
+      int spareHostCount,
       Optional<IntToLongFunction> declaredWattHours,
       Cryptography cryptography,
       RandomGenerator random) {
@@ -63,17 +64,20 @@ public final class Population {
                   : StandardProfile.estimateDailyWattHours(generatePlans(agent, 0).getWatts(0))));
     }
     Registry enrolled = new Registry();
-    for (int host = 0; host < shape.hostCount(); host++) {
-      String name = "host-" + host;
+    for (int host = 0; host < shape.hostCount() - spareHostCount; host++) {
       enrolled.apply(
-          new RegistryCommand.AddHost(
-              name,
-              shape.isBehindNat(host) ? Optional.empty() : Optional.of(name + ".invalid:7400"),
-              Fingerprints.hashToken(name),
-              AgentTable.of(shape.streamAgents(host).mapToObj(enrollments::get).toList())),
-          0);
+          createHostCommand(host, shape.streamAgents(host).mapToObj(enrollments::get).toList()), 0);
     }
     registry = enrolled.createSnapshot();
+  }
+
+  RegistryCommand createHostCommand(int host, List<AgentTable.Row> agents) {
+    String name = "host-" + host;
+    return new RegistryCommand.AddHost(
+        name,
+        shape.isBehindNat(host) ? Optional.empty() : Optional.of(name + ".invalid:7400"),
+        Fingerprints.hashToken(name),
+        AgentTable.of(agents));
   }
 
   public static String formatAgentId(int agent) {

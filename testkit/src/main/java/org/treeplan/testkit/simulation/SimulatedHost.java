@@ -64,7 +64,9 @@ public final class SimulatedHost extends Machine {
 
   @Override
   void onDisconnected(int peer) {
-    getNode().onDisconnected(peer);
+    if (node != null) {
+      node.onDisconnected(peer);
+    }
   }
 
   private AgentIdentity getIdentity(int agent) {

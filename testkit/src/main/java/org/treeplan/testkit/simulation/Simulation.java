@@ -23,6 +23,7 @@ public final class Simulation {
   private final List<SimulatedReplica> replicas = new ArrayList<>();
   private final SplittableRandom random;
   private final ClusterShape shape;
+  private final int spareHostCount;
   private final Population population;
   private final AgentFaultTable agentFaults;
   private final SimulatedNetwork network;
@@ -36,11 +37,22 @@ public final class Simulation {
    * energy of the generated homes.
    */
   public Simulation(long seed, ClusterShape shape, Optional<IntToLongFunction> declaredWattHours) {
+    this(seed, shape, declaredWattHours, 0);
+  }
+
+  /** The last {@code spareHostCount} hosts are neither enrolled nor started with the others. */
+  Simulation(
+      long seed,
+      ClusterShape shape,
+      Optional<IntToLongFunction> declaredWattHours,
+      int spareHostCount) {
+    this.spareHostCount = spareHostCount;
     this.shape = shape;
     submittedAtMillis = new long[shape.agentCount()];
     random = new SplittableRandom(seed);
     cryptography = new SimulatedCryptography(new SplittableRandom(seed));
-    population = new Population(shape, declaredWattHours, cryptography, random.split());
+    population =
+        new Population(shape, spareHostCount, declaredWattHours, cryptography, random.split());
     agentFaults = new AgentFaultTable(events, shape.agentCount());
     network = new SimulatedNetwork(this, events, random.split(), shape);
     log = new SimulatedLog(this, events, random.split(), population.createLedgerState());
@@ -51,7 +63,7 @@ public final class Simulation {
 
   public void startMachines() {
     replicas.forEach(Machine::startNode);
-    hosts.forEach(Machine::startNode);
+    hosts.subList(0, hosts.size() - spareHostCount).forEach(Machine::startNode);
     log.electLeader();
   }
 

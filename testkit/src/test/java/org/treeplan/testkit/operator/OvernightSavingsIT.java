@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,13 +37,7 @@ class OvernightSavingsIT {
         cluster.readOutput("run --cutoff PT4M --finalize converged --wait --date " + date);
       }
 
-      long[] beforeWatts =
-          cluster
-              .readOutput("export --from %s --to %1$s".formatted(FIRST_DATE.plusDays(1)))
-              .lines()
-              .skip(1)
-              .mapToLong(row -> Long.parseLong(row.split(",", -1)[5]))
-              .toArray();
+      long[] beforeWatts = exportWattsBefore(cluster);
 
       long[] expected = new long[96];
       Arrays.setAll(
@@ -63,6 +56,38 @@ class OvernightSavingsIT {
     }
   }
 
+  @Test
+  void takesNoLossOfALongPlanForLoadAfterMidnight(@TempDir Path directory) throws Exception {
+    try (ExitCleanup cleanup = new ExitCleanup()) {
+      var cluster = new OperatorCluster(directory, AGENT_COUNT, 1, cleanup);
+      var hosts = new ClusterClient(cluster.manifest);
+      int[] baseWatts = IntStream.range(0, HOUR_COUNT).map(hour -> BASE_WATTS + hour).toArray();
+      int[] defaultWatts = HourlyPlans.addLoad(baseWatts, 6, 3000);
+      for (LocalDate date : List.of(FIRST_DATE, FIRST_DATE.plusDays(1))) {
+        for (int agent = 0; agent < AGENT_COUNT; agent++) {
+          HourlyPlans.submitPlans(
+              hosts, agent, date, defaultWatts, HourlyPlans.addLoad(baseWatts, 3, 3300));
+        }
+        cluster.readOutput("run --cutoff PT4M --finalize converged --wait --date " + date);
+      }
+
+      assertThat(exportWattsBefore(cluster))
+          .isEqualTo(
+              IntStream.range(0, 96)
+                  .mapToLong(slot -> (long) AGENT_COUNT * defaultWatts[slot / 4])
+                  .toArray());
+    }
+  }
+
+  private static long[] exportWattsBefore(OperatorCluster cluster) {
+    return cluster
+        .readOutput("export --from %s --to %1$s".formatted(FIRST_DATE.plusDays(1)))
+        .lines()
+        .skip(1)
+        .mapToLong(row -> Long.parseLong(row.split(",", -1)[5]))
+        .toArray();
+  }
+
   /** On the second day, each plan includes the previous selection's load after midnight. */
   private static void submitPlans(ClusterClient hosts, int agent, LocalDate date) throws Exception {
     ApiClient host = hosts.getClient(hosts.getManifest().findHost(Integer.toString(agent)));
@@ -75,24 +100,11 @@ class OvernightSavingsIT {
         fixedWatts[hour - 24] = values.get(4 * hour).asInt();
       }
     }
-    var plans =
-        IntStream.of(DEFAULT_HOUR, 25)
-            .mapToObj(
-                chargingHour ->
-                    Map.of(
-                        "unit",
-                        "W",
-                        "start",
-                        date + "T00:00+01:00",
-                        "duration",
-                        "PT" + HOUR_COUNT + "H",
-                        "values",
-                        IntStream.range(0, HOUR_COUNT)
-                            .map(
-                                hour ->
-                                    fixedWatts[hour] + (hour == chargingHour ? CHARGER_WATTS : 0))
-                            .toArray()))
-            .toList();
-    host.sendRequest("PUT", "/v1/agents/" + agent + "/plans/" + date, Map.of("plans", plans));
+    HourlyPlans.submitPlans(
+        hosts,
+        agent,
+        date,
+        HourlyPlans.addLoad(fixedWatts, DEFAULT_HOUR, CHARGER_WATTS),
+        HourlyPlans.addLoad(fixedWatts, 25, CHARGER_WATTS));
   }
 }

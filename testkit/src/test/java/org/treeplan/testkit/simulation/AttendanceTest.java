@@ -14,6 +14,7 @@ import org.treeplan.protocol.attendance.AgentCondition;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
@@ -80,6 +81,32 @@ class AttendanceTest {
     simulation.getEvents().runFor(5 * SECOND);
 
     assertOfflineCountStays(0, 200);
+  }
+
+  @Test
+  void keepsDisconnectedHomesOfflineOrWaitingThroughAnAmendment() {
+    cluster.openRunWithPlans(request);
+    simulation.startMachines();
+    simulation.getEvents().runFor(20 * SECOND);
+    cluster.submitPlans(request, IntStream.of(AGENT_COUNT - 1), 1);
+    simulation.getEvents().runFor(10 * SECOND);
+    simulation.getMachine(LAST_HOST).crashFor(1000 * SECOND);
+    simulation.getEvents().runFor(70 * SECOND);
+    long finalSeconds = simulation.getWallClockMillis() / 1000;
+    cluster.openRun(
+        cluster
+            .createRequest(request.tree(), request.search(), 10 * SECOND, 40 * SECOND, false)
+            .withAmendment(Amendment.REQUESTED),
+        0);
+    simulation.getEvents().runFor(50 * SECOND);
+
+    for (int number = 1; number <= 2; number++) {
+      RunAttendance attendance =
+          simulation.getLog().getCommittedState().getAttendance(request.date() + "-" + number);
+      assertThat(attendance.countAgents(AgentStatus.OFFLINE)).as("run %s", number).isEqualTo(49);
+      assertThat(attendance.countOffsets(RunGrid.NONE)).containsExactly(1);
+      assertThat(attendance.getLastSeenSeconds(AGENT_COUNT - 1, 0)).isLessThan(finalSeconds);
+    }
   }
 
   private void assertOfflineCountStays(int expectedCount, int seconds) {

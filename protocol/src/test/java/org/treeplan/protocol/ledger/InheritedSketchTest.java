@@ -1,0 +1,136 @@
+package org.treeplan.protocol.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.protocol.ledger.TestLedger.DATE;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.privacy.SelectionSketch;
+import org.treeplan.protocol.root.RootCheckpoint;
+import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.schema.Codec;
+
+/** What a later run knows about the totals that its date has revealed. */
+class InheritedSketchTest {
+  private static final Codec<RootCheckpoint> CHECKPOINT = Codec.of(RootCheckpoint.class);
+
+  private final TestLedger ledger = new TestLedger();
+
+  @Test
+  void startsFromNoShiftsAfterAFreshRunWithoutARound() {
+    completeRun(createSketches(5));
+    ledger.finalizeRun(ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS)));
+
+    RoleTask.Baseline baseline = openAmendment();
+
+    assertThat(readSketches(baseline)).isEmpty();
+    assertGuard(baseline, createSketches(5));
+  }
+
+  @Test
+  void addsTheSketchesOfMergedZonesByTotal() {
+    setFeeders(0, 1);
+    completeRun(createSketches(1, 10), createSketches(2, 10), createSketches(2, 30));
+    setFeeders();
+
+    RoleTask.Baseline baseline = openAmendment();
+
+    assertThat(readSketches(baseline)).isEqualTo(createSketches(32));
+    assertGuard(baseline, createSketches(32, 12, 11, 0));
+  }
+
+  @Test
+  void keepsEachSketchWithItsRenumberedZone() {
+    setFeeders(0, 1);
+    completeRun(createSketches(1, 10), createSketches(2, 10));
+    setFeeders(1, 0);
+
+    RoleTask.Baseline baseline = openAmendment();
+
+    assertThat(readSketches(baseline)).isEqualTo(createSketches(10, 2));
+    assertGuard(baseline, createSketches(10), createSketches(2, 1));
+  }
+
+  /** Completes a run that reveals {@code totals} in turn, and commits the last. */
+  private void completeRun(long[]... totals) {
+    RunRecord opened = ledger.openRun(ledger.createRequest(DATE));
+    if (opened.getSpec().getGrid().isEmpty()) {
+      ledger.completeFirstRun(opened.getRequest(), 9, 9, 9, 9);
+    } else {
+      ledger.finalizeRun(opened);
+    }
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE));
+    long key = run.getSpec().key();
+    for (long[] sketches : totals) {
+      ledger.execute(new Command.RecordSketches(key, 0, sketches));
+    }
+    RoundProposal round = run.getHead().baseline().round();
+    var content =
+        new Command.RoundContent(
+            round.total(),
+            round.blinding(),
+            List.of(),
+            0,
+            round.zoneTotals(),
+            round.zoneBlindings(),
+            ZoneTotals.NONE);
+    byte[] checkpoint =
+        CHECKPOINT.encode(
+            new RootCheckpoint(CHECKPOINT.decode(new byte[0]).search(), totals[totals.length - 1]));
+    ledger.execute(
+        new Command.CommitRound(
+            key, 0, 1, 0, content, 1, Optional.empty(), checkpoint, Optional.empty()));
+    ledger.finalizeRun(run);
+  }
+
+  private RoleTask.Baseline openAmendment() {
+    return ledger.openRun(ledger.createRequest(DATE)).getHead().baseline();
+  }
+
+  /** Home {@code h} is on feeder {@code h % 2}. */
+  private void setFeeders(int... feeders) {
+    List<GridDefinition.Entry> entries =
+        Arrays.stream(feeders)
+            .mapToObj(
+                feeder ->
+                    new GridDefinition.Entry(
+                        new Grid.Node("feeder" + feeder, Grid.NO_NODE, 1_000_000, 0),
+                        IntStream.range(0, TestLedger.HOME_COUNT)
+                            .filter(home -> home % 2 == feeder)
+                            .mapToObj(home -> "home" + home)
+                            .toList()))
+            .toList();
+    ledger.execute(
+        new Command.Reconfigure(
+            ledger.state.getRevision(),
+            List.of(),
+            List.of(),
+            Optional.of(new GridDefinition(entries, 0))));
+  }
+
+  private static void assertGuard(RoleTask.Baseline baseline, long[]... expectedZones) {
+    assertThat(baseline.guard().zones())
+        .extracting(PublicationGuard.Zone::sketches)
+        .containsExactly(expectedZones);
+  }
+
+  private static long[] readSketches(RoleTask.Baseline baseline) {
+    return CHECKPOINT.decode(baseline.round().checkpoint()).sketches();
+  }
+
+  private static long[] createSketches(long... words) {
+    return Arrays.stream(words)
+        .flatMap(word -> LongStream.generate(() -> word).limit(SelectionSketch.WIDTH))
+        .toArray();
+  }
+}

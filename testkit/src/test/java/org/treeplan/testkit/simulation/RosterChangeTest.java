@@ -1,0 +1,208 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EventQueue.SECOND;
+
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.StandardProfile;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.ledger.LedgerState;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.registry.AgentTable;
+import org.treeplan.protocol.registry.RegistryCommand;
+import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.TreeSettings;
+
+/**
+ * Amends a date of enrolled homes repeatedly, after random changes of the roster, the grid and the
+ * plans. The property {@code treeplan.rosterSeedCount} selects more seeds.
+ */
+class RosterChangeTest {
+  private static final int HOME_COUNT = 36;
+  private static final int AMENDMENT_COUNT = 4;
+  private static final int MAX_CHANGE_COUNT = 4;
+  private static final int SUBSTATION_COUNT = 2;
+  private static final int FEEDER_COUNT = 3;
+  private static final DeliveryDay DAY =
+      new DeliveryDay(LocalDate.of(2030, 1, 2), ZoneOffset.UTC, 3600);
+
+  private final Map<String, Integer> devicesByHousehold = new TreeMap<>();
+  private final Map<String, Integer> feedersByHousehold = new TreeMap<>();
+  private final int[] feederParents = {0, 0, 1};
+  private Simulation simulation;
+  private LedgerState state;
+  private SplittableRandom random;
+  private int nextDevice = HOME_COUNT;
+  private int revision;
+  private boolean hasGrid;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("treeplan.rosterSeedCount", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void countsEveryHouseholdOnce(long seed) {
+    int spareCount = AMENDMENT_COUNT * MAX_CHANGE_COUNT;
+    int deviceCount = HOME_COUNT + spareCount;
+    var shape =
+        new ClusterShape(
+            deviceCount, deviceCount, deviceCount, 3, DAY.getSlotCount(), LinkModel.DATA_CENTER);
+    simulation = new Simulation(seed, shape, Optional.empty(), spareCount);
+    state = simulation.getLog().getCommittedState();
+    random = simulation.getRandom().split();
+    hasGrid = random.nextInt(4) > 0;
+    IntStream.range(0, HOME_COUNT)
+        .forEach(device -> assignDevice(Population.formatAgentId(device), device));
+    simulation.startMachines();
+    simulation.getEvents().runFor(5 * SECOND);
+    var checker = new HouseholdChecker(simulation);
+
+    String firstId = completeRun(0);
+    assertThat(state.getRun(firstId).joinedCount()).isGreaterThan(HOME_COUNT / 2);
+    checker.checkResult(firstId, devicesByHousehold);
+    for (int amendment = 0; amendment < AMENDMENT_COUNT; amendment++) {
+      IntStream.rangeClosed(0, random.nextInt(MAX_CHANGE_COUNT)).forEach(unused -> applyChange());
+      checker.checkResult(
+          completeRun(random.nextBoolean() ? 0 : random.nextInt(18)), devicesByHousehold);
+    }
+  }
+
+  private void applyChange() {
+    String household =
+        List.copyOf(devicesByHousehold.keySet()).get(random.nextInt(devicesByHousehold.size()));
+    switch (random.nextInt(8)) {
+      case 0, 1 -> {
+        removeDevice(household);
+        enrollDevice(household);
+      }
+      case 2 -> removeDevice(household);
+      case 3 -> enrollDevice(Population.formatAgentId(nextDevice));
+      case 4 -> feedersByHousehold.put(household, random.nextInt(FEEDER_COUNT));
+      case 5 -> feederParents[random.nextInt(FEEDER_COUNT)] = random.nextInt(SUBSTATION_COUNT);
+      case 6 -> hasGrid = !hasGrid;
+      default -> {
+        revision++;
+        devicesByHousehold.values().stream()
+            .filter(unused -> random.nextBoolean())
+            .forEach(this::submitPlans);
+      }
+    }
+  }
+
+  private void removeDevice(String household) {
+    int device = devicesByHousehold.remove(household);
+    simulation.getMachine(device).killFor(AgentFaultTable.PERMANENT_NANOS);
+    execute(new Command.Administer(new RegistryCommand.RemoveAgent(device)));
+  }
+
+  private void enrollDevice(String household) {
+    int device = nextDevice++;
+    AgentTable.Row spare = simulation.getPopulation().getEnrollment(device);
+    var row = new AgentTable.Row(household, spare.publicKey(), spare.dailyWattHours());
+    execute(
+        new Command.Administer(simulation.getPopulation().createHostCommand(device, List.of(row))));
+    assignDevice(household, device);
+    simulation.getMachine(device).startNode();
+  }
+
+  /** One device in six has no plans, and one replacement in four comes with a move. */
+  private void assignDevice(String household, int device) {
+    devicesByHousehold.put(household, device);
+    if (!feedersByHousehold.containsKey(household) || random.nextInt(4) == 0) {
+      feedersByHousehold.put(household, device % FEEDER_COUNT);
+    }
+    if (random.nextInt(6) > 0) {
+      submitPlans(device);
+    }
+  }
+
+  private void submitPlans(int device) {
+    simulation.submitPlans(
+        device, DAY.date().toString(), simulation.getPopulation().generatePlans(device, revision));
+  }
+
+  /** Returns the id of a final run on the current grid. The leader crashes in a third of them. */
+  private String completeRun(int frozenSlotCount) {
+    execute(
+        new Command.Reconfigure(
+            state.getRevision(), List.of(), List.of(), Optional.of(createGrid())));
+    long nowMillis = simulation.getWallClockMillis();
+    RunRequest request =
+        new RunRequest(
+                random.nextLong(),
+                DAY.date().toString(),
+                "UTC",
+                DAY.getStart().toEpochMilli(),
+                DAY.slotSeconds(),
+                StandardProfile.createShape(DAY),
+                nowMillis + 5_000,
+                nowMillis + 60_000,
+                true,
+                TreeSettings.create(4, 16, 2, 1),
+                SearchSettings.create(Objective.of(random.nextBoolean() ? "peak" : "variance")))
+            .withAmendment(Amendment.REQUESTED)
+            .withFrozenSlotCount(frozenSlotCount);
+    String id = ((Reply.Opened) execute(new Command.OpenRun(request))).id();
+    if (random.nextInt(3) == 0) {
+      simulation.getEvents().runFor(random.nextLong(6 * SECOND));
+      simulation.getLog().findLeader().orElseThrow().crashFor(SECOND);
+    }
+    waitUntil(() -> state.getRun(id).phase() == RunPhase.FINAL);
+    simulation.getEvents().runFor(10 * SECOND);
+    return id;
+  }
+
+  private GridDefinition createGrid() {
+    if (!hasGrid) {
+      return GridDefinition.NONE;
+    }
+    List<GridDefinition.Entry> entries = new ArrayList<>();
+    for (int index = 0; index < SUBSTATION_COUNT + FEEDER_COUNT; index++) {
+      int feeder = index - SUBSTATION_COUNT;
+      entries.add(
+          new GridDefinition.Entry(
+              new Grid.Node(
+                  "node-" + index,
+                  feeder < 0 ? Grid.NO_NODE : feederParents[feeder],
+                  random.nextLong(10_000, 100_000),
+                  100_000),
+              devicesByHousehold.keySet().stream()
+                  .filter(household -> feedersByHousehold.get(household) == feeder)
+                  .toList()));
+    }
+    return new GridDefinition(entries, 6);
+  }
+
+  private Reply execute(Command command) {
+    CompletableFuture<Reply> reply =
+        simulation.getLog().findLeader().orElseThrow().getLedger().execute(command);
+    waitUntil(reply::isDone);
+    return reply.join();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    simulation.getEvents().runUntil(condition, simulation.getEvents().getNanos() + 60 * SECOND);
+    assertThat(condition.getAsBoolean()).as("condition after 60 s").isTrue();
+  }
+}
