@@ -27,6 +27,9 @@ public final class CsvPlans {
   /** Bounds the heap, of which a row needs about 600 bytes. */
   private static final int MAX_ROW_COUNT = 40_000;
 
+  /** A plan that never falls may still rise in the morning, the afternoon and the evening. */
+  private static final int MAX_RISE_COUNT = 3;
+
   /**
    * What a spreadsheet may leave unstated.
    *
@@ -89,7 +92,7 @@ public final class CsvPlans {
       throw InputErrors.createError(
           "an EMHASS file takes no cost row; submit JSON with a cost field");
     }
-    EmhassPlan plan = EmhassPlan.fromTable(table, day);
+    EmhassPlan plan = EmhassPlan.fromTable(table, day, options.unit().map(SeriesUnit::parse));
     return new Candidate(
         plan.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts),
         0,
@@ -102,16 +105,25 @@ public final class CsvPlans {
     PlanValues.checkPlanCount(candidates.size() + columns.size());
     Timeline timeline = table.createTimeline(day);
     DecimalSeparator decimal = table.resolveDecimalSeparator(columns);
+    var parsedColumns = new ArrayList<MeterColumns.Series>();
     for (Column column : columns) {
       candidates.add(
           InputErrors.parseAt(
               Candidate.describePlan(candidates.size(), column.header()),
-              () -> parseColumn(table, column, timeline, decimal)));
+              () -> parseColumn(table, column, timeline, decimal, parsedColumns)));
+    }
+    if (table.costRow().isEmpty()) {
+      MeterColumns.checkAlternatives(parsedColumns);
     }
   }
 
+  /** Also adds the values of the day to {@code parsedColumns}. */
   private Candidate parseColumn(
-      SeriesTable table, Column column, Timeline timeline, DecimalSeparator decimal) {
+      SeriesTable table,
+      Column column,
+      Timeline timeline,
+      DecimalSeparator decimal,
+      List<MeterColumns.Series> parsedColumns) {
     if (column.header().contains("\uFFFD")) {
       throw InputErrors.createError("the header is not valid UTF-8; save the file as CSV UTF-8");
     }
@@ -124,6 +136,7 @@ public final class CsvPlans {
                         "unit is missing; add (kW) for mean power or (kWh) for energy per step to the"
                             + " header, or set the parameter unit"));
     var values = new ArrayList<Double>();
+    var stepWatts = new ArrayList<Double>();
     PlanSeries series =
         PlanSeries.create(
             followed,
@@ -135,13 +148,19 @@ public final class CsvPlans {
                   row.describeLine() + ", slot " + rowIndex,
                   () -> {
                     double value = decimal.parseNumber(row.getCell(column.index()));
+                    double watts = unit.convertToWatts(value, stepSeconds);
                     values.add(value);
-                    return PlanValues.checkWatts(unit.convertToWatts(value, stepSeconds), maxWatts);
+                    stepWatts.add(watts);
+                    return PlanValues.checkWatts(watts, maxWatts);
                   });
             });
     if (unit.isEnergy()) {
-      checkNotCumulative(values.stream().mapToDouble(Double::doubleValue).toArray());
+      checkNotCumulative(
+          values.stream().mapToDouble(Double::doubleValue).toArray(), table.costRow().isPresent());
     }
+    parsedColumns.add(
+        new MeterColumns.Series(
+            column, stepWatts.stream().mapToDouble(Double::doubleValue).toArray()));
     String cost =
         table
             .costRow()
@@ -159,18 +178,24 @@ public final class CsvPlans {
         new Submission.Annotation(id, Optional.empty()));
   }
 
-  /** Refuses a meter's register, which never falls and rises in most steps. */
-  private static void checkNotCumulative(double[] energies) {
+  /**
+   * Refuses a meter's register, which falls only if it is reset in the first or the last step. It
+   * may be constant for hours, so a few rises suffice unless {@code isDeclaredPlan}.
+   */
+  private static void checkNotCumulative(double[] energies, boolean isDeclaredPlan) {
     int riseCount = 0;
     for (int step = 1; step < energies.length; step++) {
-      if (energies[step] < energies[step - 1]) {
+      boolean mayBeReset = step == 1 || (step == energies.length - 1 && energies[step] == 0);
+      if (energies[step] < energies[step - 1] && (isDeclaredPlan || !mayBeReset)) {
         return;
       }
       riseCount += energies[step] > energies[step - 1] ? 1 : 0;
     }
-    if (2 * riseCount > energies.length) {
+    boolean risesInMostSteps = 2 * riseCount > energies.length;
+    if (risesInMostSteps || (!isDeclaredPlan && riseCount > MAX_RISE_COUNT)) {
       throw InputErrors.createError(
-          "the values only rise, like cumulative meter readings; expected the energy per step, or mean power");
+          "the values only rise, like cumulative meter readings; expected the energy per step, or mean power"
+              + (risesInMostSteps ? "" : "; add a cost row if the column is a plan"));
     }
   }
 

@@ -14,9 +14,11 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
 import org.treeplan.node.series.SeriesTable;
+import org.treeplan.node.series.SeriesUnit;
 import org.treeplan.node.series.Timeline;
 import org.treeplan.node.series.Timestamp;
 
@@ -76,7 +78,14 @@ record EmhassPlan(
         .anyMatch(column -> column.header().matches("(?i)P[ _]grid|optim[ _]status"));
   }
 
-  static EmhassPlan fromTable(SeriesTable table, DeliveryDay day) {
+  /** The powers are in {@code requestedUnit}, or in watts as EMHASS writes them. */
+  static EmhassPlan fromTable(
+      SeriesTable table, DeliveryDay day, Optional<SeriesUnit> requestedUnit) {
+    SeriesUnit unit = requestedUnit.orElse(SeriesUnit.parse("W"));
+    if (unit.isEnergy()) {
+      throw InputErrors.createError(
+          "unit is " + unit + ", expected W, kW or MW for " + GRID_COLUMN);
+    }
     var rows = new ArrayList<Map<String, String>>();
     for (CsvRow row : table.rows()) {
       var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
@@ -88,8 +97,9 @@ record EmhassPlan(
     }
     List<Column> powerColumns =
         table.columns().stream().filter(column -> column.header().matches("(?i)P[ _].*")).toList();
+    DecimalSeparator decimal = table.resolveDecimalSeparator(powerColumns);
     return new EmhassPlan(
-        rows, table.createTimeline(day), table.resolveDecimalSeparator(powerColumns)::parseNumber);
+        rows, table.createTimeline(day), cell -> decimal.parseNumber(cell) * unit.watts());
   }
 
   /** The result retains only the cells of {@code column}. */

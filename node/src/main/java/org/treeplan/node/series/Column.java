@@ -2,14 +2,19 @@ package org.treeplan.node.series;
 
 import java.text.Normalizer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** A column of values, and what its header says about them. */
-public record Column(int index, String header) {
+/**
+ * A column of values, and what its header says about them.
+ *
+ * @param hasSharedUnit whether the unit in {@code header} is from a column of units
+ */
+public record Column(int index, String header, boolean hasSharedUnit) {
   /** What a header names. */
   public enum Quantity {
     /** It has a unit of power or energy. */
@@ -61,15 +66,17 @@ public record Column(int index, String header) {
   private static final Pattern PRICE_HEADER =
       Pattern.compile(
           "(?i)" + PRICE_NAME + "(?:" + CURRENCY + "|(?: ?/ ?|[ _]p(?:er|ro)[ _])[km]wh)?");
+  private static final Pattern HOUR_HEADER = Pattern.compile("(?i)hour|uur|stunde");
   private static final Pattern INDEX_HEADER =
-      Pattern.compile("(?i)slot|index|#|nr\\.?|hour|uur|stunde|period|position|isp|ptu");
+      Pattern.compile(HOUR_HEADER + "|slot|index|#|nr\\.?|period|position|isp|ptu");
   private static final Pattern PERIOD_WORD =
       Pattern.compile(
           "(?i)(?<!\\p{L})(hours?|slots?|(week)?days?|months?|seasons?|summer|winter|period)(?!\\p{L})");
-  private static final Pattern OTHER_HEADER =
+  private static final Pattern NOTE_HEADER =
       Pattern.compile(
-          "(?i)notes?|comments?|remarks?|reasons?|descriptions?|opmerking(en)?|bemerkung(en)?|status|quality|ean(.?code)?|meter.?(id|nr)|"
-              + OTHER_NAME);
+          "(?i)notes?|comments?|remarks?|reasons?|descriptions?|opmerking(en)?|bemerkung(en)?");
+  private static final Pattern OTHER_HEADER =
+      Pattern.compile(NOTE_HEADER + "|status|quality|ean(.?code)?|meter.?(id|nr)|" + OTHER_NAME);
   private static final Pattern OTHER_WORD =
       Pattern.compile(
           "(?i)%s(?:%s|%s|temp|costs?|kosten)%s"
@@ -79,6 +86,13 @@ public record Column(int index, String header) {
 
   private static final Pattern CURRENCY_CELL =
       Pattern.compile("(?i)[(\\[]?(?:\\p{Sc}|" + CURRENCY + ")[)\\]]?");
+
+  /** The last word of a camel-case header, as in "CapacityMW". */
+  private static final Pattern UNIT_SUFFIX = Pattern.compile("(?<=\\p{Ll})[kKM][wW][hH]?$");
+
+  /** A cell that stands for a missing or invalid number. */
+  static final Pattern INVALID_VALUE =
+      Pattern.compile("(?i)[-+]?(nan|inf(inity)?|null|n/[ae]|#\\S+|[^\\p{L}]+)");
 
   /** Bounds the time that the patterns take. */
   private static final int MAX_HEADER_LENGTH = 1000;
@@ -92,6 +106,10 @@ public record Column(int index, String header) {
           "the header of column %s has %s characters, expected at most %s"
               .formatted(index + 1, header.length(), MAX_HEADER_LENGTH));
     }
+  }
+
+  public Column(int index, String header) {
+    this(index, header, false);
   }
 
   /** Returns the columns of {@code header}, or without one, unnamed columns for {@code rows}. */
@@ -150,6 +168,25 @@ public record Column(int index, String header) {
     return rows.stream().anyMatch(row -> !row.getCell(index).isEmpty());
   }
 
+  /** Returns whether each cell in {@code rows} is empty or a placeholder such as "n/a". */
+  boolean isBlank(List<CsvRow> rows) {
+    return listValues(rows).stream()
+        .allMatch(
+            cell ->
+                cell.isEmpty()
+                    || (INVALID_VALUE.matcher(cell).matches()
+                        && cell.chars().noneMatch(Character::isDigit)));
+  }
+
+  boolean isNote() {
+    return NOTE_HEADER.matcher(header).matches();
+  }
+
+  /** Excludes "half hour" and "quarter hour". */
+  boolean countsHours() {
+    return HOUR_HEADER.matcher(header).lookingAt();
+  }
+
   boolean isIndex() {
     return INDEX_HEADER.matcher(header).matches();
   }
@@ -198,6 +235,18 @@ public record Column(int index, String header) {
             unit ->
                 SeriesUnit.parse(
                     unit.group(1).replaceAll("[ _·-]", "").replaceFirst("(?i)watts?", "W")));
+  }
+
+  /** Returns the unit in the header of a column that is known to hold power or energy. */
+  Optional<SeriesUnit> findHeaderUnit() {
+    return findUnit(header)
+        .or(
+            () ->
+                UNIT_SUFFIX
+                    .matcher(header)
+                    .results()
+                    .findFirst()
+                    .map(unit -> SeriesUnit.parse(unit.group().toUpperCase(Locale.ROOT))));
   }
 
   /** Returns whether {@code cell} holds nothing but a unit of power, energy or price. */

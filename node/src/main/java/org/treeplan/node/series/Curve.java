@@ -74,12 +74,9 @@ public final class Curve {
   public Optional<String> describeBlankLimits() {
     List<String> lines =
         table.rows().stream().filter(column::isBlank).map(CsvRow::describeLine).toList();
-    boolean hasIntervals =
-        table.periods().stream()
-            .anyMatch(period -> period.start().isPresent() && period.end().isPresent());
     return resampling.isLimit()
             && !lines.isEmpty()
-            && (hasIntervals || lines.size() == table.rows().size())
+            && (table.hasIntervals() || lines.size() == table.rows().size())
         ? Optional.of("a blank sets no limit in " + InputErrors.quoteItems(lines))
         : Optional.empty();
   }
@@ -163,13 +160,16 @@ public final class Curve {
           "the rows are dated %s to %s, expected a file without dates, which applies to every day; 'treeplan inputs set' takes a dated file"
               .formatted(dates.get(0), dates.get(dates.size() - 1)));
     }
+    table.checkMentionedZones(day);
     if (!isLocalTime(day)) {
       throw InputErrors.createError(
           "the times have their own zone or offset, expected local times in " + day.timeZone());
     }
     return resampleValues(
         new DeliveryDay(day.date(), ZoneOffset.UTC, day.slotSeconds()),
-        () -> PeriodResolver.createTimeline(table.periods(), day.date(), ZoneOffset.UTC));
+        () ->
+            PeriodResolver.createTimeline(
+                table.periods(), day.date(), ZoneOffset.UTC, ZoneOffset.UTC));
   }
 
   /** Returns {@code slotCount} values for plans without a calendar, which span one day. */
@@ -196,7 +196,10 @@ public final class Curve {
           "cannot resample a day of %s in %s to %s slots; expected one value per slot, without times"
               .formatted(Duration.ofSeconds(daySeconds), zone, slotCount));
     }
-    return resampleValues(new DeliveryDay(date, zone, (int) (daySeconds / slotCount)));
+    // Without a calendar, the file's zone is the day's, whatever its name.
+    return resampleValues(
+        new DeliveryDay(date, zone, (int) (daySeconds / slotCount)),
+        () -> table.createTimeline(date, zone));
   }
 
   private static SeriesTable parseTable(String text, Notation notation) {
@@ -246,6 +249,9 @@ public final class Curve {
   }
 
   private double[] resampleValues(DeliveryDay day) {
+    if (table.periods().isEmpty()) {
+      table.checkMentionedZones(day);
+    }
     return resampleValues(day, () -> table.createTimeline(day));
   }
 
@@ -253,6 +259,9 @@ public final class Curve {
     long daySeconds = DeliveryDay.computeDaySeconds(day.date(), day.timeZone());
     boolean isTimed = !table.periods().isEmpty();
     List<CsvRow> rows = isTimed ? table.rows() : selectRows(daySeconds, day.getSlotCount());
+    if (!isTimed) {
+      checkIndexStep(rows, daySeconds, day.getSlotCount());
+    }
     try {
       Timeline timeline =
           isTimed
@@ -262,6 +271,27 @@ public final class Curve {
           day, resampling, (row, stepSeconds) -> readValue(rows.get(row), stepSeconds));
     } catch (RefusedException e) {
       throw unreadColumns.explainDuplicates(e);
+    }
+  }
+
+  /**
+   * Refuses to compress {@code rows} into one day if their index may count hours or slots past it.
+   */
+  private void checkIndexStep(List<CsvRow> rows, long daySeconds, int slotCount) {
+    for (Column index : table.columns()) {
+      if (index.equals(column.column())
+          || index.header().isEmpty()
+          || index.findIndexViolation(rows).isPresent()) {
+        continue;
+      }
+      long expectedCount =
+          index.countsHours() ? Duration.ofSeconds(daySeconds).toHours() : slotCount;
+      boolean mayIncludeLookahead = rows.size() > slotCount && rows.size() <= 2 * slotCount;
+      if (index.countsHours() ? rows.size() != expectedCount : mayIncludeLookahead) {
+        throw InputErrors.createError(
+            "the column %s counts %s rows, expected %s for one day; for another step or a longer period, replace it by timestamps"
+                .formatted(InputErrors.quoteText(index.header()), rows.size(), expectedCount));
+      }
     }
   }
 

@@ -16,7 +16,13 @@ import org.treeplan.node.series.Column.Quantity;
 record CurveColumn(
     Column column, DecimalSeparator decimal, Optional<SeriesUnit> unit, boolean isExport) {
   static CurveColumn selectPrices(SeriesTable table, CurveSelection selection) {
-    Column column = selectColumn(table, Quantity.PRICE, selection, any -> true);
+    var selector =
+        new ColumnSelector(
+            table,
+            Quantity.PRICE,
+            selection,
+            other -> other.getQuantity() == Quantity.PRICE || other.mentionsOtherQuantity());
+    Column column = selector.requireSingleColumn(selector.listCandidates(false));
     return new CurveColumn(
         column, table.resolveDecimalSeparator(List.of(column)), Optional.empty(), false);
   }
@@ -29,7 +35,26 @@ record CurveColumn(
       Resampling resampling) {
     Predicate<Column> permitsSide =
         column -> !resampling.isLimit() || readHeader(table, column).permitsSide(resampling);
-    Column column = selectColumn(table, Quantity.POWER, selection, permitsSide);
+    var selector =
+        new ColumnSelector(
+            table,
+            Quantity.POWER,
+            selection,
+            other ->
+                resampling.isLimit()
+                    ? new LimitHeader(other.header()).namesLimit()
+                    : other.header().toLowerCase(Locale.ROOT).contains("target"));
+    List<Column> candidates =
+        Column.preferColumns(selector.listCandidates(resampling.isLimit()), permitsSide);
+    if (candidates.stream()
+        .allMatch(other -> readHeader(table, other).findUndirectedSide().isPresent())) {
+      candidates =
+          Column.preferColumns(
+              candidates,
+              other ->
+                  readHeader(table, other).findUndirectedSide().equals(Optional.of(resampling)));
+    }
+    Column column = selector.requireSingleColumn(candidates);
     if (!permitsSide.test(column)) {
       throw InputErrors.createError(
           "the column %s is %s limit of the total, in which import is positive"
@@ -45,6 +70,13 @@ record CurveColumn(
     boolean isExport = resampling.isLimit() && readHeader(table, column).isExport(resampling);
     if (isExport) {
       checkSameSign(column, table.rows());
+    } else if (resampling == Resampling.MAXIMUM
+        && !FlowDirection.IMPORT.isMentionedIn(readHeader(table, column).text())
+        && new LimitHeader(column.getName()).namesUnknownFlow()
+        && listSigns(column, table.rows()).equals(List.of(1))) {
+      throw InputErrors.createError(
+          "the positive values of %s may be the largest export or the lowest import; name the column export limit or lower limit"
+              .formatted(InputErrors.quoteText(column.header())));
     }
     return new CurveColumn(column, table.resolveDecimalSeparator(List.of(column)), unit, isExport);
   }
@@ -82,53 +114,20 @@ record CurveColumn(
 
   /** Files write an export limit with either sign, so one with both has no single reading. */
   private static void checkSameSign(Column column, List<CsvRow> rows) {
-    Stream<String> amounts =
-        column.listValues(rows).stream()
-            .filter(DecimalSeparator::isNumberInAnyNotation)
-            .filter(cell -> cell.matches(".*[1-9].*"));
-    if (amounts.map(cell -> cell.matches("[+.,\\d].*\\d|\\d")).distinct().count() > 1) {
+    if (listSigns(column, rows).size() > 1) {
       throw InputErrors.createError(
           "the export limit %s has positive and negative values; for signed totals, remove the direction from the header"
               .formatted(InputErrors.quoteText(column.header())));
     }
   }
 
-  private static Column selectColumn(
-      SeriesTable table,
-      Quantity quantity,
-      CurveSelection selection,
-      Predicate<Column> isPreferred) {
-    Optional<String> name = selection.columnName();
-    String query = name.orElse("").toLowerCase(Locale.ROOT);
-    List<Column> candidates =
-        table.columns().stream()
-            .filter(
-                column -> List.of(quantity, Quantity.UNSPECIFIED).contains(column.getQuantity()))
-            .filter(column -> !selection.isFilter(column))
-            .filter(column -> column.header().toLowerCase(Locale.ROOT).contains(query))
-            .toList();
-    if (name.isPresent()) {
-      candidates =
-          Column.preferColumns(candidates, column -> column.getName().equalsIgnoreCase(query));
-    }
-    boolean hasNumbers = candidates.stream().anyMatch(column -> column.hasNumber(table.rows()));
-    candidates =
-        Column.preferColumns(
-            candidates,
-            column ->
-                hasNumbers ? column.hasNumber(table.rows()) : column.getQuantity() == quantity);
-    candidates = Column.preferColumns(candidates, column -> !column.isUnnamedIndex(table.rows()));
-    candidates = Column.preferColumns(candidates, isPreferred);
-    if (candidates.size() != 1) {
-      throw InputErrors.createError(
-          "found %s %s columns%s among %s, expected one%s"
-              .formatted(
-                  candidates.size(),
-                  quantity.name().toLowerCase(Locale.ROOT),
-                  name.map(text -> " named " + InputErrors.quoteText(text)).orElse(""),
-                  table.columns().stream().map(Column::header).map(InputErrors::quoteText).toList(),
-                  candidates.isEmpty() ? "" : "; select it with the file's --*-column option"));
-    }
-    return candidates.get(0);
+  /** Returns the distinct signs, 1 or -1, of the numbers other than zero. */
+  private static List<Integer> listSigns(Column column, List<CsvRow> rows) {
+    return column.listValues(rows).stream()
+        .filter(DecimalSeparator::isNumberInAnyNotation)
+        .filter(cell -> cell.matches(".*[1-9].*"))
+        .map(cell -> cell.matches("[+.,\\d].*\\d|\\d") ? 1 : -1)
+        .distinct()
+        .toList();
   }
 }

@@ -47,6 +47,12 @@ enum DateOrder {
                 expectedDate));
   }
 
+  /** Returns the other order, if all {@code dates} are valid in it. */
+  Optional<DateOrder> findAlternative(List<String> dates) {
+    return Optional.of(this == DAY_FIRST ? MONTH_FIRST : DAY_FIRST)
+        .filter(other -> other.parseValidDates(dates).size() == dates.size());
+  }
+
   static boolean isYearFirst(String date) {
     return date.chars().limit(4).allMatch(Character::isDigit);
   }

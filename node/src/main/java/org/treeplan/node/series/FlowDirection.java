@@ -1,5 +1,7 @@
 package org.treeplan.node.series;
 
+import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The direction of power that a header names. */
@@ -18,6 +20,15 @@ public enum FlowDirection {
   /** Returns whether {@code text} begins with this direction, as "grid import T1" does. */
   public boolean isNamedBy(String text) {
     return name.matcher(text).matches();
+  }
+
+  /**
+   * Returns {@code text} in lower case without this direction, or empty if it does not mention it.
+   */
+  public Optional<String> removeFrom(String text) {
+    return Optional.of(text)
+        .filter(this::isMentionedIn)
+        .map(header -> word.matcher(header).replaceAll("").toLowerCase(Locale.ROOT));
   }
 
   boolean isMentionedIn(String text) {

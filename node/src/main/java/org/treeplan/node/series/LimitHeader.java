@@ -1,6 +1,8 @@
 package org.treeplan.node.series;
 
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What the header of a limit says about its side and its sign. An export is a negative total, so a
@@ -11,6 +13,30 @@ record LimitHeader(String text) {
       Pattern.compile("(?i)(?<!\\p{L})(min(im\\p{L}*|dest\\p{L}*)?)(?!\\p{L})");
   private static final Pattern LOWER = Pattern.compile("(?i)lower|unter|onder");
   private static final Pattern MAXIMUM = Pattern.compile("(?i)limi|max|cap|gren[sz]");
+
+  /** The words of a header that limits the signed total itself. */
+  private static final Pattern TOTAL_WORD =
+      Pattern.compile("(?i)limi\\p{L}*|gren[sz]\\p{L}*|power|total|load|net|value");
+
+  boolean namesLimit() {
+    return namesLowerBound() || MAXIMUM.matcher(text).find() || mentionsDirection();
+  }
+
+  /** Returns the side of a header without a direction, such as "min" or "max". */
+  Optional<Resampling> findUndirectedSide() {
+    return namesLimit() && !mentionsDirection()
+        ? Optional.of(namesLowerBound() ? Resampling.MAXIMUM : Resampling.MINIMUM)
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether the header limits something of unknown direction, as "generation limit" does.
+   */
+  boolean namesUnknownFlow() {
+    return findUndirectedSide().equals(Optional.of(Resampling.MINIMUM))
+        && !Stream.of(text.split("\\P{L}+"))
+            .allMatch(word -> word.isEmpty() || TOTAL_WORD.matcher(word).matches());
+  }
 
   /** Returns whether the values are amounts of export, when they are read with {@code side}. */
   boolean isExport(Resampling side) {
@@ -24,15 +50,28 @@ record LimitHeader(String text) {
     if (isImport == FlowDirection.EXPORT.isMentionedIn(text)) {
       return true;
     }
-    // The 15 in "15 min" is the length of a step.
-    boolean isMinimum = MINIMUM.matcher(text.replaceAll("\\d ?-?min", "")).find();
     boolean isLower = side == Resampling.MAXIMUM;
     if (!isImport) {
-      return isLower != isMinimum;
+      return isLower != namesMinimum();
     }
-    if (isMinimum || LOWER.matcher(text).find()) {
+    if (namesLowerBound()) {
       return isLower;
     }
     return !isLower || !MAXIMUM.matcher(text).find();
+  }
+
+  private boolean namesMinimum() {
+    // The 15 in "15 min" is the length of a step.
+    return MINIMUM
+        .matcher(text.replaceAll("\\d ?-?min", "").replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " "))
+        .find();
+  }
+
+  private boolean namesLowerBound() {
+    return namesMinimum() || LOWER.matcher(text).find();
+  }
+
+  private boolean mentionsDirection() {
+    return Stream.of(FlowDirection.values()).anyMatch(flow -> flow.isMentionedIn(text));
   }
 }

@@ -27,22 +27,33 @@ final class PeriodResolver {
     this.order = order;
   }
 
-  /** {@code date} and {@code zone} apply to timestamps that state none. */
-  static Timeline createTimeline(List<Period> periods, LocalDate date, ZoneId zone) {
+  /**
+   * {@code date} and {@code zone} apply to timestamps that state none. The delivery day is {@code
+   * date} in {@code dayZone}.
+   */
+  static Timeline createTimeline(
+      List<Period> periods, LocalDate date, ZoneId zone, ZoneId dayZone) {
     List<String> dates =
         periods.stream()
             .flatMap(period -> Stream.concat(period.start().stream(), period.end().stream()))
             .flatMap(timestamp -> timestamp.date().stream())
             .distinct()
             .toList();
-    var resolver = new PeriodResolver(date, zone, DateOrder.inferFrom(dates, date));
+    DateOrder order = DateOrder.inferFrom(dates, date);
+    new TimeAmbiguities(periods, date, order).checkPeriods(dates, zone);
+    var resolver = new PeriodResolver(date, zone, order);
+    List<Optional<ZoneOffset>> offsets =
+        periods.stream().map(period -> period.getFirstTimestamp().offset()).distinct().toList();
+    ZoneId recurrenceZone =
+        offsets.size() == 1 && offsets.get(0).isPresent() ? offsets.get(0).get() : zone;
     var steps = new ArrayList<Timeline.Step>();
     for (int index = 0; index < periods.size(); index++) {
       int rowIndex = index;
       Period period = periods.get(index);
       steps.addAll(
           InputErrors.parseAt(
-              period.row().describeLine(), () -> resolver.resolveSteps(rowIndex, period)));
+              period.row().describeLine(),
+              () -> resolver.resolveSteps(rowIndex, period, recurrenceZone, dayZone)));
     }
     Period first = periods.get(0);
     if (first.start().isEmpty()) {
@@ -53,7 +64,7 @@ final class PeriodResolver {
 
   /** A row with one timestamp yields a step of length zero. */
   private Optional<Timeline.Step> resolveStep(int rowIndex, Period period) {
-    Timestamp timestamp = period.start().or(period::end).orElseThrow();
+    Timestamp timestamp = period.getFirstTimestamp();
     boolean endsAtMidnight = period.start().isEmpty() && timestamp.time().isZero();
     LocalDateTime local = timestamp.toLocalDateTime(order, date.plusDays(endsAtMidnight ? 1 : 0));
     if (timestamp.offset().isEmpty() && listOffsets(local).isEmpty() && !period.row().hasNumber()) {
@@ -69,16 +80,30 @@ final class PeriodResolver {
     return Optional.of(new Timeline.Step(rowIndex, start, end));
   }
 
-  /** An undated period such as 22:00 to 06:00 recurs daily, so it also covers the early hours. */
-  private List<Timeline.Step> resolveSteps(int rowIndex, Period period) {
+  /**
+   * An undated period recurs daily in {@code recurrenceZone}, so that of an adjacent date may
+   * overlap the delivery day, as 22:00 to 06:00 does, or 23:00 to 24:00 UTC.
+   */
+  private List<Timeline.Step> resolveSteps(
+      int rowIndex, Period period, ZoneId recurrenceZone, ZoneId dayZone) {
     var steps = new ArrayList<Timeline.Step>();
     resolveStep(rowIndex, period).ifPresent(steps::add);
-    Instant midnight = date.plusDays(1).atStartOfDay(zone).toInstant();
-    if (period.start().filter(start -> start.date().isEmpty()).isPresent()
-        && steps.stream().anyMatch(step -> step.end().isAfter(midnight))) {
-      new PeriodResolver(date.minusDays(1), zone, order)
-          .resolveStep(rowIndex, period)
-          .ifPresent(steps::add);
+    if (steps.isEmpty()
+        || period.end().isEmpty()
+        || period.start().filter(start -> start.date().isEmpty()).isEmpty()) {
+      return steps;
+    }
+    Timeline.Step step = steps.get(0);
+    for (int dayOffset : List.of(-1, 1)) {
+      if (step.end().atZone(recurrenceZone).plusDays(dayOffset).isAfter(date.atStartOfDay(dayZone))
+          && step.start()
+              .atZone(recurrenceZone)
+              .plusDays(dayOffset)
+              .isBefore(date.plusDays(1).atStartOfDay(dayZone))) {
+        new PeriodResolver(date.plusDays(dayOffset), zone, order)
+            .resolveStep(rowIndex, period)
+            .ifPresent(steps::add);
+      }
     }
     return steps;
   }
@@ -91,9 +116,7 @@ final class PeriodResolver {
           local + " does not exist in " + zone + ", where daylight saving time skips it");
     }
     if (offsets.size() > 1 && seenLocalTimes.contains(local.plusHours(2))) {
-      throw InputErrors.createError(
-          "%s occurs twice in %s; sort the rows by ascending time, or add UTC offsets"
-              .formatted(local, zone));
+      throw TimeAmbiguities.createRepeatedHourError(local, zone);
     }
     return offsets.get(seenLocalTimes.add(local) ? 0 : offsets.size() - 1);
   }

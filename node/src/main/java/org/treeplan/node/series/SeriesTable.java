@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.treeplan.node.series.TimeColumns.Period;
  * A CSV table of time series: plans, prices, targets or limits.
  *
  * @param title the text above the header
+ * @param timeHeaders the headers of the time columns, or of the index
  * @param columns all but the time columns
  * @param rows one per step
  * @param periods one per row, or empty if the table has no timestamps
@@ -25,6 +27,7 @@ public record SeriesTable(
     char delimiter,
     Notation notation,
     String title,
+    String timeHeaders,
     List<Column> columns,
     List<CsvRow> rows,
     List<Period> periods,
@@ -32,6 +35,9 @@ public record SeriesTable(
 
   /** Excludes the zone of a time, as in "exported at 10:00 UTC". */
   private static final Pattern UTC_MENTION = Pattern.compile("(?<!\\d )\\b(UTC|GMT)\\b");
+
+  /** Elsewhere in a title, a word such as WEST is more likely a name than a zone. */
+  private static final Pattern ZONE_STATEMENT = Pattern.compile("(?i)\\b(time|zeit|tijd).{0,30}");
 
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
   public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
@@ -56,7 +62,7 @@ public record SeriesTable(
    */
   public Optional<SeriesUnit> resolveUnit(
       Column column, Optional<SeriesUnit> requested, Optional<SeriesUnit> defaultUnit) {
-    Optional<SeriesUnit> stated = Column.findUnit(column.header());
+    Optional<SeriesUnit> stated = column.findHeaderUnit();
     if (stated.isPresent()) {
       stated.get().checkAgreement("the header", requested);
       return stated;
@@ -71,6 +77,7 @@ public record SeriesTable(
    * UTC, or if they would also span {@code day} as UTC.
    */
   public Timeline createTimeline(DeliveryDay day) {
+    checkMentionedZones(day);
     Supplier<Timeline> parser = () -> createTimeline(day.date(), day.timeZone());
     Timeline timeline =
         day.hasTransition()
@@ -89,15 +96,62 @@ public record SeriesTable(
     return timeline;
   }
 
+  /**
+   * Refuses times that would be read as local although the file names a zone with another offset.
+   */
+  void checkMentionedZones(DeliveryDay day) {
+    if (!periods.isEmpty()
+        && (findStatedZone().isPresent()
+            || listTimestamps().allMatch(timestamp -> timestamp.offset().isPresent()))) {
+      return;
+    }
+    Stream<String> labels =
+        columns.stream().map(column -> column.header() + " " + rows.get(0).getCell(column.index()));
+    String context =
+        periods.isEmpty()
+            ? ""
+            : Stream.concat(Stream.of(title), labels).collect(Collectors.joining("\n"));
+    String statements =
+        ZONE_STATEMENT
+            .matcher(context)
+            .results()
+            .map(MatchResult::group)
+            .filter(text -> !text.matches(".*\\d:\\d\\d.*"))
+            .collect(Collectors.joining(" ; ", timeHeaders + " ; ", ""));
+
+    Optional<String> foreignZone =
+        ZoneNames.findZone(timeHeaders)
+            .or(() -> ZoneNames.findRegion(context))
+            .filter(zone -> ZoneNames.isForeignZone(zone, day))
+            .map(ZoneId::getId)
+            .or(() -> ZoneNames.findForeignAbbreviation(statements, day));
+    if (foreignZone.isPresent()) {
+      throw InputErrors.createError(
+          "the file names the time zone %s, which differs from %s; %s"
+              .formatted(
+                  foreignZone.get(),
+                  day.timeZone(),
+                  periods.isEmpty()
+                      ? "replace the index by times, such as 17:00"
+                      : "state its IANA zone with the parameter time_zone or the option --curve-time-zone"));
+    }
+  }
+
   SeriesTable filterRows(Predicate<CsvRow> isSelected) {
     return new SeriesTable(
         delimiter,
         notation,
         title,
+        timeHeaders,
         columns,
         rows.stream().filter(isSelected).toList(),
         periods.stream().filter(period -> isSelected.test(period.row())).toList(),
         costRow);
+  }
+
+  boolean hasIntervals() {
+    return periods.stream()
+        .anyMatch(period -> period.start().isPresent() && period.end().isPresent());
   }
 
   /** Returns whether two rows with the same timestamps differ in {@code column}. */
@@ -113,7 +167,8 @@ public record SeriesTable(
   }
 
   Timeline createTimeline(LocalDate date, ZoneId defaultZone) {
-    return PeriodResolver.createTimeline(periods, date, findStatedZone().orElse(defaultZone));
+    return PeriodResolver.createTimeline(
+        periods, date, findStatedZone().orElse(defaultZone), defaultZone);
   }
 
   Optional<ZoneId> findStatedZone() {
@@ -130,7 +185,7 @@ public record SeriesTable(
 
   /** Returns the first timestamp of each row. */
   Stream<Timestamp> listTimestamps() {
-    return periods.stream().flatMap(period -> period.start().or(period::end).stream());
+    return periods.stream().map(Period::getFirstTimestamp);
   }
 
   private boolean mentionsUtc() {

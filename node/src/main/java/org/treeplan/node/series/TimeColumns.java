@@ -1,9 +1,8 @@
 package org.treeplan.node.series;
 
-import java.time.DateTimeException;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -17,18 +16,26 @@ import java.util.stream.Stream;
 final class TimeColumns {
   /** A row's timestamps, of which at least one is present, and the zone in their header. */
   record Period(
-      CsvRow row, Optional<ZoneId> zone, Optional<Timestamp> start, Optional<Timestamp> end) {}
+      CsvRow row, Optional<ZoneId> zone, Optional<Timestamp> start, Optional<Timestamp> end) {
+    Timestamp getFirstTimestamp() {
+      return start.or(() -> end).orElseThrow();
+    }
+  }
+
+  /** A word ends at a character other than a letter, or where camel case starts the next. */
+  private static final String WORD_BOUNDARY =
+      "(?:(?<!\\p{L})|(?!\\p{L})|(?-i:(?<=\\p{Ll})(?=\\p{Lu})|(?=\\p{Lu}\\p{Ll})))";
 
   private static final Pattern END_HEADER =
       Pattern.compile(
-          "(?i)(?<!\\p{L})(end(e|ing|time|date|zeit|datum)?|eind\\p{L}*|to|till|until|stop|bis|tot|fin)(?!\\p{L})"
-              + "|(?-i:\\p{Ll}(End|To)(?!\\p{Ll}))");
+          "(?i)"
+              + WORD_BOUNDARY
+              + "(end(e|ing|time|date|zeit|datum){0,2}|eind\\p{L}*|to|till|until|stop|bis|tot|fin)"
+              + WORD_BOUNDARY);
   private static final Pattern START_HEADER =
       Pattern.compile("(?iu)start|begin|début|(?<!\\p{L})(from|von|van)(?!\\p{L})|^time(stamp)?$");
   private static final Pattern DATE_HEADER = Pattern.compile("(?i)date|datum");
   private static final Pattern TIME_HEADER = Pattern.compile("(?i)time|date|datum|zeit|tijd|mtu");
-  private static final Pattern ZONE =
-      Pattern.compile("(?i)(UTC|GMT)([+-]\\d\\d?(:\\d\\d)?)?|(?<!\\p{L})(CES?T|MES?Z)(?!\\p{L})");
   private static final Pattern RANGE_SEPARATOR = Pattern.compile(" ?[-\u2013/] ?");
   private static final int MAX_RANGE_LENGTH = 80;
 
@@ -37,6 +44,7 @@ final class TimeColumns {
   private final Optional<Column> endTime;
   private final Optional<Column> startDate;
   private final Optional<Column> endDate;
+  private final List<String> headers;
   private final Optional<ZoneId> timeZone;
 
   /** Finds the time columns among {@code allColumns} by the cells of {@code firstRow}. */
@@ -55,7 +63,15 @@ final class TimeColumns {
     endTime = selectColumn(isTime.and(isEnd));
     startDate = selectColumn(isTime.negate().and(isEnd.negate()));
     endDate = selectColumn(isTime.negate().and(isEnd));
-    timeZone = findTimeZone(startTime.or(() -> endTime).orElseThrow().header());
+    String firstTime = firstRow.getCell(startTime.or(() -> endTime).orElseThrow().index());
+    headers =
+        (Timestamp.DATE.matcher(firstTime).lookingAt()
+                ? Stream.of(startTime, endTime)
+                : Stream.of(startTime, endTime, startDate, endDate))
+            .flatMap(Optional::stream)
+            .map(Column::header)
+            .toList();
+    timeZone = findTimeZone(headers);
   }
 
   /** Returns whether {@code cell} is a timestamp or a range of two. */
@@ -76,37 +92,58 @@ final class TimeColumns {
     return columns.contains(column);
   }
 
-  /** Returns the time zone that the header names. Markets write CET for summer time too. */
-  private static Optional<ZoneId> findTimeZone(String header) {
-    Matcher zone = ZONE.matcher(header);
-    if (!zone.find()) {
-      return Optional.empty();
+  /** Returns the headers of the columns from which times and dates are read. */
+  String joinHeaders() {
+    return String.join(" ; ", headers);
+  }
+
+  private static Optional<ZoneId> findTimeZone(List<String> headers) {
+    List<ZoneId> zones =
+        headers.stream().map(ZoneNames::findZone).flatMap(Optional::stream).distinct().toList();
+    if (zones.size() > 1) {
+      throw InputErrors.createError(
+          "the headers %s name the time zones %s, expected one; put the UTC offsets in the cells instead"
+              .formatted(InputErrors.quoteItems(headers), zones));
     }
-    try {
-      return Optional.of(
-          ZoneId.of(zone.group(1) == null ? "CET" : zone.group().toUpperCase(Locale.ROOT)));
-    } catch (DateTimeException e) {
-      throw InputErrors.createError("the header's time zone " + zone.group() + " is invalid");
-    }
+    return zones.stream().findFirst();
   }
 
   Period parsePeriod(CsvRow row) {
+    Optional<String> endCell = endTime.map(column -> row.getCell(column.index()));
     if (startTime.isEmpty()) {
       return new Period(
-          row, timeZone, Optional.empty(), parseEnd(row, endDate.or(() -> startDate)));
+          row,
+          timeZone,
+          Optional.empty(),
+          endCell.map(cell -> parseTimestamp(cell, row, endDate.or(() -> startDate))));
     }
     List<String> range = splitRange(row.getCell(startTime.get().index()));
+    Timestamp start = parseTimestamp(range.get(0), row, startDate);
+    Optional<String> endText = range.size() > 1 ? Optional.of(range.get(1)) : endCell;
+    if (endText.isEmpty()) {
+      return new Period(row, timeZone, Optional.of(start), Optional.empty());
+    }
+    Timestamp end = parseTimestamp(endText.get(), row, endDate);
+    if (Timestamp.hasAmPm(range.get(0)) != Timestamp.hasAmPm(endText.get())) {
+      checkOmittedAmPm(start, end, Timestamp.hasAmPm(range.get(0)) ? end : start);
+    }
+    // A zone after the end, as in "17:00 - 20:00 UTC", applies to the whole period.
     return new Period(
         row,
         timeZone,
-        Optional.of(parseTimestamp(range.get(0), row, startDate)),
-        range.size() > 1
-            ? Optional.of(parseTimestamp(range.get(1), row, endDate))
-            : parseEnd(row, endDate));
+        Optional.of(new Timestamp(start.date(), start.time(), start.offset().or(end::offset))),
+        Optional.of(end));
   }
 
-  private Optional<Timestamp> parseEnd(CsvRow row, Optional<Column> dateColumn) {
-    return endTime.map(column -> parseTimestamp(row.getCell(column.index()), row, dateColumn));
+  /** Refuses a period that would be 12 hours shorter with another reading of {@code unmarked}. */
+  private static void checkOmittedAmPm(Timestamp start, Timestamp end, Timestamp unmarked) {
+    long hour = unmarked.time().toHours();
+    if (hour >= 1
+        && hour <= 12
+        && LocalTime.MIDNIGHT.plus(end.time()).minus(start.time()).isAfter(LocalTime.NOON)) {
+      throw InputErrors.createError(
+          "only one of the start and the end has AM or PM; add it to both, or write 24-hour times");
+    }
   }
 
   private static Timestamp parseTimestamp(String text, CsvRow row, Optional<Column> dateColumn) {
@@ -135,10 +172,10 @@ final class TimeColumns {
   /** Of several columns with one role, prefers one named as the start, then one with a zone. */
   private Optional<Column> selectColumn(Predicate<Column> hasRole) {
     List<Column> candidates = columns.stream().filter(hasRole).toList();
-    for (Pattern preference : List.of(START_HEADER, ZONE)) {
-      candidates =
-          Column.preferColumns(candidates, column -> preference.matcher(column.header()).find());
-    }
+    candidates =
+        Column.preferColumns(candidates, column -> START_HEADER.matcher(column.header()).find());
+    candidates =
+        Column.preferColumns(candidates, column -> ZoneNames.findZone(column.header()).isPresent());
     if (candidates.size() > 1) {
       throw InputErrors.createError(
           "columns %s and %s both hold times or dates; name them start and end, or remove one"

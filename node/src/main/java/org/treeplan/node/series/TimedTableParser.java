@@ -75,7 +75,7 @@ public final class TimedTableParser {
     int index = dataIndex - 1;
     while (index > 0
         && (COST_LABEL.matcher(rows.get(index).getCell(timeColumn)).matches()
-            || (isUnitRow(rows.get(index))
+            || (UnitCells.isUnitRow(rows.get(index))
                 && rows.get(index - 1).cells().size() >= rows.get(index).cells().size()))) {
       index--;
     }
@@ -107,9 +107,8 @@ public final class TimedTableParser {
           throw InputErrors.createError(row.describeLine() + ": duplicate cost row");
         }
         costRow = Optional.of(row);
-      } else if (isUnitRow(row)) {
-        columns =
-            columns.stream().map(column -> column.withUnit(row.getCell(column.index()))).toList();
+      } else if (UnitCells.isUnitRow(row)) {
+        columns = UnitCells.applyUnitRow(columns, row);
       } else if (row.findColumn(CsvRow.SUM_LABEL) < 0 && row.findColumn(CELL_WITH_DIGIT) >= 0) {
         // Neither a sum nor a footnote, so its invalid timestamp must be reported.
         dataRows.add(row);
@@ -125,7 +124,8 @@ public final class TimedTableParser {
         document.delimiter(),
         notation,
         title,
-        applyUnitColumn(
+        timeColumns.joinHeaders(),
+        UnitCells.applyUnitColumn(
             columns.stream().filter(column -> !timeColumns.containsColumn(column)).toList(),
             dataRows),
         dataRows,
@@ -133,45 +133,6 @@ public final class TimedTableParser {
             .map(row -> InputErrors.parseAt(row.describeLine(), () -> timeColumns.parsePeriod(row)))
             .toList(),
         costRow);
-  }
-
-  /** Replaces a column that repeats a unit in every row by that unit in the other headers. */
-  private static List<Column> applyUnitColumn(List<Column> columns, List<CsvRow> dataRows) {
-    for (Column unitColumn : columns) {
-      String unit = dataRows.get(0).getCell(unitColumn.index());
-      if (!Column.isUnit(unit) || unitColumn.getQuantity() == Column.Quantity.OTHER) {
-        continue;
-      }
-      for (CsvRow row : dataRows) {
-        String cell = row.getCell(unitColumn.index());
-        if (!cell.isEmpty() && !cell.equals(unit)) {
-          throw InputErrors.createError(
-              "%s: the unit is %s, expected %s as in the first row"
-                  .formatted(row.describeLine(), InputErrors.quoteText(cell), unit));
-        }
-      }
-      return columns.stream()
-          .filter(column -> !column.equals(unitColumn))
-          .map(
-              column ->
-                  column.getQuantity() == Column.Quantity.UNSPECIFIED
-                          && !column.mentionsOtherQuantity()
-                          && column.hasNumber(dataRows)
-                      ? column.withUnit(unit)
-                      : column)
-          .toList();
-    }
-    return columns;
-  }
-
-  /** A header such as "time;kW" is no row of units, because it names the time column. */
-  private static boolean isUnitRow(CsvRow row) {
-    return row.cells().stream()
-            .anyMatch(
-                cell ->
-                    Column.isUnit(cell) || Column.isCurrency(cell) || cell.equals(Column.NO_UNIT))
-        && !row.hasNumber()
-        && row.cells().stream().noneMatch(TimeColumns::isTimeHeader);
   }
 
   private static boolean hasTime(CsvRow row) {

@@ -51,6 +51,11 @@ public record Timestamp(Optional<String> date, Duration time, Optional<ZoneOffse
     return SYNTAX.matcher(text).matches();
   }
 
+  static boolean hasAmPm(String text) {
+    Matcher fields = SYNTAX.matcher(text);
+    return fields.matches() && fields.group("half") != null;
+  }
+
   static Timestamp parse(String text) {
     Matcher fields = SYNTAX.matcher(text.toUpperCase(Locale.ROOT));
     if (!fields.matches()) {

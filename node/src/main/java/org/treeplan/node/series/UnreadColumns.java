@@ -12,7 +12,8 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
         table,
         table.columns().stream()
             .filter(column -> !column.equals(valueColumn) && !selection.isFilter(column))
-            .filter(column -> !column.isIndex() && !column.isUnnamedIndex(table.rows()))
+            .filter(column -> !(column.isIndex() && column.hasNumber(table.rows())))
+            .filter(column -> !column.isUnnamedIndex(table.rows()))
             .filter(column -> column.hasContent(table.rows()))
             .toList());
   }
@@ -26,13 +27,22 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
   /** Refuses labels such as a node or a weekday, without which a limit would apply too widely. */
   void refuseRowLabels() {
     for (Column column : columns) {
-      if (column.getQuantity() == Quantity.UNSPECIFIED
-          && !column.hasNumber(table.rows())
-          && column.listValues(table.rows()).size() > 1) {
+      if (isLabel(column) && column.listValues(table.rows()).size() > 1) {
         throw InputErrors.createError(
             describeLabels(column) + ", or name the column notes to apply every row");
       }
     }
+  }
+
+  /**
+   * Only a header that declares a note exempts the text beside a period with a start and an end.
+   */
+  private boolean isLabel(Column column) {
+    return switch (column.getQuantity()) {
+      case POWER, PRICE -> false;
+      case OTHER -> !column.isNote() && table.hasIntervals() && !column.hasNumber(table.rows());
+      case UNSPECIFIED -> !column.hasNumber(table.rows());
+    };
   }
 
   /** Adds the column that separates rows with equal timestamps, if any, to {@code refusal}. */

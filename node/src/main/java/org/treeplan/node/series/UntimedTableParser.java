@@ -2,15 +2,11 @@ package org.treeplan.node.series;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Parses CSV without timestamps: one line of values, or one row per step below optional titles. */
 final class UntimedTableParser {
-  /** A first value that is invalid, and so must not be skipped as a title. */
-  private static final Pattern INVALID_VALUE =
-      Pattern.compile("(?i)[-+]?(nan|inf(inity)?|null|n/[ae]|#\\S+|[^\\p{L}]+)");
-
   private UntimedTableParser() {}
 
   /** The table's rows include blank ones. */
@@ -21,8 +17,9 @@ final class UntimedTableParser {
     for (int index = 0; !isDataRow(allRows.get(index)); index++) {
       dataIndex = allRows.get(index).hasContent() ? index + 1 : dataIndex;
     }
+    int headerIndex = findHeader(allRows, dataIndex);
     Optional<CsvRow> header =
-        dataIndex == 0 ? Optional.empty() : Optional.of(allRows.get(dataIndex - 1));
+        headerIndex < 0 ? Optional.empty() : Optional.of(allRows.get(headerIndex));
     List<CsvRow> rows = allRows.stream().skip(dataIndex).filter(row -> !row.isComment()).toList();
     List<CsvRow> filledRows = rows.stream().filter(CsvRow::hasContent).toList();
     if (filledRows.size() == 1
@@ -34,6 +31,10 @@ final class UntimedTableParser {
     for (CsvRow row : rows) {
       row.checkCellCount(columns.size());
     }
+    if (headerIndex < dataIndex - 1) {
+      columns = UnitCells.applyUnitRow(columns, allRows.get(dataIndex - 1));
+    }
+    columns = UnitCells.applyUnitColumn(columns, filledRows);
     if (columns.size() > 1) {
       for (Column column : columns) {
         checkPositionColumn(column, filledRows);
@@ -49,14 +50,38 @@ final class UntimedTableParser {
         delimiter,
         notation,
         document.joinTitle(filledRows.get(0)),
+        columns.stream()
+            .filter(column -> column.findIndexViolation(filledRows).isEmpty())
+            .map(Column::header)
+            .collect(Collectors.joining(" ; ")),
         columns,
         rows,
         List.of(),
         Optional.empty());
   }
 
+  /** Returns the index of the row above the data and above a row of units; or -1. */
+  private static int findHeader(List<CsvRow> rows, int dataIndex) {
+    if (dataIndex < 2) {
+      return dataIndex - 1;
+    }
+    CsvRow last = rows.get(dataIndex - 1);
+    int index = dataIndex - 2;
+    // Above a single column, an empty row ends a title.
+    while (index > 0 && last.cells().size() > 1 && !rows.get(index).hasContent()) {
+      index--;
+    }
+    boolean hasUnitRow =
+        UnitCells.isUnitRow(last)
+            && !new Column(0, last.getCell(0)).isIndex()
+            && rows.get(index).hasContent()
+            && rows.get(index).cells().size() >= last.cells().size();
+    return hasUnitRow ? index : dataIndex - 1;
+  }
+
+  /** An invalid first value is data, so that it is not skipped as a title. */
   private static boolean isDataRow(CsvRow row) {
-    return row.hasContent() && (row.hasNumber() || row.findColumn(INVALID_VALUE) == 0);
+    return row.hasContent() && (row.hasNumber() || row.findColumn(Column.INVALID_VALUE) == 0);
   }
 
   private static CsvDocument parseDocument(String text, Notation notation) {
@@ -81,12 +106,13 @@ final class UntimedTableParser {
             .allMatch(DecimalSeparator::isNumberInAnyNotation)) {
       return false;
     }
-    if (notation.decimal().equals(Optional.of(DecimalSeparator.COMMA))) {
-      return true;
-    }
+    boolean hasDecimalComma = notation.decimal().equals(Optional.of(DecimalSeparator.COMMA));
     int headerIndex = rows.size() - dataRows.size() - 1;
     if (headerIndex >= 0 && rows.get(headerIndex).cells().size() > 1) {
-      return false;
+      return hasDecimalComma && !namesTwoColumns(rows.get(headerIndex), dataRows);
+    }
+    if (hasDecimalComma) {
+      return true;
     }
     if (new Column(0, "").isUnnamedIndex(dataRows)) {
       throw InputErrors.createError(
@@ -94,6 +120,16 @@ final class UntimedTableParser {
               + " comma; add the header slot,value or the option --decimal comma");
     }
     return true;
+  }
+
+  /** Distinguishes "slot,watts" from one header with a comma, such as "Limit, kW". */
+  private static boolean namesTwoColumns(CsvRow header, List<CsvRow> dataRows) {
+    var first = new Column(0, header.getCell(0));
+    var second = new Column(1, header.getCell(1));
+    return first.isIndex()
+        || first.findIndexViolation(dataRows).isEmpty()
+        || (first.getQuantity() == Column.Quantity.POWER
+            && second.getQuantity() != Column.Quantity.UNSPECIFIED);
   }
 
   private static List<CsvRow> transposeRow(CsvRow row, CsvDocument document, Notation notation) {

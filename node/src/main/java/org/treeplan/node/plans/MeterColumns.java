@@ -1,0 +1,139 @@
+package org.treeplan.node.plans;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.treeplan.node.series.Column;
+import org.treeplan.node.series.FlowDirection;
+import org.treeplan.node.series.InputErrors;
+
+/**
+ * Refuses columns whose values relate like the channels of a meter and not like alternative plans.
+ * It is applied to a spreadsheet without a cost row, which does not declare its columns as plans.
+ */
+final class MeterColumns {
+  /** A column and its power in each step of the day. */
+  record Series(Column column, double[] watts) {}
+
+  private static final int PHASE_COUNT = 3;
+
+  /** The relative error of a sum of rounded readings. */
+  private static final double ROUNDING_TOLERANCE = 0.02;
+
+  /** The relative difference in energy that storage losses or a shorter run may explain. */
+  private static final double LOSS_TOLERANCE = 0.25;
+
+  /** The relative difference in energy above which a column may have another unit. */
+  private static final double UNIT_TOLERANCE = 0.75;
+
+  private MeterColumns() {}
+
+  static void checkAlternatives(List<Series> plans) {
+    if (plans.size() < 2) {
+      return;
+    }
+    for (Series plan : plans) {
+      Optional<String> cause =
+          findCause(
+              plan, plans.stream().filter(other -> !other.column.equals(plan.column)).toList());
+      if (cause.isPresent()) {
+        throw InputErrors.createError(
+            "the column %s %s; keep one column of net power per alternative plan, or add a cost row if each column is one"
+                .formatted(InputErrors.quoteText(plan.column.header()), cause.get()));
+      }
+    }
+  }
+
+  private static Optional<String> findCause(Series plan, List<Series> others) {
+    if (isSum(plan, others)) {
+      return Optional.of("is the sum of the others, as if they were parts of one plan");
+    }
+    if (others.stream().anyMatch(other -> isAlternative(plan, other))) {
+      return Optional.empty();
+    }
+    if (others.stream().anyMatch(other -> isOppositeFlow(plan, other))) {
+      return Optional.of("and another may be the import and the export of one plan");
+    }
+    if (!plan.column.header().toLowerCase(Locale.ROOT).contains("plan")
+        && others.stream()
+                .filter(
+                    other -> differsByOneCharacter(plan.column.getName(), other.column.getName()))
+                .count()
+            == PHASE_COUNT - 1) {
+      return Optional.of(
+          "may be one of three phases, since it shares neither load nor energy with another");
+    }
+    boolean hasOwnUnit =
+        plan.column.getQuantity() == Column.Quantity.POWER && !plan.column.hasSharedUnit();
+    return !hasOwnUnit
+            && sumMagnitudes(plan) > 0
+            && others.stream().anyMatch(other -> sumMagnitudes(other) > 0)
+            && others.stream().noneMatch(other -> hasSimilarEnergy(plan, other, UNIT_TOLERANCE))
+        ? Optional.of(
+            "has no unit in its header and another magnitude than the others, so not all may be plans")
+        : Optional.empty();
+  }
+
+  /** Alternatives move the same energy, or have the same base load in a quarter of the steps. */
+  private static boolean isAlternative(Series plan, Series other) {
+    long equalCount =
+        streamSteps(plan)
+            .filter(step -> plan.watts[step] != 0 && plan.watts[step] == other.watts[step])
+            .count();
+    return 4 * equalCount >= plan.watts.length || hasSimilarEnergy(plan, other, ROUNDING_TOLERANCE);
+  }
+
+  private static boolean isSum(Series plan, List<Series> others) {
+    double error =
+        streamSteps(plan)
+            .mapToDouble(
+                step ->
+                    Math.abs(
+                        plan.watts[step]
+                            - others.stream().mapToDouble(other -> other.watts[step]).sum()))
+            .sum();
+    return error <= ROUNDING_TOLERANCE * sumMagnitudes(plan)
+        && others.stream().filter(other -> sumMagnitudes(other) > 0).count() > 1;
+  }
+
+  /**
+   * Import and export have headers that differ only in the direction, or rarely flow in one step.
+   */
+  private static boolean isOppositeFlow(Series plan, Series other) {
+    Optional<String> name = FlowDirection.IMPORT.removeFrom(plan.column.getName());
+    long overlapCount =
+        streamSteps(plan).filter(step -> plan.watts[step] != 0 && other.watts[step] != 0).count();
+    long activeCount =
+        streamSteps(plan).filter(step -> plan.watts[step] != 0 || other.watts[step] != 0).count();
+    // The plans of a single device do not overlap either, but are zero for most of the day.
+    return (name.isPresent()
+            && name.equals(FlowDirection.EXPORT.removeFrom(other.column.getName())))
+        || (2 * activeCount > plan.watts.length
+            && 2 * overlapCount < activeCount
+            && !hasSimilarEnergy(plan, other, LOSS_TOLERANCE));
+  }
+
+  private static boolean differsByOneCharacter(String name, String other) {
+    return name.length() > 1
+        && name.length() == other.length()
+        && IntStream.range(0, name.length())
+                .filter(index -> name.charAt(index) != other.charAt(index))
+                .count()
+            == 1;
+  }
+
+  private static boolean hasSimilarEnergy(Series plan, Series other, double tolerance) {
+    return Math.abs(Arrays.stream(plan.watts).sum() - Arrays.stream(other.watts).sum())
+        <= tolerance * Math.max(sumMagnitudes(plan), sumMagnitudes(other));
+  }
+
+  private static double sumMagnitudes(Series plan) {
+    return Arrays.stream(plan.watts).map(Math::abs).sum();
+  }
+
+  private static IntStream streamSteps(Series plan) {
+    return IntStream.range(0, plan.watts.length);
+  }
+}

@@ -1,0 +1,90 @@
+package org.treeplan.node.plans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.treeplan.node.plans.TestDays.WINTER;
+import static org.treeplan.node.plans.TestDays.joinItems;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.PlanSet;
+
+class MeterColumnsTest {
+  static Stream<Arguments> listMeterExports() {
+    return Stream.of(
+        createCase("Active import (kWh),Active export (kWh)", hour -> "0.6,0.1"),
+        createCase(
+            "Active energy kWh,Returned energy kWh", hour -> hour / 6 == 2 ? "0,0.4" : "0.6,0"),
+        createCase("house (kW),car (kW),all (kW)", hour -> hour == 18 ? "1,2,3" : "1,0,1"),
+        createCase("L1 (W),L2 (W),L3 (W)", hour -> (300 + hour) + ",280," + (270 - hour)),
+        createCase("Duration,Consumption,Unit", hour -> "60,0.5,kWh"),
+        createCase("import today (kWh)", hour -> Math.min(hour, 7)),
+        createCase("import today (kWh)", hour -> hour == 0 ? 9 : Math.min(hour, 7)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMeterExports")
+  void requiresACostRowForColumnsLikeThoseOfAMeter(String header, String rows) {
+    assertThatThrownBy(() -> parsePlans("time," + header + "\n" + rows, Optional.empty()))
+        .hasMessageContaining("add a cost row");
+    int planCount = header.replace(",Unit", "").split(",", -1).length;
+    assertThat(
+            parsePlans(
+                    "time," + header + "\ncost" + ",0".repeat(planCount) + "\n" + rows,
+                    Optional.empty())
+                .getPlanCount())
+        .isEqualTo(planCount);
+  }
+
+  static Stream<Arguments> listAlternatives() {
+    return Stream.of(
+        createCase("option 1,option 2,option 3", hour -> hour == 18 ? "8,1,4" : "1,1,1"),
+        createCase(
+            "evening,night,skip", hour -> hour == 18 ? "7,0,0" : hour == 2 ? "0,7,0" : "0,0,0"),
+        createCase("usual,self-consumption,no export", hour -> "1,0.8,0.9"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAlternatives")
+  void readsAlternativesWithoutACostRow(String header, String rows) {
+    assertThat(parsePlans("time," + header + "\n" + rows, Optional.of("kW")).getPlanCount())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void appliesTheRequestedUnitToTheGridColumn() {
+    String text = "time,P_grid\n" + joinItems(24, "\n", hour -> hour + ":00,3.6");
+    assertThat(parsePlans(text, Optional.of("kW")).getWatts(0)).containsOnly(3600);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "circuits without a column of their sum are read as alternative plans",
+      withExceptions = AssertionError.class)
+  void refusesCircuitsWithoutTheirSum() {
+    String text =
+        "time,house (W),heat pump (W)\n"
+            + joinItems(24, "\n", hour -> hour + ":00,400," + (700 - hour));
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
+  }
+
+  private static Arguments createCase(String header, IntFunction<Object> formatCells) {
+    return arguments(header, joinItems(24, "\n", hour -> hour + ":00," + formatCells.apply(hour)));
+  }
+
+  private static PlanSet parsePlans(String text, Optional<String> unit) {
+    var options = new CsvPlans.Options(unit, Optional.empty(), Optional.empty());
+    return new CsvPlans(new Horizon(WINTER, 0), FollowedPlan.createEmpty(WINTER), 100_000, options)
+        .parseSubmission(text.getBytes(StandardCharsets.UTF_8))
+        .plans();
+  }
+}

@@ -1,0 +1,179 @@
+package org.treeplan.node.series;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.treeplan.node.plans.TestDays.AUTUMN;
+import static org.treeplan.node.plans.TestDays.WINTER;
+import static org.treeplan.node.plans.TestDays.createDay;
+import static org.treeplan.node.plans.TestDays.joinItems;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A curve's file is read like its clean form, or refused with the cause and the remedy. */
+class AmbiguousCurveTest {
+  private static final Resampling UPPER = Resampling.MINIMUM;
+  private static final Resampling LOWER = Resampling.MAXIMUM;
+  private static final Notation LOCAL =
+      new Notation(Optional.of(WINTER.timeZone()), Optional.empty());
+
+  static Stream<Arguments> listLimitsWithCleanRows() {
+    return Stream.of(
+        arguments(UPPER, "from,to,min (kW),max (kW)\n17:00,20:00,20,", "17:00,20:00,"),
+        arguments(UPPER, "from,to,min (kW),max (kW)\n17:00,20:00,,150", "17:00,20:00,150"),
+        arguments(LOWER, "from,to,min (kW),max (kW)\n17:00,20:00,,150", "17:00,20:00,"),
+        arguments(UPPER, "from,to,actual (kW),limit (kW)\n17:00,20:00,,150", "17:00,20:00,150"),
+        arguments(UPPER, "from (UTC +1),to (UTC +1),kW\n17:00,20:00,150", "17:00,20:00,150"),
+        arguments(UPPER, "from (UTC+0530),to,kW\n17:00,20:00,150", "12:30,15:30,150"),
+        arguments(UPPER, "from,to (UTC),kW\n17:00,20:00,150", "18:00,21:00,150"),
+        arguments(UPPER, "from (Dutch time),to,kW\n17:00,20:00,150", "17:00,20:00,150"),
+        arguments(UPPER, "from (Europe/Helsinki),to,kW\n17:00,20:00,150", "16:00,19:00,150"),
+        arguments(UPPER, "FEEDER WEST\nSTART,END,KW\n17:00,20:00,150", "17:00,20:00,150"),
+        arguments(UPPER, "date (UTC),from,to,kW\n2027-01-12,17:00,20:00,150", "18:00,21:00,150"),
+        arguments(UPPER, "window,kW\n2027-01-12 17:00 - 20:00 UTC,150", "18:00,21:00,150"),
+        arguments(
+            UPPER,
+            "from (UTC),to,kW\n15:00,18:00,150\n23:00,24:00,9",
+            "16:00,19:00,150\n00:00,01:00,9"),
+        arguments(UPPER, "from,to,kW\n00:00+03:00,03:00+03:00,9", "22:00,01:00,9"),
+        arguments(UPPER, "window,kW\n11:00-1:00 PM,150", "11:00,13:00,150"),
+        arguments(UPPER, "from,to,CapacityMW\n17:00,20:00,15", "17:00,20:00,15000"),
+        arguments(
+            LOWER, "hour,export limit\n,kW\n" + formatIndexedRows(24, "150"), "00:00,24:00,-150"),
+        arguments(LOWER, "export limit\nkW\n" + "150\n".repeat(24), "00:00,24:00,-150"),
+        arguments(LOWER, "from,to,generation limit\n11:00,15:00,-150", "11:00,15:00,-150"),
+        arguments(UPPER, "hour,limit,unit\n" + formatIndexedRows(24, "5,MW"), "00:00,24:00,5000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listLimitsWithCleanRows")
+  void readsALimitLikeItsCleanForm(Resampling side, String text, String cleanRows) {
+    assertThat(parseWatts(text, Notation.UNSPECIFIED, side).alignToDay(WINTER))
+        .containsExactly(parseWatts("from,to,limit\n" + cleanRows, LOCAL, side).alignToDay(WINTER));
+  }
+
+  static Stream<Arguments> listAmbiguousLimits() {
+    return Stream.of(
+        arguments(UPPER, "from,to,limit (kW),forecast (kW)\n17:00,20:00,,90", "--*-column"),
+        arguments(
+            UPPER,
+            "period,from,to,kW\nwinter,17:00,20:00,1\nsummer,11:00,14:00,2",
+            "period=winter"),
+        arguments(
+            UPPER,
+            "from,to,kW,status\n17:00,20:00,1,active\n11:00,14:00,2,cancelled",
+            "status=active"),
+        arguments(
+            UPPER, "hour,limit\n" + formatIndexedRows(48, "9"), "counts 48 rows, expected 24"),
+        arguments(
+            UPPER, "slot,limit\n" + formatIndexedRows(144, "9"), "counts 144 rows, expected 96"),
+        arguments(UPPER, "from (EET/EEST),to,kW\n17:00,20:00,150", "--curve-time-zone"),
+        arguments(UPPER, "from (GMT/BST),to,kW\n17:00,20:00,150", "--curve-time-zone"),
+        arguments(UPPER, "Times in EST\nfrom,to,kW\n17:00,20:00,150", "--curve-time-zone"),
+        arguments(UPPER, "from,to,kW,tz\n17:00,20:00,150,Europe/London", "--curve-time-zone"),
+        arguments(UPPER, "window,kW\n5:00-8:00 PM,150", "AM or PM"),
+        arguments(UPPER, "from,to,kW\n5:00 PM,8:00,150", "AM or PM"),
+        arguments(
+            LOWER, "from,to,generation limit (kW)\n11:00,15:00,150", "export limit or lower limit"),
+        arguments(LOWER, "from,to,PV cap (kW)\n11:00,15:00,150", "export limit or lower limit"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAmbiguousLimits")
+  void refusesAnAmbiguousLimit(Resampling side, String text, String remedy) {
+    assertThatThrownBy(
+            () -> parseWatts(text, Notation.UNSPECIFIED, side).alignToDay(createDay("2027-07-14")))
+        .hasMessageContaining(remedy);
+  }
+
+  @Test
+  void keepsABlankPriceColumn() {
+    String text = "time,price (EUR/MWh),sequence\n" + joinItems(24, "\n", hour -> hour + ":00,,1");
+    assertThatThrownBy(() -> Curve.parsePrices(text, LOCAL, CurveSelection.ALL))
+        .hasMessageContaining("--*-column");
+  }
+
+  @Test
+  void selectsTheColumnWhoseWholeHeaderIsGiven() {
+    String text = "start,end,before_watts,watts\n00:00,24:00,7,5";
+    var selection = new CurveSelection(Optional.of("watts"), Map.of());
+    assertThat(
+            Curve.parseWatts(
+                    text, LOCAL, selection, Optional.empty(), Optional.empty(), Resampling.MEAN)
+                .alignToDay(WINTER))
+        .containsOnly(5);
+  }
+
+  @Test
+  void joinsOnlyASingleColumnAtADecimalComma() {
+    var comma = new Notation(Optional.empty(), Optional.of(DecimalSeparator.COMMA));
+    for (String text :
+        List.of(
+            "slot,watts\n" + formatIndexedRows(96, "1500"), "Target, kW\n" + "1,5\n".repeat(96))) {
+      assertThat(parseWatts(text, comma, Resampling.MEAN).alignToDay(WINTER)).containsOnly(1500);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EndDateTime", "ENDDATETIME", "UTCEnd", "ToTimestamp"})
+  void readsAnEndInACompoundHeader(String header) {
+    String text =
+        header
+            + ",W\n"
+            + joinItems(48, "\n", hour -> WINTER.getStart().plusSeconds(3600L * hour) + "," + hour);
+    assertThat(parseWatts(text, LOCAL, Resampling.MEAN).alignToDay(WINTER))
+        .startsWith(1)
+        .endsWith(24);
+  }
+
+  @Test
+  void refusesAMidnightThatMayEndItsDate() {
+    String rows =
+        joinItems(48, "\n", row -> "2027-01-%s,%s:00,1".formatted(11 + row / 24, row % 24 + 1));
+    assertThatThrownBy(() -> parseWatts("date,time,kW\n" + rows, LOCAL, UPPER).alignToDay(WINTER))
+        .hasMessageContaining("name the column end");
+    assertThatThrownBy(
+            () ->
+                parseWatts("date,end,kW\n" + rows.replace("24:", "0:"), LOCAL, UPPER)
+                    .alignToDay(createDay("2027-01-11")))
+        .hasMessageContaining("write 24:00");
+  }
+
+  @Test
+  void refusesAPeriodOfADayOrAMonth() {
+    Curve curve = parseWatts("from,to,kW\n03/03/2027 17:00,03/04/2027 17:00,150", LOCAL, UPPER);
+    assertThatThrownBy(() -> curve.alignToDay(createDay("2027-03-04")))
+        .hasMessageContaining("YYYY-MM-DD");
+  }
+
+  @Test
+  void refusesARepeatedHourInDescendingRows() {
+    String text =
+        "date,from,to,kW\n@,03:00,04:00,4\n@,02:00,03:00,3\n@,02:00,03:00,2\n@,01:00,02:00,1"
+            .replace("@", AUTUMN.date().toString());
+    assertThatThrownBy(() -> parseWatts(text, LOCAL, UPPER).alignToDay(AUTUMN))
+        .hasMessageContaining("sort the rows");
+  }
+
+  private static String formatIndexedRows(int rowCount, String cells) {
+    return joinItems(rowCount, "\n", index -> index + "," + cells);
+  }
+
+  private static Curve parseWatts(String text, Notation notation, Resampling resampling) {
+    return Curve.parseWatts(
+        text,
+        notation,
+        CurveSelection.ALL,
+        Optional.empty(),
+        Optional.of(SeriesUnit.parse("kW")),
+        resampling);
+  }
+}
