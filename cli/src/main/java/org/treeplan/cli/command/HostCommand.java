@@ -6,9 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.node.config.ClusterConfig;
+import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.process.HostProcess;
 import org.treeplan.node.process.HostRuntime;
 import org.treeplan.node.process.NodeProcess;
+import org.treeplan.node.process.ProcessSettings;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +32,13 @@ public final class HostCommand implements Callable<Integer> {
           "Delivery date of --plans; repeatable. Agents with stored plans for it keep those.")
   private List<LocalDate> dates = new ArrayList<>();
 
+  @Option(
+      names = "--slot-count",
+      paramLabel = "N",
+      description =
+          "Slots that --plans must cover, for runs with their own slot_count (default: those of --date).")
+  private @Nullable Integer slotCount;
+
   @Mixin private ExtraConfigOptions extraConfigs = new ExtraConfigOptions();
 
   @Override
@@ -35,10 +46,24 @@ public final class HostCommand implements Callable<Integer> {
     if ((planFiles == null) != dates.isEmpty()) {
       throw new IllegalArgumentException("--plans and --date must be given together");
     }
-    HostRuntime.PlanImporter importer =
-        planFiles == null ? (agents, store) -> {} : new PlanFileImporter(planFiles, dates);
     return ProcessOptions.serveUntilStopped(
         NodeProcess.startGroup(
-            extraConfigs.listSettings(options), settings -> HostProcess.start(settings, importer)));
+            extraConfigs.listSettings(options),
+            settings -> HostProcess.start(settings, createImporter(settings))));
+  }
+
+  private HostRuntime.PlanImporter createImporter(ProcessSettings settings) throws IOException {
+    if (planFiles == null) {
+      return (agents, store) -> {};
+    }
+    if (slotCount != null) {
+      int count = slotCount;
+      return new PlanFileImporter(planFiles, dates, date -> count);
+    }
+    ClusterConfig cluster = HostConfig.read(settings.configDirectory()).cluster();
+    return new PlanFileImporter(
+        planFiles,
+        dates,
+        date -> new DeliveryDay(date, cluster.timeZone(), cluster.slotSeconds()).getSlotCount());
   }
 }

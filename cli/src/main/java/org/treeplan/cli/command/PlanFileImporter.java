@@ -1,33 +1,79 @@
 package org.treeplan.cli.command;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.PlanFiles;
 import org.treeplan.node.plans.PlanStore;
+import org.treeplan.node.plans.Submission;
 import org.treeplan.node.process.HostRuntime;
+import org.treeplan.node.series.InputErrors;
 
-/** Stores each agent's plan file for each of {@code dates}, unless it has plans for that date. */
-public record PlanFileImporter(PlanFileOptions planFiles, List<LocalDate> dates)
+/**
+ * Stores each agent's plan file for each of {@code dates}, unless it has plans for that date.
+ *
+ * @param minSlotCount the number of values that a plan needs to take part in a run for a date
+ */
+public record PlanFileImporter(
+    PlanFileOptions planFiles, List<LocalDate> dates, ToIntFunction<LocalDate> minSlotCount)
     implements HostRuntime.PlanImporter {
   @Override
   public void importPlans(List<AgentConfig> agents, PlanStore store) throws IOException {
     for (LocalDate date : dates) {
       String isoDate = date.toString();
-      store.importPlans(
-          isoDate,
-          agents.parallelStream()
+      List<AgentConfig> missing =
+          agents.stream()
               .filter(agent -> store.getVersions(agent.number(), isoDate).isEmpty())
-              .collect(Collectors.toMap(AgentConfig::number, this::readPlans)));
+              .toList();
+      PlanFiles.checkNotation(planFiles.getDirectory(), missing.stream().map(this::getFile));
+      Map<Integer, PlanSet> plansByAgent =
+          new HashMap<>(
+              missing.parallelStream()
+                  .collect(Collectors.toMap(AgentConfig::number, agent -> readPlans(agent, date))));
+      for (AgentConfig agent : missing) {
+        // Only a submission applies an opt-out that awaits the agent's first plans.
+        if (store.hasPersistentOptOut(agent.number(), isoDate)) {
+          store.submitPlans(
+              agent.number(),
+              isoDate,
+              new Submission(
+                  Objects.requireNonNull(plansByAgent.remove(agent.number())), List.of()));
+        }
+      }
+      store.importPlans(isoDate, plansByAgent);
       store.unloadIdleDates();
     }
   }
 
-  private PlanSet readPlans(AgentConfig agent) {
-    return PlanFiles.readPlans(
-        PlanFiles.getFile(planFiles.getDirectory(), agent.id()), planFiles.getWattsPerUnit());
+  private Path getFile(AgentConfig agent) {
+    return PlanFiles.getFile(planFiles.getDirectory(), agent.id());
+  }
+
+  private PlanSet readPlans(AgentConfig agent, LocalDate date) {
+    PlanSet plans = PlanFiles.readPlans(getFile(agent), planFiles.getWattsPerUnit());
+    if (plans.getSlotCount() < minSlotCount.applyAsInt(date)) {
+      throw InputErrors.createError(
+          "%s: found %s values per plan, expected at least the %s slots of %s"
+              .formatted(
+                  getFile(agent), plans.getSlotCount(), minSlotCount.applyAsInt(date), date));
+    }
+    for (int plan = 0; plan < plans.getPlanCount(); plan++) {
+      for (int watts : plans.getWatts(plan)) {
+        if (Math.abs(watts) > agent.powerLimitWatts()) {
+          throw InputErrors.createError(
+              "%s, plan %s: %s W exceeds the agent's power_limit_watts of %s; check --unit or --scale"
+                  .formatted(getFile(agent), plan, watts, agent.powerLimitWatts()));
+        }
+      }
+    }
+    return plans;
   }
 }

@@ -57,6 +57,7 @@ final class ProcessCommands {
 
     Collections.addAll(command, "--plans", plans.path().toString());
     Collections.addAll(command, "--scale", Double.toString(plans.wattsPerUnit()));
+    Collections.addAll(command, "--slot-count", Integer.toString(plans.slotCount()));
     spec.listDates().forEach(date -> Collections.addAll(command, "--date", date.toString()));
     return command;
   }
