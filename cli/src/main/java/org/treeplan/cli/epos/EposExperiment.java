@@ -29,6 +29,12 @@ public final class EposExperiment {
           "globalCostReduction",
           "globalCost.reductionThreshold");
 
+  /** The largest {@code cost_unit_watts} of a run. */
+  private static final double MAX_SCALE = 1e12;
+
+  /** Keeps three significant digits of the largest value. */
+  private static final int MIN_SCALED_MAGNITUDE = 100;
+
   private final EposProperties properties;
   private final Path rootDirectory;
   private final Path datasetDirectory;
@@ -51,17 +57,39 @@ public final class EposExperiment {
     if (properties.getInteger("planDim", slotCount, 1) != slotCount) {
       throw properties.createError("planDim", slotCount + " as in " + planFiles.get(0));
     }
-    int maxMagnitude =
-        planFiles.parallelStream()
-            .map(file -> PlanFiles.readPlans(file, 1, planCount))
-            .flatMapToInt(
-                plans ->
-                    IntStream.range(0, plans.getPlanCount())
-                        .flatMap(plan -> Arrays.stream(plans.getWatts(plan))))
-            .map(Math::abs)
-            .max()
-            .orElseThrow();
-    scale = Math.pow(10, Math.floor(Math.log10(PlanFiles.MAX_WATTS / (maxMagnitude + 1.0))));
+    scale = computeScale();
+  }
+
+  /** A magnitude that rounds to 0 is measured again at the scale that it permits. */
+  private double computeScale() {
+    int magnitude = findMaxMagnitude(1);
+    double factor = computeFactor(magnitude);
+    if (magnitude > 0) {
+      return factor;
+    }
+    factor = Math.min(MAX_SCALE, factor * computeFactor(findMaxMagnitude(factor)));
+    if (findMaxMagnitude(factor) < MIN_SCALED_MAGNITUDE) {
+      throw new IllegalArgumentException(
+          "all values in %s are below %s in magnitude, so rounding would lose them; multiply them by a power of ten"
+              .formatted(datasetDirectory, MIN_SCALED_MAGNITUDE / MAX_SCALE));
+    }
+    return factor;
+  }
+
+  private static double computeFactor(int magnitude) {
+    return Math.pow(10, Math.floor(Math.log10(PlanFiles.MAX_WATTS / (magnitude + 1.0))));
+  }
+
+  private int findMaxMagnitude(double factor) {
+    return planFiles.parallelStream()
+        .map(file -> PlanFiles.readPlans(file, factor, planCount))
+        .flatMapToInt(
+            plans ->
+                IntStream.range(0, plans.getPlanCount())
+                    .flatMap(plan -> Arrays.stream(plans.getWatts(plan))))
+        .map(Math::abs)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the largest power of ten by which the plans can be multiplied before rounding. */
@@ -75,7 +103,7 @@ public final class EposExperiment {
 
   /** Writes the configured agents' plans, local costs and betas to {@code directory}. */
   public void writePlanFiles(Path directory) throws IOException {
-    String localCostFunction = properties.getChoice("localCostFunction", "INDEX", "DISC", "PREF");
+    String localCostFunction = properties.getChoice("localCostFunction", "DISC", "INDEX", "PREF");
     Map<Path, Double> betasByFile = readBetas();
     for (Path file : planFiles) {
       List<String> lines = new ArrayList<>();

@@ -104,6 +104,22 @@ class EposExperimentTest {
   }
 
   @Test
+  void usesTheScoreAsTheDefaultLocalCost() throws IOException {
+    readExperiment().writePlanFiles(output);
+    assertThat(PlanFiles.readPlans(PlanFiles.getFile(output, "0"), 1).getLocalCost(0))
+        .isEqualTo(250_000);
+  }
+
+  @Test
+  void scalesOrRefusesTinyValues() throws IOException {
+    Path file = writeFile("agent_0.plans", "0:4e-9,1e-9");
+    assertThat(PlanFiles.readPlans(file, readExperiment("numAgents=1").getScale()).getWatts(0))
+        .containsExactly(4000, 1000);
+    writeFile("agent_0.plans", "0:4e-15,1e-15");
+    assertThatThrownBy(() -> readExperiment("numAgents=1")).hasMessageContaining("multiply them");
+  }
+
+  @Test
   void acceptsKeysWithoutEffect() throws IOException {
     assertThat(
             readExperiment(
