@@ -9,10 +9,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.client.RunClient;
 import org.treeplan.node.ledgerapi.BaselineView;
+import org.treeplan.node.ledgerapi.RunView;
 import org.treeplan.node.ledgerapi.SavingsView;
 
 /**
@@ -23,17 +26,25 @@ import org.treeplan.node.ledgerapi.SavingsView;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record PeriodExport(
     @Nullable String nodeId, @Nullable SavingsView savings, List<Slot> slots) {
-  /** The mean power in one slot, without optimization and in the final round. */
+  /**
+   * The mean power in one slot, without optimization and in the final round.
+   *
+   * @param beforeWatts null for a node that was added after the date's baseline
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Slot(
       LocalDate date,
       String run,
       int slot,
       OffsetDateTime start,
       OffsetDateTime end,
-      long beforeWatts,
+      @Nullable Long beforeWatts,
       long watts) {}
 
-  /** Throws {@link IllegalStateException} if no day of the inclusive period has a final result. */
+  /**
+   * Omits the days whose run does not enforce {@code nodeId}. Throws {@link IllegalStateException}
+   * if no day of the inclusive period has a final result.
+   */
   public static PeriodExport fetch(
       RunClient runs, LocalDate from, LocalDate to, @Nullable String nodeId)
       throws IOException, InterruptedException {
@@ -43,10 +54,13 @@ public record PeriodExport(
     }
     List<Slot> slots = new ArrayList<>();
     for (SavingsView.Day day : savings.days()) {
-      long[] beforeWatts = getWatts(runs.getBaseline(day.run()), nodeId);
+      RunView run = runs.getRun(day.run());
+      if (nodeId != null && run.nodes().stream().noneMatch(node -> node.nodeId().equals(nodeId))) {
+        continue;
+      }
+      Optional<long[]> beforeWatts = findWatts(runs.getBaseline(day.run()), nodeId);
       for (TotalExport.Slot after :
-          TotalExport.create(runs.getRun(day.run()), runs.getLatestRound(day.run()), nodeId)
-              .slots()) {
+          TotalExport.create(run, runs.getLatestRound(day.run()), nodeId).slots()) {
         slots.add(
             new Slot(
                 day.date(),
@@ -54,24 +68,24 @@ public record PeriodExport(
                 after.slot(),
                 after.start(),
                 after.end(),
-                beforeWatts[after.slot()],
+                beforeWatts.map(watts -> watts[after.slot()]).orElse(null),
                 after.watts()));
       }
+    }
+    if (slots.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the period from %s to %s has no total for node '%s'".formatted(from, to, nodeId));
     }
     return new PeriodExport(nodeId, nodeId == null ? savings : null, slots);
   }
 
-  private static long[] getWatts(BaselineView baseline, @Nullable String nodeId) {
+  private static Optional<long[]> findWatts(BaselineView baseline, @Nullable String nodeId) {
     return nodeId == null
-        ? baseline.totalWatts()
+        ? Optional.of(baseline.totalWatts())
         : baseline.nodes().stream()
             .filter(node -> node.nodeId().equals(nodeId))
             .findAny()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "run %s has no total for node '%s'".formatted(baseline.run(), nodeId)))
-            .totalWatts();
+            .map(node -> node.totalWatts());
   }
 
   /** Returns CSV. No field is free text, so none needs quoting. */
@@ -87,7 +101,7 @@ public record PeriodExport(
                         row.slot,
                         iso.format(row.start),
                         iso.format(row.end),
-                        row.beforeWatts,
+                        Objects.toString(row.beforeWatts, ""),
                         row.watts))
         .collect(Collectors.joining("\n", "date,run,slot,start,end,before_watts,watts\n", "\n"));
   }
