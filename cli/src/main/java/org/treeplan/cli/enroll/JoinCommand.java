@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -142,7 +142,9 @@ final class JoinCommand implements Callable<Integer> {
         backupDirectory == null
             ? Optional.empty()
             : Optional.of(ConfigBackup.read(backupDirectory));
-    HomeEnrollment enrollment = createEnrollment(backup);
+    ApiClient ledger =
+        ApiClient.createForLedger(token.authority(), token.replicas(), token.secret());
+    HomeEnrollment enrollment = createEnrollment(backup, ledger);
 
     // These precede host.json, after which a repeated command writes nothing.
     if (backup.isPresent()) {
@@ -153,11 +155,7 @@ final class JoinCommand implements Callable<Integer> {
             Fingerprints.hashToken(token.secret()),
             Instant.now().plus(Duration.ofDays(EnrollmentToken.DEFAULT_VALID_DAYS)))
         .write(configDirectory);
-    HostConfig config =
-        enrollment.joinCluster(
-            ApiClient.createForLedger(token.authority(), token.replicas(), token.secret()),
-            token.authority(),
-            configDirectory);
+    HostConfig config = enrollment.joinCluster(ledger, token.authority(), configDirectory);
     printNextSteps(config, backup);
     return 0;
   }
@@ -169,7 +167,8 @@ final class JoinCommand implements Callable<Integer> {
             .isPresent();
   }
 
-  private HomeEnrollment createEnrollment(Optional<ConfigBackup> backup) throws IOException {
+  private HomeEnrollment createEnrollment(Optional<ConfigBackup> backup, ApiClient ledger)
+      throws IOException, InterruptedException {
     Optional<AgentConfig> restored = backup.map(ConfigBackup::getAgent);
     int powerLimit =
         Objects.requireNonNullElse(
@@ -195,7 +194,7 @@ final class JoinCommand implements Callable<Integer> {
         powerLimit,
         floor,
         acceptsExposure || restored.filter(AgentConfig::acceptsExposure).isPresent(),
-        fallbackFile == null ? new int[0] : readFallback(fallbackFile, powerLimit),
+        fallbackFile == null ? new int[0] : readFallback(fallbackFile, powerLimit, ledger),
         backup.map(ConfigBackup::host));
   }
 
@@ -234,9 +233,15 @@ final class JoinCommand implements Callable<Integer> {
     }
   }
 
-  private static int[] readFallback(Path file, int powerLimitWatts) throws IOException {
+  private static int[] readFallback(Path file, int powerLimitWatts, ApiClient ledger)
+      throws IOException, InterruptedException {
     String text = InputText.readFile(file);
-    DeliveryDay hourlyDay = new DeliveryDay(LocalDate.now(ZoneOffset.UTC), ZoneOffset.UTC, 3600);
+    // The ledger of an earlier release does not report its zone.
+    ZoneId zone = ZoneId.of(ledger.getJson("/health").path("time_zone").asText("UTC"));
+    LocalDate date = LocalDate.now(zone);
+    // A clock change of 30 minutes leaves no whole number of hourly slots.
+    boolean hasWholeHours = DeliveryDay.computeDaySeconds(date, zone) % 3600 == 0;
+    DeliveryDay hourlyDay = new DeliveryDay(hasWholeHours ? date : date.plusDays(1), zone, 3600);
     double[] watts =
         InputErrors.parseAt(
             file.toString(),

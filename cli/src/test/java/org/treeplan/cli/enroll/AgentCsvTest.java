@@ -73,6 +73,19 @@ class AgentCsvTest {
         .hasMessageContaining("line 4: agent_id 'Razem' may mark a summary row");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Total 2026", "Razem 2026"})
+  void refusesASumWhoseLabelHasDigits(String label) {
+    assertThatThrownBy(
+            () -> readAgents("agent_id;annual_kwh\nh-1;3200\nh-2;2400\n" + label + ";5600", null))
+        .hasMessageContaining("may mark a summary row");
+  }
+
+  @Test
+  void readsAHomeWhoseEnergyEqualsTheSum() throws IOException {
+    assertThat(readAgents("agent_id;annual_kwh\nh-1;3200\nh-2;2400\nshop-1;5600", null)).hasSize(3);
+  }
+
   @Test
   void appliesExplicitDecimalSeparator() throws IOException {
     assertThat(readAgents("agent_id;annual_kwh\na;3.650", DecimalSeparator.COMMA))
@@ -80,7 +93,7 @@ class AgentCsvTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "@a", "'=b"})
+  @ValueSource(strings = {"=1+1", "@a", "'=b", "=a\u2028b"})
   void escapesFormulasReversibly(String agentId) throws IOException {
     String cell = CsvText.escapeText(agentId);
 

@@ -7,7 +7,7 @@ import org.apache.commons.csv.CSVFormat;
 public final class CsvText {
   public static final CSVFormat FORMAT = CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
 
-  private static final Pattern FORMULA = Pattern.compile("'*[-=+@].*");
+  private static final Pattern FORMULA = Pattern.compile("(?s)'*[-=+@].*");
 
   private CsvText() {}
 

@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class LedgerApi implements HttpApi, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerApi.class);
 
-  private record Health(String status, boolean leader) {}
+  private record Health(String status, boolean leader, ZoneId timeZone) {}
 
   private final Ledger ledger;
   private final ClusterConfig cluster;
@@ -110,7 +111,9 @@ public final class LedgerApi implements HttpApi, Closeable {
 
   @Override
   public CompletableFuture<?> checkHealth() {
-    return ledger.read(state -> "ok").thenApply(status -> new Health(status, ledger.isLeader()));
+    return ledger
+        .read(state -> "ok")
+        .thenApply(status -> new Health(status, ledger.isLeader(), cluster.timeZone()));
   }
 
   @Override
