@@ -22,9 +22,6 @@ final class MeterColumns {
   /** The relative error of a sum of rounded readings. */
   private static final double ROUNDING_TOLERANCE = 0.02;
 
-  /** The relative difference in energy that storage losses or a shorter run may explain. */
-  private static final double LOSS_TOLERANCE = 0.25;
-
   /** The relative difference in energy above which a column may have another unit. */
   private static final double UNIT_TOLERANCE = 0.75;
 
@@ -50,11 +47,15 @@ final class MeterColumns {
     if (isSum(plan, others)) {
       return Optional.of("is the sum of the others, as if they were parts of one plan");
     }
-    if (others.stream().anyMatch(other -> isAlternative(plan, other))) {
-      return Optional.empty();
-    }
     if (others.stream().anyMatch(other -> isOppositeFlow(plan, other))) {
       return Optional.of("and another may be the import and the export of one plan");
+    }
+    // Alternatives have the same base load, or move the same energy.
+    if (others.stream()
+        .anyMatch(
+            other ->
+                sharesBaseLoad(plan, other) || hasSimilarEnergy(plan, other, ROUNDING_TOLERANCE))) {
+      return Optional.empty();
     }
     if (!plan.column.header().toLowerCase(Locale.ROOT).contains("plan")
         && others.stream()
@@ -76,13 +77,13 @@ final class MeterColumns {
         : Optional.empty();
   }
 
-  /** Alternatives move the same energy, or have the same base load in a quarter of the steps. */
-  private static boolean isAlternative(Series plan, Series other) {
+  /** Returns whether both have the same load in a quarter of the steps. */
+  private static boolean sharesBaseLoad(Series plan, Series other) {
     long equalCount =
         streamSteps(plan)
             .filter(step -> plan.watts[step] != 0 && plan.watts[step] == other.watts[step])
             .count();
-    return 4 * equalCount >= plan.watts.length || hasSimilarEnergy(plan, other, ROUNDING_TOLERANCE);
+    return 4 * equalCount >= plan.watts.length;
   }
 
   private static boolean isSum(Series plan, List<Series> others) {
@@ -107,12 +108,17 @@ final class MeterColumns {
         streamSteps(plan).filter(step -> plan.watts[step] != 0 && other.watts[step] != 0).count();
     long activeCount =
         streamSteps(plan).filter(step -> plan.watts[step] != 0 || other.watts[step] != 0).count();
-    // The plans of a single device do not overlap either, but are zero for most of the day.
+    // The plans of a single device do not overlap either, but have the same power when it runs.
     return (name.isPresent()
-            && name.equals(FlowDirection.EXPORT.removeFrom(other.column.getName())))
+            && name.equals(FlowDirection.EXPORT.removeFrom(other.column.getName()))
+            && !sharesBaseLoad(plan, other))
         || (2 * activeCount > plan.watts.length
             && 2 * overlapCount < activeCount
-            && !hasSimilarEnergy(plan, other, LOSS_TOLERANCE));
+            && findPeak(plan) != findPeak(other));
+  }
+
+  private static double findPeak(Series plan) {
+    return Arrays.stream(plan.watts).max().orElse(0);
   }
 
   private static boolean differsByOneCharacter(String name, String other) {

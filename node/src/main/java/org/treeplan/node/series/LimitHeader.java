@@ -12,6 +12,7 @@ record LimitHeader(String text) {
   private static final Pattern MINIMUM =
       Pattern.compile("(?i)(?<!\\p{L})(min(im\\p{L}*|dest\\p{L}*)?)(?!\\p{L})");
   private static final Pattern LOWER = Pattern.compile("(?i)lower|unter|onder");
+  private static final Pattern LOWER_LIMIT = Pattern.compile("(?i)min(imum)?|lower([ _]limit)?");
   private static final Pattern MAXIMUM = Pattern.compile("(?i)limi|max|cap|gren[sz]");
 
   /** The words of a header that limits the signed total itself. */
@@ -48,7 +49,8 @@ record LimitHeader(String text) {
   boolean permitsSide(Resampling side) {
     boolean isImport = FlowDirection.IMPORT.isMentionedIn(text);
     if (isImport == FlowDirection.EXPORT.isMentionedIn(text)) {
-      return true;
+      return side == Resampling.MAXIMUM
+          || !LOWER_LIMIT.matcher(new Column(0, text).getName()).matches();
     }
     boolean isLower = side == Resampling.MAXIMUM;
     if (!isImport) {

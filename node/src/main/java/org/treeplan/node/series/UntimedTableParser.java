@@ -81,7 +81,10 @@ final class UntimedTableParser {
 
   /** An invalid first value is data, so that it is not skipped as a title. */
   private static boolean isDataRow(CsvRow row) {
-    return row.hasContent() && (row.hasNumber() || row.findColumn(Column.INVALID_VALUE) == 0);
+    return row.hasContent()
+        && (row.hasNumber()
+            || (row.findColumn(Column.INVALID_VALUE) == 0
+                && row.cells().stream().noneMatch(Column::isUnit)));
   }
 
   private static CsvDocument parseDocument(String text, Notation notation) {

@@ -23,7 +23,7 @@ class MeterColumnsTest {
     return Stream.of(
         createCase("Active import (kWh),Active export (kWh)", hour -> "0.6,0.1"),
         createCase(
-            "Active energy kWh,Returned energy kWh", hour -> hour / 6 == 2 ? "0,0.4" : "0.6,0"),
+            "Active energy kWh,Returned energy kWh", hour -> hour / 6 == 2 ? "0,1.8" : "0.6,0"),
         createCase("house (kW),car (kW),all (kW)", hour -> hour == 18 ? "1,2,3" : "1,0,1"),
         createCase("L1 (W),L2 (W),L3 (W)", hour -> (300 + hour) + ",280," + (270 - hour)),
         createCase("Duration,Consumption,Unit", hour -> "60,0.5,kWh"),

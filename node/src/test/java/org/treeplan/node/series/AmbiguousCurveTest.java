@@ -44,6 +44,7 @@ class AmbiguousCurveTest {
             "from (UTC),to,kW\n15:00,18:00,150\n23:00,24:00,9",
             "16:00,19:00,150\n00:00,01:00,9"),
         arguments(UPPER, "from,to,kW\n00:00+03:00,03:00+03:00,9", "22:00,01:00,9"),
+        arguments(UPPER, "hour,limit\n-,MW\n" + formatIndexedRows(24, "5"), "00:00,24:00,5000"),
         arguments(UPPER, "window,kW\n11:00-1:00 PM,150", "11:00,13:00,150"),
         arguments(UPPER, "from,to,CapacityMW\n17:00,20:00,15", "17:00,20:00,15000"),
         arguments(
@@ -79,6 +80,7 @@ class AmbiguousCurveTest {
         arguments(UPPER, "from (GMT/BST),to,kW\n17:00,20:00,150", "--curve-time-zone"),
         arguments(UPPER, "Times in EST\nfrom,to,kW\n17:00,20:00,150", "--curve-time-zone"),
         arguments(UPPER, "from,to,kW,tz\n17:00,20:00,150,Europe/London", "--curve-time-zone"),
+        arguments(UPPER, "from,to,min (kW)\n17:00,20:00,20", "is a lower limit"),
         arguments(UPPER, "window,kW\n5:00-8:00 PM,150", "AM or PM"),
         arguments(UPPER, "from,to,kW\n5:00 PM,8:00,150", "AM or PM"),
         arguments(
