@@ -14,4 +14,6 @@ The hosts know the lost run, so a flag in their offers is the next thing to try.
 
 **Tests.** `RestoreGuardTest.protectsEachDateThatMayHaveLostARun` and `protectsAmendmentsUntilOneHasRecordedABatch`; both failed before.
 
-**Cost.** After a restore, a date's first batch needs twice `min_movers` homes.
+**Cost, both open.** A model tester of the fix showed two losses of inclusion after a restore that lost nothing. A date's first batch needs twice `min_movers` homes:
+3 revisions at `min_movers` 2 stayed out, with 125 kWh published for 197 kWh and the warning `waiting`. And one trial run 30 days ahead made every daily run
+leave homes out for weeks; only retained runs count now. The leak of a whole plan was worse, so the fix stays. A flag from the hosts would remove both costs.

@@ -21,7 +21,10 @@ record RestoreGuard(int restoredRunCount) {
         .orElseGet(() -> mayHaveLostRun(runs, request, nowMillis));
   }
 
-  /** A lost run is assumed to have opened no further ahead than this one or any with plans. */
+  /**
+   * A lost run is assumed to have opened no further ahead than this one or any retained one with
+   * plans.
+   */
   private boolean mayHaveLostRun(RunCatalog runs, RunRequest request, long nowMillis) {
     long restoredByMillis =
         runs.getAll().stream()
@@ -31,7 +34,7 @@ record RestoreGuard(int restoredRunCount) {
             .orElse(nowMillis);
     long maxLeadDays =
         runs.getAll().stream()
-            .filter(RunRecord::countsPlans)
+            .filter(run -> run.countsPlans() && run.hasSelections())
             .mapToLong(run -> countLeadDays(run.getRequest(), run.getSpec().getWindowStartMillis()))
             .reduce(Math.max(1, countLeadDays(request, nowMillis)), Math::max);
     return countLeadDays(request, restoredByMillis) <= maxLeadDays;

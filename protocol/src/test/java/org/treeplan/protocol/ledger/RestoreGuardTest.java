@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,32 @@ class RestoreGuardTest {
     ledger.advanceClock(Duration.ofDays(6));
 
     assertThat(isProtected("2027-01-19")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one run far ahead makes every date up to that lead leave homes out",
+      withExceptions = AssertionError.class)
+  void leavesDailyRunsAloneAfterATrialRunFarAhead() {
+    assertThat(isProtectedAfterTrialRun(Duration.ZERO)).isFalse();
+  }
+
+  @Test
+  void ignoresATrialRunThatIsPastRetention() {
+    assertThat(isProtectedAfterTrialRun(Duration.ofDays(70))).isFalse();
+  }
+
+  /**
+   * Returns whether the second daily run is protected, if a restore follows after {@code delay}.
+   */
+  private boolean isProtectedAfterTrialRun(Duration delay) {
+    ledger.completeFirstRun(ledger.createRequest("2027-02-11"), 9, 9, 9, 9);
+    ledger.advanceClock(delay);
+    ledger.execute(new Command.MarkRestored(2));
+    LocalDate today = LocalDate.parse(DATE).plusDays(delay.toDays());
+    isProtected(today.plusDays(1).toString());
+    ledger.advanceClock(Duration.ofDays(1));
+    return isProtected(today.plusDays(2).toString());
   }
 
   private boolean isProtected(String date) {

@@ -15,8 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
@@ -60,9 +62,7 @@ class RosterChangeTest {
     return LongStream.range(0, Long.getLong("treeplan.rosterSeedCount", 40));
   }
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void countsEveryHouseholdOnce(long seed) {
+  private void startCluster(long seed) {
     int spareCount = AMENDMENT_COUNT * MAX_CHANGE_COUNT;
     int deviceCount = HOME_COUNT + spareCount;
     var shape =
@@ -76,6 +76,39 @@ class RosterChangeTest {
         .forEach(device -> assignDevice(Population.formatAgentId(device), device));
     simulation.startMachines();
     simulation.getEvents().runFor(5 * SECOND);
+  }
+
+  @Test
+  void countsThreeRevisions() {
+    assertThat(amendAfterRevisions(false)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a restore, a batch needs twice min_movers",
+      withExceptions = AssertionError.class)
+  void countsThreeRevisionsAfterARestoreThatLostNothing() {
+    assertThat(amendAfterRevisions(true)).isZero();
+  }
+
+  /** Returns the number of revisions that still wait after an amendment. */
+  private int amendAfterRevisions(boolean isRestored) {
+    startCluster(0);
+    hasGrid = false;
+    devicesByHousehold.values().forEach(this::submitPlans);
+    completeRun(0);
+    if (isRestored) {
+      execute(new Command.MarkRestored(1));
+    }
+    revision++;
+    IntStream.range(0, 3).forEach(this::submitPlans);
+    return state.getRun(completeRun(0)).waitingCount();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void countsEveryHouseholdOnce(long seed) {
+    startCluster(seed);
     var checker = new HouseholdChecker(simulation);
 
     String firstId = completeRun(0);
