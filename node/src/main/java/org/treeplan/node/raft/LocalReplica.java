@@ -108,6 +108,7 @@ final class LocalReplica implements Closeable {
             builder
                 .permitKeepAliveTime(ReplicaClient.KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
                 .intercept(new DurableReplyInterceptor(syncTracker::getSyncedIndex))
+                .intercept(new HeartbeatReplyInterceptor())
                 .intercept(new RecoveryInterceptor(() -> division != null))
                 .addService(ReplicaService.createDefinition(this, storage.getLog())));
     RaftProperties properties = RatisSettings.createProperties(config);

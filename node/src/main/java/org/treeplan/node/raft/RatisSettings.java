@@ -12,7 +12,7 @@ import org.apache.ratis.util.TimeDuration;
 /** Where the ledger departs from Ratis's defaults. See journal/0021-ratis-log.md. */
 final class RatisSettings {
   /** A follower detects a silent leader after one to two election timeouts. */
-  private static final long MIN_ELECTION_TIMEOUT_MILLIS = 500;
+  static final long MIN_ELECTION_TIMEOUT_MILLIS = 500;
 
   static final long MAX_ELECTION_TIMEOUT_MILLIS = 800;
   static final int SEGMENT_BYTES = 8 << 20;
