@@ -287,7 +287,7 @@ paths:
           description: The replica can serve linearizable reads.
           content:
             application/json:
-              schema: {type: object, properties: {status: {const: ok}, leader: {type: boolean}}}
+              schema: {type: object, properties: {status: {const: ok}, leader: {type: boolean}, time_zone: {type: string, description: The zone of the delivery days.}}}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:

@@ -7,6 +7,7 @@ import static org.treeplan.node.plans.TestDays.AUTUMN;
 import static org.treeplan.node.plans.TestDays.WINTER;
 import static org.treeplan.node.plans.TestDays.createDay;
 import static org.treeplan.node.plans.TestDays.joinItems;
+import static org.treeplan.node.series.CurveTest.parseLimit;
 
 import java.util.List;
 import java.util.Map;
@@ -57,8 +58,8 @@ class AmbiguousCurveTest {
   @ParameterizedTest
   @MethodSource("listLimitsWithCleanRows")
   void readsALimitLikeItsCleanForm(Resampling side, String text, String cleanRows) {
-    assertThat(parseWatts(text, Notation.UNSPECIFIED, side).alignToDay(WINTER))
-        .containsExactly(parseWatts("from,to,limit\n" + cleanRows, LOCAL, side).alignToDay(WINTER));
+    assertThat(parseLimit(text, Notation.UNSPECIFIED, side).alignToDay(WINTER))
+        .containsExactly(parseLimit("from,to,limit\n" + cleanRows, LOCAL, side).alignToDay(WINTER));
   }
 
   static Stream<Arguments> listAmbiguousLimits() {
@@ -92,7 +93,7 @@ class AmbiguousCurveTest {
   @MethodSource("listAmbiguousLimits")
   void refusesAnAmbiguousLimit(Resampling side, String text, String remedy) {
     assertThatThrownBy(
-            () -> parseWatts(text, Notation.UNSPECIFIED, side).alignToDay(createDay("2027-07-14")))
+            () -> parseLimit(text, Notation.UNSPECIFIED, side).alignToDay(createDay("2027-07-14")))
         .hasMessageContaining(remedy);
   }
 
@@ -120,7 +121,7 @@ class AmbiguousCurveTest {
     for (String text :
         List.of(
             "slot,watts\n" + formatIndexedRows(96, "1500"), "Target, kW\n" + "1,5\n".repeat(96))) {
-      assertThat(parseWatts(text, comma, Resampling.MEAN).alignToDay(WINTER)).containsOnly(1500);
+      assertThat(parseLimit(text, comma, Resampling.MEAN).alignToDay(WINTER)).containsOnly(1500);
     }
   }
 
@@ -131,7 +132,7 @@ class AmbiguousCurveTest {
         header
             + ",W\n"
             + joinItems(48, "\n", hour -> WINTER.getStart().plusSeconds(3600L * hour) + "," + hour);
-    assertThat(parseWatts(text, LOCAL, Resampling.MEAN).alignToDay(WINTER))
+    assertThat(parseLimit(text, LOCAL, Resampling.MEAN).alignToDay(WINTER))
         .startsWith(1)
         .endsWith(24);
   }
@@ -140,18 +141,18 @@ class AmbiguousCurveTest {
   void refusesAMidnightThatMayEndItsDate() {
     String rows =
         joinItems(48, "\n", row -> "2027-01-%s,%s:00,1".formatted(11 + row / 24, row % 24 + 1));
-    assertThatThrownBy(() -> parseWatts("date,time,kW\n" + rows, LOCAL, UPPER).alignToDay(WINTER))
+    assertThatThrownBy(() -> parseLimit("date,time,kW\n" + rows, LOCAL, UPPER).alignToDay(WINTER))
         .hasMessageContaining("name the column end");
     assertThatThrownBy(
             () ->
-                parseWatts("date,end,kW\n" + rows.replace("24:", "0:"), LOCAL, UPPER)
+                parseLimit("date,end,kW\n" + rows.replace("24:", "0:"), LOCAL, UPPER)
                     .alignToDay(createDay("2027-01-11")))
         .hasMessageContaining("write 24:00");
   }
 
   @Test
   void refusesAPeriodOfADayOrAMonth() {
-    Curve curve = parseWatts("from,to,kW\n03/03/2027 17:00,03/04/2027 17:00,150", LOCAL, UPPER);
+    Curve curve = parseLimit("from,to,kW\n03/03/2027 17:00,03/04/2027 17:00,150", LOCAL, UPPER);
     assertThatThrownBy(() -> curve.alignToDay(createDay("2027-03-04")))
         .hasMessageContaining("YYYY-MM-DD");
   }
@@ -161,21 +162,11 @@ class AmbiguousCurveTest {
     String text =
         "date,from,to,kW\n@,03:00,04:00,4\n@,02:00,03:00,3\n@,02:00,03:00,2\n@,01:00,02:00,1"
             .replace("@", AUTUMN.date().toString());
-    assertThatThrownBy(() -> parseWatts(text, LOCAL, UPPER).alignToDay(AUTUMN))
+    assertThatThrownBy(() -> parseLimit(text, LOCAL, UPPER).alignToDay(AUTUMN))
         .hasMessageContaining("sort the rows");
   }
 
   private static String formatIndexedRows(int rowCount, String cells) {
     return joinItems(rowCount, "\n", index -> index + "," + cells);
-  }
-
-  private static Curve parseWatts(String text, Notation notation, Resampling resampling) {
-    return Curve.parseWatts(
-        text,
-        notation,
-        CurveSelection.ALL,
-        Optional.empty(),
-        Optional.of(SeriesUnit.parse("kW")),
-        resampling);
   }
 }

@@ -256,7 +256,7 @@ class CurveTest {
     return Curve.parsePrices(text, Notation.UNSPECIFIED, CurveSelection.ALL);
   }
 
-  private static Curve parseLimit(String text, Notation notation, Resampling resampling) {
+  static Curve parseLimit(String text, Notation notation, Resampling resampling) {
     return Curve.parseWatts(
         text,
         notation,
