@@ -30,6 +30,12 @@ record Gains(
   private static final double FULL_POOL_COUNT = 780;
 
   /**
+   * At this damping the largest sites move. A descent starts there, and so does the retry of a
+   * missed limit.
+   */
+  private static final double MIN_DAMPING = 4.3;
+
+  /**
    * A refinement that approves by price overshoots, and so can miss a tight limit. One that
    * approves strictly can stay in a local optimum. So after a missed limit they alternate.
    *
@@ -52,7 +58,7 @@ record Gains(
         /* priceNoise= */ interpolate(share, 1.4, 0.082) / Math.sqrt(size),
         /* noise= */ interpolate(share, 0.085, 0.37),
         /* threshold= */ interpolate(share, 0.63, 1.2),
-        /* damping= */ interpolate(share, 4.3, 125) * Math.sqrt(size),
+        /* damping= */ interpolate(share, MIN_DAMPING, 125) * Math.sqrt(size),
         /* inheritedPlanPrice= */ 0,
         /* approvalSmoothing= */ interpolate(share, 0.25, 0.00013) / size,
         /* comfortShare= */ 0.01,
@@ -70,7 +76,9 @@ record Gains(
             ? interpolate(share, 0.37, 0.013) * root
             : interpolate(share, 0.021, 0.0032),
         /* damping= */ StrictMath.pow(size, 0.35)
-            * (isStrict ? interpolate(share, 650, 1500) : interpolate(share, 40 * root, 19000)),
+            * (isStrict
+                ? interpolate(share, movesFew ? 650 : MIN_DAMPING, 1500)
+                : interpolate(share, 40 * root, 19000)),
         /* inheritedPlanPrice= */ movesFew ? interpolate(share, 3, 0.2) : 0,
         /* approvalSmoothing= */ isStrict
             ? interpolate(share, 0.005, 0.0004)

@@ -173,6 +173,10 @@ final class PhaseSelector {
       schedule = selectUnscheduled(measurement);
     } else if (countRemaining() <= 0 && schedule.phase() != Phase.BOUND) {
       schedule = stopFor(selectReason().orElse(selectLimitReason()));
+    } else if (awaitsSlowHomes()
+        && progress.best().meetsLimits()
+        && stopPolicy.isOptimal(progress)) {
+      schedule = endCycle();
     } else if (isJump && countRemaining() > 0) {
       reason = Optional.empty();
       schedule = selectRestart();

@@ -206,6 +206,17 @@ final class Attendance {
     return Objects.requireNonNull(announcements[agent]).powerLimitWatts();
   }
 
+  /** Sums the power limits of the joined agents. One that has announced none counts at the mean. */
+  long estimateLimitWatts(TokenTable tokens) {
+    double meanWatts =
+        IntStream.range(0, tokens.getSize())
+            .filter(agent -> announcements[agent] != null && tokens.isJoined(agent))
+            .mapToLong(this::getPowerLimitWatts)
+            .average()
+            .orElse(0);
+    return Math.round(meanWatts * tokens.countJoined());
+  }
+
   /** Counts the members after an iteration of {@code kind} that started from {@code tokens}. */
   MemberCounts countMembers(
       IterationKind kind, TokenTable tokens, int lateReplyCount, List<OfferTable> batches) {

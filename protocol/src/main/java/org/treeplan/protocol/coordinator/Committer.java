@@ -36,6 +36,7 @@ final class Committer {
 
   private long baseId;
   private boolean hasRounds;
+  private long baseLimitWatts;
 
   /** Of the last round that was sent or queued. */
   private WorkingTokens lastTokens;
@@ -69,6 +70,7 @@ final class Committer {
     lastTokens = base;
     deferredTokens = base;
     baseId = head.roundId();
+    baseLimitWatts = head.limitWatts();
     hasRounds = head.baseline().state() != RunState.JOINING;
   }
 
@@ -165,6 +167,7 @@ final class Committer {
                 round.stopReport())
             : new Command.CommitJoins(run.spec.key(), epoch, content));
     baseId = next.id();
+    baseLimitWatts += content.addedLimitWatts();
     base = next.tokens();
   }
 
@@ -180,7 +183,8 @@ final class Committer {
         round.total(),
         round.blinding(),
         tokens.computeUpdates(baseTokens),
-        addedLimitWatts,
+        // A home may have raised its limit since it joined.
+        Math.max(addedLimitWatts, run.attendance.estimateLimitWatts(tokens) - baseLimitWatts),
         round.zoneTotals(),
         round.zoneBlindings(),
         next.sumBatchesSince(base));

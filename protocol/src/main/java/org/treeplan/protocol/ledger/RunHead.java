@@ -9,6 +9,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param tokens must not be modified
  * @param hasUnrecordedRelease whether a sum of this date's default plans may have been opened whose
  *     members the ledger does not know
+ * @param limitWatts the sum of the joined agents' power limits, as the ledger knows it
  */
 public record RunHead(
     RoleTask.Baseline baseline,
@@ -16,4 +17,5 @@ public record RunHead(
     TokenTable tokens,
     long homeSeedShare,
     boolean includesLookahead,
-    boolean hasUnrecordedRelease) {}
+    boolean hasUnrecordedRelease,
+    long limitWatts) {}

@@ -561,7 +561,8 @@ final class RunRecord {
         homeSeedShare,
         spec.request().includesLookahead(),
         mayRepeatLostBatch
-            || (hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches()));
+            || (hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches()),
+        limitWatts);
   }
 
   /** Returns whether default plans of this date may have been opened without a record of whose. */

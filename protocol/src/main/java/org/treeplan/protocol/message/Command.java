@@ -109,7 +109,7 @@ public sealed interface Command extends Request {
    *
    * @param blinding the sum of the blinding values in all tokens
    * @param updates the tokens that have changed
-   * @param addedLimitWatts the sum of the power limits of the agents that join
+   * @param addedLimitWatts the rise of the summed power limits of the joined agents
    * @param zoneBlindings see {@link RoundProposal}
    * @param addedOffsets for every zone, the batches that this round adds; empty without any
    */

@@ -160,7 +160,7 @@ public final class Root {
     return new RoleResult.Decision(
         approved.stream().flatMapToInt(proposal -> Arrays.stream(proposal.pools())).toArray(),
         round,
-        search.hasNewDeferredRound(),
+        search.takeNewDeferredRound(),
         switch (state) {
           case LOADING -> RoleResult.Action.RELOAD;
           case FINISHED -> RoleResult.Action.FINALIZE;

@@ -47,7 +47,7 @@ final class RoundSelector {
   }
 
   /** Returns true once if the totals of the last call of {@link #offerTotals} have been kept. */
-  boolean hasNewDeferredRound() {
+  boolean takeNewDeferredRound() {
     boolean isNew = hasNewDeferredRound;
     hasNewDeferredRound = false;
     return isNew;

@@ -15,6 +15,7 @@ import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -125,8 +126,8 @@ final class Search {
     return rounds.isDeferred();
   }
 
-  boolean hasNewDeferredRound() {
-    return rounds.hasNewDeferredRound();
+  boolean takeNewDeferredRound() {
+    return rounds.takeNewDeferredRound();
   }
 
   boolean hasUncommittedMoves() {
@@ -282,7 +283,7 @@ final class Search {
       certificate = certificate.or(() -> proposedBound);
     }
     Optional<StopReport> report =
-        loop.getStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
+        findStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
     // Any round gives a selection to the late homes that are in no approved sum.
     boolean hasNewSelections = hasPolledLateHomes && report.isPresent();
     if (!advances
@@ -301,6 +302,16 @@ final class Search {
             rounds.createProposal(iterationCount, certificate, report),
             shifts.orElse(RoundNotice.Shifts.LAST_ROUND),
             rounds.getLastTotals()));
+  }
+
+  /** A cost that has the price of a morning twice has another optimum than the homes' bills. */
+  private Optional<StopReport> findStopReport() {
+    return loop.getStopReport()
+        .map(
+            report ->
+                report.reason() == StopReason.OPTIMAL && request.pricesMorningTwice()
+                    ? new StopReport(StopReason.STALLED, report.proofs())
+                    : report);
   }
 
   private WorkingTotals.Sums sumByZone(List<SealedContent.Proposal> proposals) {

@@ -32,6 +32,7 @@ public final class Population {
   private final ClusterShape shape;
   private final List<IntFunction<AgentIdentity>> identityFactories = new ArrayList<>();
   private final Map<Integer, Integer> minMoversFloors = new HashMap<>();
+  private final Map<Integer, Integer> powerLimitWatts = new HashMap<>();
   private final List<AgentTable.Row> enrollments = new ArrayList<>();
   private final PlanDisk submittedPlans = new PlanDisk();
   private final Registry.Snapshot registry;
@@ -53,7 +54,11 @@ public final class Population {
       identityFactories.add(
           floor ->
               new AgentIdentity(
-                  number, secret, floor, PlanSet.MAX_WATTS, !privateSites.contains(number)));
+                  number,
+                  secret,
+                  floor,
+                  powerLimitWatts.getOrDefault(number, PlanSet.MAX_WATTS),
+                  !privateSites.contains(number)));
       byte[] publicKey = getIdentity(agent).computePublicKey(cryptography);
       enrollments.add(
           new AgentTable.Row(
@@ -96,6 +101,11 @@ public final class Population {
   /** Sets an agent's privacy floor, which applies from the next start of its host. */
   public void setMinMoversFloor(int agent, int floor) {
     minMoversFloors.put(agent, floor);
+  }
+
+  /** Sets the power limit that an agent announces from the next start of its host. */
+  public void setPowerLimitWatts(int agent, int watts) {
+    powerLimitWatts.put(agent, watts);
   }
 
   /** Makes {@code agent} withhold plans that are too large to hide, from its next start. */

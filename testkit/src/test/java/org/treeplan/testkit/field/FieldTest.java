@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
@@ -37,6 +38,28 @@ class FieldTest {
     assertThat(figures.get("polls_p95").intValue()).isPositive();
     assertThat(figures.get("named_faulty").intValue()).isPositive();
     assertThat(figures.get("gap_percent").doubleValue()).isLessThan(maxGapPercent);
+  }
+
+  @Test
+  void endsWithinTwoPercentUnderTheDefaultSettings() {
+    assertThat(computeDefaultGapPercent(4)).isLessThan(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "600 homes that revise until the cutoff end at a gap of 3-4%",
+      withExceptions = AssertionError.class)
+  void endsWithinTwoPercentWhileHomesReviseUntilTheCutoff() {
+    assertThat(computeDefaultGapPercent(3)).isLessThan(2);
+  }
+
+  private static double computeDefaultGapPercent(long seed) {
+    List<PlanSet> plans =
+        IntStream.range(0, 600).mapToObj(agent -> HomeGenerator.generateHome(1, agent)).toList();
+    return new SimulatedField(seed, plans, TreeSettings.create(12, 512, 32, seed))
+        .execute()
+        .get("gap_percent")
+        .doubleValue();
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.core.search.StopReason;
 
 /** Price runs whose horizon includes the lookahead. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,6 +51,7 @@ class PricedLookaheadTest {
     SimulatedDate date = amendPeakResult(12, 84);
 
     assertThat(date.getLatestRound().total()[84]).isZero();
+    assertThat(date.getStopReport().reason()).isEqualTo(StopReason.STALLED);
   }
 
   @Test

@@ -194,6 +194,27 @@ class RevisedShiftTest {
     assertThat(date.getLatestRound().total()[8]).isGreaterThanOrEqualTo(2000L * (400 - 2 * 32));
   }
 
+  @Test
+  void anAmendmentCountsPlansAboveThePowerLimitsOfItsBase() {
+    SimulatedDate date = createPricedDate();
+    restartWithPowerLimit(date, 1500);
+    date.executeRun(PRICES);
+
+    restartWithPowerLimit(date, 20_000);
+    date.raisePlans(streamRevising(), 15_000);
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertThat(date.getStatus().health().faultyAgents()).isEmpty();
+  }
+
+  private static void restartWithPowerLimit(SimulatedDate date, int watts) {
+    IntStream.range(0, AGENT_COUNT)
+        .forEach(agent -> date.simulation.getPopulation().setPowerLimitWatts(agent, watts));
+    date.simulation.getHosts().forEach(host -> host.killFor(SECOND));
+    date.simulation.getEvents().runFor(5 * SECOND);
+  }
+
   private static void resubmitSelections(SimulatedDate date, int addedWatts) {
     date.submitPlans(
         streamRevising(),
