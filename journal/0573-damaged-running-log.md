@@ -8,6 +8,7 @@
 - Recovery and `backup` try the other replicas of the same history. Any log that reaches the committed barrier contains everything before it.
 - A replica verifies its files after each download request. If they are damaged, it reports `CORRUPT`, as it would after a restart, so cold recovery does not wait for its uncommitted tail.
 - `LogRepair` then submits a snapshot entry of one segment's size. That closes the open segment, and the snapshot of the intact state in memory supersedes every earlier file.
+- The history file is written again from memory. A model tester of this fix found that its damage caused a useless snapshot every minute (`RestoreTest.runningReplicasRewriteDamagedAndMissingHistoryFiles`).
 - A replica that does not lead reports its synced position, because a stalled disk could never provide the rest.
 
 Exiting would also replace the log, but the damage is noticed exactly when another replica recovers, so it would end the quorum. Ratis has no public call that closes a segment.

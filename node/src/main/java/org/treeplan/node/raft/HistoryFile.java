@@ -30,7 +30,11 @@ record HistoryFile(Path path) {
   }
 
   void writeHistory(History history) throws IOException {
-    DurableFiles.writeAtomically(path, appendChecksum(CODEC.encode(history)));
+    if (history.equals(History.ORIGINAL)) {
+      DurableFiles.deleteRecursively(path);
+    } else {
+      DurableFiles.writeAtomically(path, appendChecksum(CODEC.encode(history)));
+    }
   }
 
   private static byte[] appendChecksum(byte[] body) {

@@ -88,7 +88,8 @@ final class LocalReplica implements Closeable {
     this.storage = storage;
     storedLog = storage.inspectLog(BootstrapMarker.exists(config.credentialsDirectory()));
     snapshots = new SnapshotStore(storage);
-    logRepair = new LogRepair(storage.getLog(), syncTracker::getSyncedIndex);
+    logRepair =
+        new LogRepair(storage.getLog(), syncTracker::getSyncedIndex, () -> storedLog.history());
     stateMachine =
         new StateMachineAdapter(
             state,

@@ -7,9 +7,11 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.node.raft.ReplicaProtocol.EntryKind;
+import org.treeplan.node.raft.ReplicaProtocol.History;
 import org.treeplan.node.raft.ReplicaProtocol.Submission;
 
 /**
@@ -23,12 +25,14 @@ final class LogRepair {
 
   private final LogDirectory log;
   private final LongSupplier syncedIndex;
+  private final Supplier<History> history;
   private final AtomicBoolean isVerificationDue = new AtomicBoolean();
   private volatile boolean isDamaged;
   private List<String> verifiedFiles = List.of();
   private long nextRepairNanos;
 
-  LogRepair(LogDirectory log, LongSupplier syncedIndex) {
+  LogRepair(LogDirectory log, LongSupplier syncedIndex, Supplier<History> history) {
+    this.history = history;
     this.log = log;
     this.syncedIndex = syncedIndex;
   }
@@ -73,9 +77,24 @@ final class LogRepair {
     isDamaged = damage.isPresent();
   }
 
+  /** No snapshot supersedes the history file, so it is written again from memory. */
+  private void repairHistory() throws IOException {
+    HistoryFile file = log.getHistoryFile();
+    try {
+      if (file.readHistory().equals(history.get())) {
+        return;
+      }
+    } catch (CorruptLogException e) {
+      // It is replaced like a file that is missing.
+    }
+    LOG.warn("{} is damaged or missing, and is written again. Check this disk.", file.path());
+    file.writeHistory(history.get());
+  }
+
   private Optional<String> findDamage() {
     long expectedIndex = syncedIndex.getAsLong();
     try {
+      repairHistory();
       long lastIndex = log.verifyChecksums().index();
       return lastIndex >= expectedIndex
           ? Optional.empty()

@@ -82,6 +82,15 @@ class RestoreTest {
         .hasMessageContaining("different restores");
   }
 
+  @ClusterTest
+  void runningReplicasRewriteDamagedAndMissingHistoryFiles() throws Exception {
+    loseHistoryAndRestore();
+    Files.write(cluster.listFiles(0, "history").get(0), new byte[9]);
+    Files.write(cluster.listFiles(1, "history").get(0), new byte[0]);
+    Files.delete(cluster.listFiles(2, "history").get(0));
+    assertThat(cluster.createBackup(directory.resolve("next.zip"), false).isCurrent()).isTrue();
+  }
+
   /** Commits a command in a later term, restores the backup, and commits other commands. */
   private void loseHistoryAndRestore() throws Exception {
     cluster.stopReplicas();
