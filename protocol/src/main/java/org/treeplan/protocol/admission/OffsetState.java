@@ -26,11 +26,18 @@ public final class OffsetState {
   /** The digest of the plan set that each member's last verified move has named, or 0. */
   private final long[] namedDigests;
 
+  /**
+   * The anchor digest that the root's last batch has given each member, or 0. A new root drops an
+   * uncommitted batch, and a member that is silent then does not repeat its offer.
+   */
+  private final long[] addedAnchors;
+
   private int arrivalCount;
 
   public OffsetState(int agentCount) {
     ids = new long[agentCount];
     traits = new byte[agentCount];
+    addedAnchors = new long[agentCount];
     namedDigests = new long[agentCount];
     currentSinceIterations = new long[agentCount];
   }
@@ -41,6 +48,9 @@ public final class OffsetState {
     currentSinceIterations[agent] =
         isRevised ? REVISED : Math.min(currentSinceIterations[agent], token.iteration());
     missingAgents.clear(agent);
+    if (addedAnchors[agent] != token.getAnchorDigest()) {
+      addedAnchors[agent] = 0;
+    }
   }
 
   /** Replaces the offers of {@code answeredAgents}, after {@link #recordAnswer}. */
@@ -78,6 +88,11 @@ public final class OffsetState {
     offeringAgents.set(agent, !isAdded);
   }
 
+  /** Records that a batch has made {@code anchorDigest} the working anchor of {@code agent}. */
+  public void recordAnchor(int agent, long anchorDigest) {
+    addedAnchors[agent] = anchorDigest;
+  }
+
   public void recordMissing(int agent) {
     missingAgents.set(agent);
   }
@@ -99,6 +114,7 @@ public final class OffsetState {
   public boolean isEstimated(int agent, Token committed, Token working) {
     return hasOffer(agent)
         || committed.iteration() < currentSinceIterations[agent]
+        || (addedAnchors[agent] != 0 && committed.getAnchorDigest() != addedAnchors[agent])
         || committed.getAnchorDigest() != working.getAnchorDigest();
   }
 

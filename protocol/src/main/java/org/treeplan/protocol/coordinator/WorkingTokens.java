@@ -115,7 +115,10 @@ final class WorkingTokens {
       }
     }
     applyBatch(new AddedBatch(added, sumsByZone));
-    added.forEach(offset -> run.offsets.recordOffset(offset.agent(), true));
+    for (AddedOffset offset : added) {
+      run.offsets.recordOffset(offset.agent(), true);
+      run.offsets.recordAnchor(offset.agent(), tokens.get(offset.agent()).getAnchorDigest());
+    }
   }
 
   /** Returns the members of the subtracted batches. */
