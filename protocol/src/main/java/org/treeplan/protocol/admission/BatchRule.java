@@ -88,6 +88,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
     }
     return Stream.<IntPredicate>of(
             row -> true,
+            row -> inside.hasTrait(row, Offer.CHANGES_ONLY_COST),
             row -> !inside.hasTrait(row, LOOKAHEAD),
             row -> inside.hasTrait(row, Offer.IS_EXPOSED),
             row -> inside.hasTrait(row, Offer.IS_EXPOSED) && !inside.hasTrait(row, LOOKAHEAD))
@@ -146,6 +147,10 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   }
 
   private boolean canOpen(OfferTable offers) {
+    if (offers.getSize() >= policy.minMovers()
+        && offers.countTrait(Offer.CHANGES_ONLY_COST) == offers.getSize()) {
+      return true;
+    }
     return policy.canOpenOffsets(
         new SumSize(
             offers.getSize(),

@@ -28,6 +28,9 @@ public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) 
   /** Its lookahead cancels against earlier offers. {@link OfferHistory} sets this. */
   static final int REPEATS_LOOKAHEAD = 32;
 
+  /** It changes the local cost, and no slot. */
+  public static final int CHANGES_ONLY_COST = 64;
+
   /** The bits of an id that depend only on the energy of the delivery day. */
   public static final long ENERGY_ID_MASK = 0xFFFFL;
 

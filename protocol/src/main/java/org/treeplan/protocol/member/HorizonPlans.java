@@ -169,9 +169,10 @@ public final class HorizonPlans {
         index -> Arrays.copyOf(stored.getWatts(index), request.getDaySlotCount()));
   }
 
-  /** Returns a hash of the stored default plan, which does not depend on the run. */
+  /** Returns a hash of the stored default plan and its cost, which does not depend on the run. */
   int hashDefaultPlan() {
-    return Arrays.hashCode(stored.getWatts(stored.getDefaultIndex()));
+    int index = stored.getDefaultIndex();
+    return 31 * Arrays.hashCode(stored.getWatts(index)) + Long.hashCode(stored.getLocalCost(index));
   }
 
   /** Like {@link #hashDefaultPlan}, for the energy of the delivery day. */

@@ -76,7 +76,8 @@ final class MemberOffset {
     LoadedPlans nextAnchor = selectNextAnchor(poll);
     HorizonPlans latest = nextAnchor.source();
     long[] words = computeOffset(poll, nextAnchor, nextAnchor.getDefaultIndex());
-    if (token.isAnchored() && !Member.hasWatts(poll, words)) {
+    // A total also counts the local costs, so another cost of the default plan is an offset too.
+    if (token.isAnchored() && Arrays.stream(words).allMatch(word -> word == 0)) {
       return Optional.empty();
     }
     // A standard profile has 5% more energy than the home declares.
@@ -86,6 +87,7 @@ final class MemberOffset {
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
     int traits =
         Offer.HAS_ID_FIELDS
+            | (changesEnergy || Member.hasWatts(poll, words) ? 0 : Offer.CHANGES_ONLY_COST)
             | (changesEnergy ? Offer.CHANGES_ENERGY : 0)
             | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
             | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
@@ -191,7 +193,8 @@ final class MemberOffset {
         blindingChange,
         new long[] {overlap == ShiftOverlap.NONE ? 0 : 1},
         offer.hasTrait(Offer.CHANGES_ENERGY),
-        offer.hasTrait(Offer.IS_EXPOSED));
+        // Holders need not hide an offset without a load. BatchRule hides its cost.
+        offer.hasTrait(Offer.IS_EXPOSED) || offer.hasTrait(Offer.CHANGES_ONLY_COST));
     sentBasis = computeOffsetBasis(poll, base);
     byte ciphertext = (byte) (index ^ key.deriveRandomness(poll.poll().iteration()).pad());
     return masker.maskReply(

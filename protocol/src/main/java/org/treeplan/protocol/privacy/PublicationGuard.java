@@ -29,11 +29,8 @@ public record PublicationGuard(List<Zone> zones) {
       return true;
     }
     int minDistance = Math.min(policy.minMovers(), SelectionSketch.MAX_DISTANCE);
-    // The total without shifts is round 0.
-    List<long[]> known =
-        Stream.concat(streamSketches(zone), Stream.of(new long[SelectionSketch.WIDTH])).toList();
-    return known.stream().anyMatch(other -> Arrays.equals(other, sketch))
-        || known.stream()
+    return hasSketch(zone, sketch)
+        || listKnownSketches(zone).stream()
             .filter(other -> !Arrays.equals(other, previousSketch))
             .allMatch(other -> SelectionSketch.computeMinDistance(sketch, other) >= minDistance);
   }
@@ -54,6 +51,16 @@ public record PublicationGuard(List<Zone> zones) {
                         .toArray())
             .map(Zone::new)
             .toList());
+  }
+
+  /** Returns whether a total of {@code zone} with these shifts has been revealed. */
+  public boolean hasSketch(int zone, long[] sketch) {
+    return listKnownSketches(zone).stream().anyMatch(other -> Arrays.equals(other, sketch));
+  }
+
+  /** The total without shifts is round 0. */
+  private List<long[]> listKnownSketches(int zone) {
+    return Stream.concat(streamSketches(zone), Stream.of(new long[SelectionSketch.WIDTH])).toList();
   }
 
   private Stream<long[]> streamSketches(int zone) {

@@ -4,7 +4,8 @@ package org.treeplan.protocol.privacy;
  * What a masked sum consists of.
  *
  * @param moverCount the members whose move is not zero, or whose offset changes their energy
- * @param exposedCount the offsets of sites that have accepted exposure
+ * @param exposedCount the offsets of sites that have accepted exposure, and those that change no
+ *     slot
  * @param lookaheadMoverCount the members whose delta in the lookahead does not follow from their
  *     delta in the delivery day. Only holders know it
  * @param lateCount those of {@code memberCount} whose reply answers an earlier poll

@@ -119,9 +119,14 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
     OpeningPolicy policy = spec.request().tree().toOpeningPolicy();
     return IntStream.range(0, zones.size())
         .allMatch(
-            zone ->
-                guard.permitsSketch(
-                    policy, zone, zones.get(zone).sketch(), zones.get(zone).previousSketch()));
+            index -> {
+              Zone zone = zones.get(index);
+              // The shifts of a result of ledger format 4 are in no sketch, but in this count.
+              long movedCount = Aggregate.getMovedCount(zone.total());
+              return (movedCount > 0 && movedCount < policy.minMovers())
+                  ? guard.hasSketch(index, zone.sketch())
+                  : guard.permitsSketch(policy, index, zone.sketch(), zone.previousSketch());
+            });
   }
 
   RoundProposal createRound(

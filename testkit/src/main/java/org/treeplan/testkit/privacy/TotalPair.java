@@ -1,6 +1,7 @@
 package org.treeplan.testkit.privacy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -37,7 +38,9 @@ record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
       int zone = index;
       IntPredicate isMember =
           isSecret.and(agent -> zoneCount == 1 || later.run().getSpec().getZone(agent) == zone);
-      findIsolation(Quantity.LOAD, false, isMember).ifPresent(isolations::add);
+      findIsolation(Quantity.LOAD, false, isMember)
+          .filter(unused -> !isInherited(isMember))
+          .ifPresent(isolations::add);
       for (Quantity quantity : Quantity.values()) {
         findIsolation(quantity, true, isMember).ifPresent(isolations::add);
       }
@@ -59,24 +62,32 @@ record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
         IntStream.range(0, later.loads().length)
             .filter(agent -> !later.loads()[agent].isEqualTo(earlier.loads()[agent], ignoresShifts))
             .filter(isMember)
-            // Shifts are counted over whole plans, as within one run.
             .filter(
                 agent ->
-                    quantity.computeChecksum(
-                            computeChange.apply(agent), ignoresShifts ? frozenCount : 0, request)
-                        != 0)
+                    quantity.computeChecksum(computeChange.apply(agent), frozenCount, request) != 0)
             .limit(minMovers)
             .toArray();
-    // A difference in the frozen slots is one between two rounds of the base.
-    return agents.length < minMovers
-            && IntStream.of(agents)
-                .filter(
-                    agent ->
-                        quantity.computeChecksum(computeChange.apply(agent), frozenCount, request)
-                            != 0)
-                .anyMatch(this::isProtected)
+    return agents.length < minMovers && IntStream.of(agents).anyMatch(this::isProtected)
         ? Optional.of(new Isolation(this, quantity, ignoresShifts, agents))
         : Optional.empty();
+  }
+
+  /** Returns whether {@code later} only repeats its base's result, which has its own pairs. */
+  private boolean isInherited(IntPredicate isMember) {
+    return !earlier.run().equals(later.run())
+        && later
+            .run()
+            .findBase()
+            .filter(
+                base ->
+                    IntStream.range(0, later.loads().length)
+                        .filter(isMember)
+                        .allMatch(
+                            agent ->
+                                Arrays.equals(
+                                    later.loads()[agent].counted(),
+                                    base.getLatestSelection(agent).countedWatts())))
+            .isPresent();
   }
 
   private boolean isProtected(int agent) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
@@ -17,6 +19,7 @@ import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.benchmark.Workload;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 class LateAdmissionTest {
@@ -116,6 +119,20 @@ class LateAdmissionTest {
     assertThat(cluster.getLatestRun().getLatestRound().standardProfileCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"31, 31", "32, 0"})
+  void opensOtherCostsOfDefaultPlansInABatch(int revisingCount, int expectedWaitingCount) {
+    List<int[]> batches = BatchRecorder.attachTo(simulation);
+    startRun(
+        agent -> false, () -> IntStream.range(0, revisingCount).forEach(this::lowerDefaultCost));
+
+    cluster.awaitFinalRuns();
+
+    assertThat(listWaitingAgents()).hasSize(expectedWaitingCount);
+    assertThat(batches.stream().flatMapToInt(Arrays::stream).distinct())
+        .hasSize(revisingCount - expectedWaitingCount);
+  }
+
   /** Each batch with other members is another equation about their offsets. */
   @Test
   void slowAgentsAreOpenedInOneBatch() {
@@ -137,6 +154,16 @@ class LateAdmissionTest {
 
   private RunAttendance getAttendance() {
     return simulation.getLog().getCommittedState().getAttendance(cluster.getLatestRun().getId());
+  }
+
+  private void lowerDefaultCost(int agent) {
+    PlanSet plans = simulation.getPopulation().generatePlans(agent, 0);
+    long[] localCosts = new long[plans.getPlanCount()];
+    localCosts[plans.getDefaultIndex()] = -600_000;
+    simulation.submitPlans(
+        agent,
+        request.date(),
+        new PlanSet(Workload.listWatts(plans), localCosts, plans.getDefaultIndex()));
   }
 
   private void submitExcessivePlans() {

@@ -32,12 +32,17 @@ final class SimulatedDate {
   final CheckedCluster cluster;
   final Simulation simulation;
   private final List<PlanSet> plans;
-  private final String date;
+  private String date;
+  private int dayOffset = 1;
 
   /** Submits the plans of all {@code homes} but the first {@code lateCount}. */
   SimulatedDate(long seed, List<PlanSet> homes, int lateCount, LinkModel link) {
+    this(seed, homes, lateCount, createShape(homes, link));
+  }
+
+  private SimulatedDate(long seed, List<PlanSet> homes, int lateCount, ClusterShape shape) {
     plans = new ArrayList<>(homes);
-    cluster = new CheckedCluster(seed, new ClusterShape(homes.size(), 8, 0, 3, SLOT_COUNT, link));
+    cluster = new CheckedCluster(seed, shape);
     simulation = cluster.getSimulation();
     date = createRequest(PEAK, 60, true).date();
     submitPlans(IntStream.range(lateCount, homes.size()), homes::get);
@@ -46,6 +51,22 @@ final class SimulatedDate {
 
   SimulatedDate(List<PlanSet> homes, int lateCount) {
     this(1, homes, lateCount, LinkModel.DATA_CENTER);
+  }
+
+  static SimulatedDate createEnrolled(List<PlanSet> homes) {
+    return new SimulatedDate(
+        1, homes, 0, createShape(homes, LinkModel.DATA_CENTER).withEnrolledHomes(homes.size()));
+  }
+
+  private static ClusterShape createShape(List<PlanSet> homes, LinkModel link) {
+    return new ClusterShape(homes.size(), 8, 0, 3, SLOT_COUNT, link);
+  }
+
+  /** Continues with the next date, for which each home submits the same plans. */
+  void advanceDate() {
+    dayOffset++;
+    date = createRequest(PEAK, 60, true).date();
+    submitPlans(IntStream.range(0, plans.size()), plans::get);
   }
 
   /** Returns plans without local costs, of which the first is the default. */
@@ -91,8 +112,15 @@ final class SimulatedDate {
 
   /** The request amends the date's result, if there is one. */
   RunRequest createRequest(Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
+    return createFreshRequest(objective, windowSeconds, finalizeWhenConverged)
+        .withAmendment(Amendment.REQUESTED);
+  }
+
+  RunRequest createFreshRequest(
+      Objective objective, int windowSeconds, boolean finalizeWhenConverged) {
     return cluster
         .createRequest(
+            dayOffset,
             TreeSettings.create(
                 TreeSettings.DEFAULT_FANOUT,
                 TreeSettings.DEFAULT_COHORT_SIZE,
@@ -102,8 +130,7 @@ final class SimulatedDate {
             START_NANOS,
             START_NANOS + windowSeconds * SECOND,
             finalizeWhenConverged)
-        .withFixedStart()
-        .withAmendment(Amendment.REQUESTED);
+        .withFixedStart();
   }
 
   void executeRun(RunRequest request) {

@@ -120,11 +120,23 @@ public final class CheckedCluster {
       long startNanos,
       long cutoffNanos,
       boolean finalizeWhenConverged) {
+    return createRequest(1, tree, search, startNanos, cutoffNanos, finalizeWhenConverged);
+  }
+
+  /** Returns a request for the date {@code dayOffset} days from today. */
+  public RunRequest createRequest(
+      int dayOffset,
+      TreeSettings tree,
+      SearchSettings search,
+      long startNanos,
+      long cutoffNanos,
+      boolean finalizeWhenConverged) {
     long nowMillis = simulation.getWallClockMillis();
     int slotCount = simulation.getShape().slotCount();
     DeliveryDay day =
         new DeliveryDay(
-            LocalDate.ofInstant(Instant.ofEpochMilli(nowMillis), ZoneOffset.UTC).plusDays(1),
+            LocalDate.ofInstant(Instant.ofEpochMilli(nowMillis), ZoneOffset.UTC)
+                .plusDays(dayOffset),
             ZoneOffset.UTC,
             (int) Duration.ofDays(1).toSeconds() / slotCount);
     return new RunRequest(

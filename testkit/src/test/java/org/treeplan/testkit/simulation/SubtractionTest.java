@@ -1,0 +1,234 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.privacy.PrivacyAudit;
+import org.treeplan.testkit.simulation.scenario.StressGrid;
+
+/** A client subtracts published totals, which must not leave the change of home 0 alone. */
+class SubtractionTest {
+  private static final int AGENT_COUNT = 120;
+  private static final int MORNING = 28;
+  private static final int EVENING = 72;
+  private static final int NIGHT = 86;
+
+  private SimulatedDate date;
+
+  @Test
+  void revisionsThatAreTakenBackHideNoOther() {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+    date.raisePlans(IntStream.range(0, 80), 100);
+    date.executeRun(createPrices(EVENING));
+
+    date.raisePlans(IntStream.range(1, 80), -100);
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 100), 0);
+    assertThat(date.streamEstimatedAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS - 1);
+  }
+
+  @Test
+  void mergedZonesKeepTheirEarlierTotals() {
+    date =
+        new SimulatedDate(
+            IntStream.range(0, 450).mapToObj(agent -> createPlans(agent, EVENING)).toList(), 0);
+    date.cluster.setGrid(StressGrid.createDefinition(date.simulation, 100));
+    date.executeRun(createPrices(EVENING));
+    date.executeRun(createPrices(0, 8, 16));
+
+    date.cluster.setGrid(new GridDefinition(List.of(), 1));
+    disconnectHome();
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(computeShift(), 0);
+  }
+
+  @Test
+  void freshRunWithoutARoundKeepsTheEarlierTotals() {
+    date = SimulatedDate.createEnrolled(listHomes(agent -> createPlans(agent, EVENING)));
+    date.executeRun(createPrices(EVENING));
+    IntStream.range(0, AGENT_COUNT)
+        .forEach(
+            agent -> date.simulation.getAgentFaults().crashAgent(agent, 45 * EventQueue.SECOND));
+    date.executeRun(date.createFreshRequest(createPrices(EVENING), 30, true));
+
+    disconnectHome();
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(computeShift(), 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the guard counts the homes that differ in any slot",
+      withExceptions = AssertionError.class)
+  void unfrozenSlotsDifferInMinMoversHomes() {
+    createDate(agent -> createTwoLoads(agent, SLOT_COUNT, EVENING, NIGHT));
+    PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
+    date.executeRun(createPrices(MORNING, MORNING, EVENING));
+
+    date.executeRun(date.createRequest(createPrices(NIGHT), 300, true).withFrozenSlotCount(48));
+
+    assertThatNoException().isThrownBy(audit::verifyOpenableSums);
+    assertHidden(computeShift(), 48);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the guard counts the homes that differ in any slot",
+      withExceptions = AssertionError.class)
+  void lookaheadsDifferInMinMoversHomes() {
+    createDate(agent -> createTwoLoads(agent, 144, 100, 116));
+
+    for (int expensiveSlot : new int[] {100, 116}) {
+      int[] prices = addLoad(addLoad(new int[144], MORNING, 8, 50), expensiveSlot, 8, 10);
+      Objective objective = Objective.of("price", Arrays.stream(prices).asLongStream().toArray());
+      date.executeRun(
+          date.createRequest(
+                  Objective.of("price", Arrays.copyOf(objective.curve(), SLOT_COUNT)), 300, true)
+              .withLookahead(48, objective));
+    }
+
+    assertHidden(computeShift(), SLOT_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the guard compares only pairs of totals",
+      withExceptions = AssertionError.class)
+  void fourTotalsIsolateNoHome() {
+    createDate(agent -> createPlans(agent, agent % 2 == 0 ? MORNING : EVENING));
+    // Each price in the first hours makes one half of the homes return to their default plans.
+    date.executeRun(createPrices(0, 8, 16, MORNING, MORNING));
+    long[] morning = date.getLatestRound().total();
+    date.executeRun(createPrices(0, 8, 16, EVENING, EVENING));
+    long[] evening = date.getLatestRound().total();
+
+    disconnectHome();
+    date.executeRun(createPrices(MORNING, EVENING));
+
+    assertThat(
+            subtractWatts(
+                subtractWatts(morning, listTotals().get(0)),
+                subtractWatts(date.getLatestRound().total(), evening)))
+        .isNotEqualTo(Arrays.stream(computeShift()).asLongStream().toArray());
+  }
+
+  /** The revisions stand for carry-overs, whose sum the previous day's totals have published. */
+  @Test
+  @ExpectedToFail(
+      value = "revisions with a public sum count toward min_movers",
+      withExceptions = AssertionError.class)
+  void carryOversHideNoRevision() {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+
+    date.raisePlans(IntStream.range(0, AGENT_COUNT), 10);
+    date.raisePlans(IntStream.of(0), 123);
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 10 * AGENT_COUNT + 123), 0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no guard spans dates", withExceptions = AssertionError.class)
+  void repeatedDefaultPlansHideAChangeOnTheNextDate() {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+
+    date.advanceDate();
+    date.raisePlans(IntStream.of(0), 123);
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 123), 0);
+  }
+
+  private void createDate(IntFunction<PlanSet> plansByAgent) {
+    date = new SimulatedDate(listHomes(plansByAgent), 0);
+  }
+
+  private static List<PlanSet> listHomes(IntFunction<PlanSet> plansByAgent) {
+    return IntStream.range(0, AGENT_COUNT).mapToObj(plansByAgent).toList();
+  }
+
+  /** The load starts in {@code defaultSlot}, or in the first four hours. */
+  private static PlanSet createPlans(int agent, int defaultSlot) {
+    return SimulatedDate.createPlans(
+        addLoad(new int[SLOT_COUNT], defaultSlot, 8, 2000 + agent),
+        addLoad(new int[SLOT_COUNT], agent % 16, 8, 2000 + agent));
+  }
+
+  /** Home 0 moves both loads or none. The others can also move only the morning's. */
+  private static PlanSet createTwoLoads(int agent, int slotCount, int defaultSlot, int otherSlot) {
+    int[] early = addLoad(new int[slotCount], 12, 4, 1000 + agent);
+    int[][] watts = {
+      addLoad(addLoad(new int[slotCount], MORNING, 4, 1000 + agent), defaultSlot, 4, 1500),
+      addLoad(early, otherSlot, 4, 1500),
+      addLoad(early, defaultSlot, 4, 1500)
+    };
+    return SimulatedDate.createPlans(Arrays.copyOf(watts, agent == 0 ? 2 : 3));
+  }
+
+  /** Each of {@code expensiveSlots} raises the price for two hours. */
+  private static Objective createPrices(int... expensiveSlots) {
+    return Objective.of(
+        "price",
+        LongStream.range(0, SLOT_COUNT)
+            .map(
+                slot ->
+                    10
+                        + 10
+                            * Arrays.stream(expensiveSlots)
+                                .filter(first -> slot >= first && slot < first + 8)
+                                .count())
+            .toArray());
+  }
+
+  private void disconnectHome() {
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+  }
+
+  private int[] computeShift() {
+    PlanSet plans = date.getPlans(0);
+    return IntStream.range(0, plans.getSlotCount())
+        .map(slot -> plans.getWatts(1)[slot] - plans.getWatts(0)[slot])
+        .toArray();
+  }
+
+  private List<long[]> listTotals() {
+    return date.cluster.getRounds().getRuns().stream()
+        .flatMap(run -> run.getRounds().stream())
+        .map(committed -> committed.round().total())
+        .toList();
+  }
+
+  /** Requires that no two totals differ by exactly {@code change} from {@code firstSlot} on. */
+  private void assertHidden(int[] change, int firstSlot) {
+    for (long[] first : listTotals()) {
+      assertThat(listTotals())
+          .noneMatch(
+              second ->
+                  IntStream.range(firstSlot, change.length)
+                      .allMatch(slot -> first[slot] - second[slot] == change[slot]));
+    }
+  }
+
+  private static long[] subtractWatts(long[] first, long[] second) {
+    return IntStream.range(0, SLOT_COUNT).mapToLong(slot -> first[slot] - second[slot]).toArray();
+  }
+}
