@@ -60,7 +60,8 @@ public final class RunSettingsOptions {
   @Option(
       names = "--seed",
       paramLabel = "N",
-      description = "Seed for cohorts and tree roles (default: random).")
+      description =
+          "Seed for the cohorts and tree roles of a roster of stand-ins (default: random).")
   private @Nullable Long seed;
 
   /** Sets {@code options}; {@code planUnitWatts} is null if the command reads no plan files. */

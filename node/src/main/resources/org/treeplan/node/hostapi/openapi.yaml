@@ -97,7 +97,8 @@ paths:
   /v1/agents/{agent}/selection/{date}:
     get:
       operationId: getSelection
-      summary: Read an agent's plan in the latest committed round for a delivery day
+      summary: Read an agent's plan in the latest committed round of a delivery day's result
+      description: The result is the day's newest final run, or its open run until one is final. An amendment appears only once it is final.
       parameters:
         - $ref: "#/components/parameters/Agent"
         - $ref: "#/components/parameters/Date"
@@ -424,7 +425,7 @@ components:
                 properties:
                   timestamp: {type: string, format: date-time}
                   P_grid: {type: number}
-                  optim_status: {type: string, enum: [Optimal, Optimal_Inaccurate]}
+                  optim_status: {type: string, enum: [Optimal, Optimal_Inaccurate, Optimal (Inaccurate), Optimal (Incumbent)]}
     OptOut:
       type: object
       properties:

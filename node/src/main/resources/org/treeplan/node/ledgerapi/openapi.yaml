@@ -657,7 +657,7 @@ components:
         cohort_size: {type: integer, minimum: 1, description: Agents per tree node.}
         min_movers: {type: integer, minimum: 1, description: Fewest changed plans in an unmasked sum. An amendment defaults to that of the amended run.}
         max_iterations: {type: integer, minimum: 1}
-        seed: {type: integer, format: int64, description: Determines cohorts and tree roles.}
+        seed: {type: integer, format: int64, description: Determines cohorts and tree roles if the roster has only stand-ins.}
         burden_weight: {type: number, minimum: 0, maximum: 1, description: "Each agent rests on a share of the days: this times its recent burden. Default: that of the amended run, otherwise 0."}
         comfort_phase: {type: boolean, description: Prefer low local costs among near-optimal peaks.}
         subtree_feedback: {type: boolean, description: Members decide after their subtree. It has an effect only in classic mode.}
@@ -689,7 +689,9 @@ components:
           type: string
           format: date-time
           description: >-
-            Round 0 commits at this time, or earlier once all homes have joined. The default is 30 s
+            The run starts at this time; one that is opened here can start earlier, once all homes
+            have plans. Round 0 then waits up to 8 s for slow homes, and up to half of the time to
+            the cutoff if most homes are absent. The default is 30 s
             from now, or a quarter of the time to the cutoff if that is less; with `finalize: cutoff`
             it is no earlier than 30 minutes before the cutoff.
         finalize: {enum: [cutoff, converged], default: cutoff}

@@ -2,7 +2,9 @@ openapi: 3.0.3
 info:
   title: Treeplan gateway API
   version: "1"
-  description: Monitoring of a standalone gateway. No route needs a token.
+  description: >-
+    Monitoring of a standalone gateway. These routes need no token. With --enable-fault-injection, it also
+    serves the fault routes of docs/wire-protocol.md, which require the api_token of gateway.json.
 paths:
   /health:
     get:

@@ -77,6 +77,28 @@ class MeterColumnsTest {
     assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "three phases of equal energy are read as alternative plans",
+      withExceptions = AssertionError.class)
+  void refusesPhasesOfEqualEnergy() {
+    String text =
+        "time,L1 (W),L2 (W),L3 (W)\n"
+            + joinItems(24, "\n", hour -> hour + ":00," + (300 + hour) + ",311," + (323 - hour));
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a daily counter with at most three rises is read as energy per step",
+      withExceptions = AssertionError.class)
+  void refusesACounterWithFewRises() {
+    String text =
+        "time,import today (kWh)\n"
+            + joinItems(24, "\n", hour -> hour + ":00," + Math.min(hour, 3));
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
+  }
+
   private static Arguments createCase(String header, IntFunction<Object> formatCells) {
     return arguments(header, joinItems(24, "\n", hour -> hour + ":00," + formatCells.apply(hour)));
   }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A curve's file is read like its clean form, or refused with the cause and the remedy. */
 class AmbiguousCurveTest {
@@ -95,6 +96,15 @@ class AmbiguousCurveTest {
     assertThatThrownBy(
             () -> parseLimit(text, Notation.UNSPECIFIED, side).alignToDay(createDay("2027-07-14")))
         .hasMessageContaining(remedy);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all rows of a limit apply if their status or period is a number",
+      withExceptions = AssertionError.class)
+  void refusesNumericRowLabels() {
+    String text = "status,from,to,limit (kW)\n1,17:00,20:00,150\n0,11:00,14:00,90";
+    assertThatThrownBy(() -> parseLimit(text, LOCAL, UPPER).alignToDay(WINTER));
   }
 
   @Test
