@@ -24,3 +24,6 @@ and after itself, because a device follows an instruction without reading it aga
 
 **Test.** `ElapsedSlotsTest`, and `HomeScheduleTest`, whose seeded histories now have reserved and refused plans, missed and lost runs, read errors
 and requests for past days, and check elapsed setpoints.
+
+Two of the testers' scripts now stop in their set-up. The control homes of one reserve plans that repeat an elapsed charge, which is refused.
+The other requires homes to keep naming a run that a restore has lost.

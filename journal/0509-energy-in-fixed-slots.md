@@ -11,5 +11,8 @@ directions. Candidates are also compared per deferrable load. First plans on the
 **Not chosen.** Requiring equal energy in the fixed slots would refuse every new forecast. Unless the total is unchanged, the check therefore ignores
 slots that change by at most the median power. A smaller load that moves together with a new forecast goes unnoticed.
 
+**The price.** An unrelated plan for the whole day is refused if it has less in the morning and more later. Two page tests submitted such plans, and now start
+theirs at the current slot.
+
 **Test.** `ElapsedSlotsTest.refusesPlansThatAllMoveEnergyIntoFixedSlots`, `acceptsANewForecastOnBothSidesOfTheCurrentSlot` and
 `firstPlansOnTheDeliveryDayGetNoRecommendationForAnElapsedSlot`.

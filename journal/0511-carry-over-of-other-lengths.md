@@ -8,6 +8,8 @@ selection with a carry-over.
 **Fix.** In such slots the deferrable loads come or go, and the base load stays. `VersionRestorer` tries each possible carry-over and alignment, and
 takes the one with the counted digest.
 
+**A wrong guess.** The first version always added the loads of a longer revision. `MqttIT` showed that the next day's plans can already have their power.
+
 **Limit.** Without setpoints, a load that all candidates have in the same slots cannot be told from base load, so a shorter revision leaves it.
 
 **Test.** `RevisedPlansTest.aLongerRevisionAddsItsNightChargeToTheNextDay`, `aShorterRevisionRemovesTheNightChargeFromTheNextDay` and

@@ -57,11 +57,7 @@ record DayPlan(
             .map(previous::carryInto)
             .map(carried -> carried.getPlans().getWatts(instruction.plan().planIndex()))
             .orElse(watts);
-    int[] carriedWatts = previous.getWattsAfterMidnight();
-    int[] missingWatts =
-        IntStream.range(0, Math.min(carriedWatts.length, continued.length))
-            .map(slot -> carriedWatts[slot] - continued[slot])
-            .toArray();
+
     return new DayPlan(
         day,
         instruction,
@@ -69,7 +65,10 @@ record DayPlan(
         version,
         continued,
         setpoints.addDeferrableLoads(
-            previous.setpoints, previous.day.getSlotCount(), missingWatts));
+            previous.setpoints,
+            previous.day.getSlotCount(),
+            previous.getWattsAfterMidnight(),
+            continued));
   }
 
   /** Returns this plan with the power and the setpoints of {@code served} in its elapsed slots. */
@@ -155,14 +154,15 @@ record DayPlan(
   PlanVersion carryInto(PlanVersion next) {
     int[] defaultWatts =
         instruction.plan().plans().map(set -> set.getWatts(set.getDefaultIndex())).orElse(watts);
+    int[] deviceWatts = estimateDeviceWatts(next.getSubmitted().plans(), 0);
     return next.findCarryOver()
         .map(
             stored ->
                 stored.withInstruction(
                     getWattsAfterMidnight(),
                     dropDaySlots(defaultWatts),
-                    estimateDeviceWatts(next.getSubmitted().plans(), 0),
-                    isIncludedIn(next.getSubmitted().plans())))
+                    deviceWatts,
+                    slot -> includesDevices(next.getSubmitted().plans(), slot, deviceWatts[slot])))
         .map(next::withCarryOver)
         .orElse(next);
   }
@@ -192,19 +192,16 @@ record DayPlan(
   }
 
   /**
-   * Returns whether each of the next day's {@code plans} has most of each deferrable load's power.
+   * Returns whether each of the next day's {@code plans} has most of {@code deviceWatts} in {@code
+   * slot}.
    */
-  private boolean isIncludedIn(PlanSet plans) {
-    int[] carried = getWattsAfterMidnight();
-    int[] deviceWatts = estimateDeviceWatts(plans, 0);
-    return IntStream.range(0, Math.min(carried.length, plans.getSlotCount()))
-        .filter(slot -> deviceWatts[slot] > 0)
-        .allMatch(
-            slot ->
-                IntStream.range(0, plans.getPlanCount())
-                    .allMatch(
-                        index ->
-                            carried[slot] - plans.getWatts(index)[slot] <= deviceWatts[slot] / 2));
+  private boolean includesDevices(PlanSet plans, int slot, int deviceWatts) {
+    return slot < plans.getSlotCount()
+        && IntStream.range(0, plans.getPlanCount())
+            .allMatch(
+                index ->
+                    watts[day.getSlotCount() + slot] - plans.getWatts(index)[slot]
+                        <= deviceWatts / 2);
   }
 
   int[] getWattsAfterMidnight() {

@@ -104,6 +104,18 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     }
   }
 
+  /**
+   * Stores how many slots of {@code date} have elapsed, which a restart with a slow clock must not
+   * lower.
+   */
+  void recordElapsedSlots(List<AgentConfig> agents, LocalDate date) {
+    // This would keep the plans of a whole shared host in memory, although nobody may read them.
+    if (agents.size() == 1) {
+      recordPlans(agents, date);
+      rounds.getServed().syncDate(date.toString());
+    }
+  }
+
   ServedPlan getServedPlan(AgentConfig agent, DeliveryDay day) {
     return rounds.getServedPlan(agent.number(), day.date().toString());
   }
@@ -193,7 +205,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
         : new FollowedPlan(
             day,
             watts,
-            plan.flatMap(followed -> followed.setpoints().payload()).or(served::setpoints),
+            plan.flatMap(followed -> followed.setpoints().formatSeries()).or(served::setpoints),
             slot < 0 ? OptionalInt.empty() : OptionalInt.of((int) slot),
             isNextDayFinal);
   }

@@ -23,6 +23,7 @@ import org.treeplan.node.http.HttpApi;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.RoundFiles;
 import org.treeplan.protocol.host.HostQueries;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** A host's HTTP API, through which households submit plans and read their selections. */
 public final class HostApi implements HttpApi {
@@ -184,7 +185,8 @@ public final class HostApi implements HttpApi {
     // Repeats an update that a crash or a full disk has prevented.
     LocalDate today = instructions.getCurrentTime().toLocalDate();
     editor.updateAdjacentDays(agents, today);
-    rounds.getServed().syncDate(today.toString());
+    editor.schedule().recordElapsedSlots(agents, today);
+    rounds.getServed().unloadDatesBefore(today.minusDays(1));
     // Both clocks must agree that a date has expired, so one wrong clock deletes nothing.
     // A revoked host never learns the ledger's time again.
     OptionalLong ledgerTime =
@@ -195,7 +197,7 @@ public final class HostApi implements HttpApi {
             Instant now = Instant.ofEpochMilli(Math.min(ledgerMillis, System.currentTimeMillis()));
             store.pruneDates(now);
             rounds.pruneDates(now);
-          } catch (IOException | UncheckedIOException e) {
+          } catch (IOException | UncheckedIOException | RefusedException e) {
             LOG.error(
                 "Cannot delete expired plans; check the data directory's disk: {}", e.toString());
           }

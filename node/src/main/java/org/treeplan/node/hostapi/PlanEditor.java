@@ -96,6 +96,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
               } finally {
                 update.run();
               }
+              schedule.recordPlans(agents, date);
               updateAdjacentDays(agents, date);
             });
   }
@@ -122,7 +123,6 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             e.toString());
       }
     }
-    schedule.recordPlans(agents, date);
   }
 
   /** Corrects the reservations that a disconnected host has made by a fast clock. */
@@ -148,6 +148,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       pinCountedVersions(agent, day);
       store.revisePlans(agent.number(), date, latest -> updateVersion(agent, day, latest));
       host.notifyPlans(agent.number(), date);
+      schedule.recordPlans(List.of(agent), day.date());
     }
   }
 
@@ -168,6 +169,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       LOG.warn("Cannot record the first instruction for {}: {}", day.date(), e.getMessage());
     }
     host.notifyPlans(agent.number(), day.date().toString());
+    schedule.recordPlans(List.of(agent), day.date());
     updateAdjacentDays(List.of(agent), day.date());
     return stored;
   }

@@ -1,5 +1,6 @@
 package org.treeplan.node.hostapi;
 
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -65,9 +66,20 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
         .findFirst()
         .map(
             version ->
-                Optional.of(version.continueFrom(followed))
-                    .filter(this::isCounted)
-                    .orElse(version));
+                Optional.of(version.continueFrom(followed)).filter(this::isCounted).orElse(version))
+        // Plans that have the backup's plan were valid when it was selected.
+        .or(
+            () ->
+                backup
+                    .filter(
+                        plan ->
+                            Arrays.equals(
+                                plan.watts(), received.plans().getWatts(plan.planIndex())))
+                    .map(
+                        plan ->
+                            PlanVersion.of(received)
+                                .withCarryOver(carryOver)
+                                .continueFrom(followed)));
   }
 
   private PlanVersion addCarryOver(PlanVersion version) {

@@ -1,6 +1,7 @@
 package org.treeplan.node.plans;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The change of the previous day's instruction after midnight since a day's plans were submitted.
@@ -22,11 +23,11 @@ public record CarryOver(
    * the plans are taken to include the first {@code defaultWatts}. In slots that only one of the
    * two instructions has, the plans keep their base load, and only {@code deviceWatts} come or go.
    *
-   * @param includesDevices whether the submitted plans already have the power of {@code
+   * @param includesDevices by slot: whether the submitted plans already have the power of {@code
    *     deviceWatts}
    */
   public CarryOver withInstruction(
-      int[] instructedWatts, int[] defaultWatts, int[] deviceWatts, boolean includesDevices) {
+      int[] instructedWatts, int[] defaultWatts, int[] deviceWatts, IntPredicate includesDevices) {
     if (!hasInstruction && includedWatts.length == 0) {
       int[] included =
           Arrays.copyOf(defaultWatts, Math.min(defaultWatts.length, instructedWatts.length));
@@ -50,7 +51,7 @@ public record CarryOver(
       } else if (slot < includedWatts.length) {
         added[slot] = instructedWatts[slot] - includedWatts[slot];
       } else {
-        added[slot] = includesDevices ? 0 : deviceWatts[slot];
+        added[slot] = includesDevices.test(slot) ? 0 : deviceWatts[slot];
       }
     }
     int length = added.length;

@@ -43,6 +43,9 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private static final String REVOCATION_FILE_NAME = "revoked";
   private static final int WRITER_COUNT = 64;
 
+  /** Beyond this count, a missing file is not cached, so arbitrary dates take no memory. */
+  static final int MAX_CACHED_DATE_COUNT = 1024;
+
   /** Shared by the hosts of one process. Each host uses one thread at a time. */
   private static final ThreadPoolExecutor WRITERS =
       new ThreadPoolExecutor(
@@ -92,10 +95,9 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
         cachedDates.computeIfAbsent(date, this::readFile), KnownRounds.NONE);
   }
 
-  /** Returns null without a file, so that requests for arbitrary dates take no memory. */
   private @Nullable KnownRounds readFile(String date) {
     return MessageFile.readMessage(getFile(date), CODEC)
-        .orElse(Files.exists(getFile(date)) ? KnownRounds.NONE : null);
+        .orElse(cachedDates.size() < MAX_CACHED_DATE_COUNT ? KnownRounds.NONE : null);
   }
 
   @Override

@@ -2,35 +2,50 @@ package org.treeplan.node.plans;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.schema.Codec;
 
 /**
- * The {@link ServedPlan}s of a host's agents, in one {@link MessageFile} per date. Thread-safe. A
- * method that cannot read a file throws a {@link RefusedException}.
+ * The {@link ServedPlan}s of a host's agents, in one directory per date. Each {@link MessageFile}
+ * there has a shard of consecutive agents, which bounds the size of a write. Thread-safe. A method
+ * that cannot read a file throws a {@link RefusedException}.
  */
 public final class ServedFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ServedFiles.class);
   private static final Codec<ServedPlans> CODEC = Codec.of(ServedPlans.class);
 
+  private static final int AGENTS_PER_SHARD = 32;
+
+  private static final class Shard {
+    final Path file;
+    final Map<Integer, ServedPlan> plans = new ConcurrentHashMap<>();
+
+    Shard(Path file) {
+      this.file = file;
+      MessageFile.readMessage(file, CODEC)
+          .ifPresent(stored -> stored.plans().forEach(plan -> plans.put(plan.agent(), plan)));
+    }
+  }
+
   private final Path directory;
-  private final Map<String, Map<Integer, ServedPlan>> plansByDate = new ConcurrentHashMap<>();
+  private final Map<String, Map<Integer, Shard>> shardsByDate = new ConcurrentHashMap<>();
   private final Map<String, Integer> firstSlotsByDate = new ConcurrentHashMap<>();
-  private final Set<String> changedDates = ConcurrentHashMap.newKeySet();
+  private final Set<Shard> changedShards = ConcurrentHashMap.newKeySet();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(16).toArray();
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
 
@@ -44,19 +59,31 @@ public final class ServedFiles {
   }
 
   public ServedPlan getPlan(int agent, String date) {
-    Map<Integer, ServedPlan> plans = plansByDate.computeIfAbsent(date, this::readPlans);
-    return plans == null ? ServedPlan.NONE : plans.getOrDefault(agent, ServedPlan.NONE);
+    return getShard(agent, date, shardsByDate.size() < RoundFiles.MAX_CACHED_DATE_COUNT)
+        .plans
+        .getOrDefault(agent, ServedPlan.NONE);
+  }
+
+  private Shard getShard(int agent, String date, boolean cachesDate) {
+    Map<Integer, Shard> shards =
+        cachesDate
+            ? shardsByDate.computeIfAbsent(date, unused -> new ConcurrentHashMap<>())
+            : shardsByDate.getOrDefault(date, new HashMap<>());
+    return shards.computeIfAbsent(
+        agent / AGENTS_PER_SHARD,
+        index -> new Shard(directory.resolve(date).resolve(index.toString())));
   }
 
   /** A plan whose values have changed must not be served before {@link #syncChanges} returns. */
   public void putPlan(String date, ServedPlan plan) {
-    ServedPlan earlier = getPlan(plan.agent(), date);
-    plansByDate.computeIfAbsent(date, unused -> new ConcurrentHashMap<>()).put(plan.agent(), plan);
+    Shard shard = getShard(plan.agent(), date, true);
+    ServedPlan earlier =
+        Objects.requireNonNullElse(shard.plans.put(plan.agent(), plan), ServedPlan.NONE);
     if (!Arrays.equals(earlier.watts(), plan.watts())
         || !earlier.setpoints().equals(plan.setpoints())
         || earlier.run() != plan.run()
         || earlier.round() != plan.round()) {
-      changedDates.add(date);
+      changedShards.add(shard);
     }
   }
 
@@ -72,42 +99,50 @@ public final class ServedFiles {
    * memory, and the next call writes them.
    */
   public void syncChanges() {
-    if (changedDates.isEmpty()) {
+    if (changedShards.isEmpty()) {
       sync.awaitFlush();
     } else {
       sync.syncChanges();
     }
   }
 
-  /** Also stores how many slots have elapsed, which a restart with a slow clock must not lower. */
+  /**
+   * Like {@link #syncChanges}, but writes {@code date} even if only its elapsed slot counts have
+   * changed.
+   */
   public void syncDate(String date) {
-    if (plansByDate.containsKey(date)) {
-      changedDates.add(date);
-    }
+    shardsByDate.getOrDefault(date, Map.of()).values().stream()
+        .filter(shard -> !shard.plans.isEmpty())
+        .forEach(changedShards::add);
     syncChanges();
   }
 
   private boolean writeChanges() {
     boolean hasFailed = false;
-    for (String date : List.copyOf(changedDates)) {
-      changedDates.remove(date);
+    for (Shard shard : List.copyOf(changedShards)) {
+      changedShards.remove(shard);
       try {
         MessageFile.writeMessage(
-            directory.resolve(date),
-            CODEC.encode(
-                new ServedPlans(List.copyOf(plansByDate.getOrDefault(date, Map.of()).values()))));
+            shard.file, CODEC.encode(new ServedPlans(List.copyOf(shard.plans.values()))));
       } catch (UncheckedIOException e) {
-        changedDates.add(date);
+        changedShards.add(shard);
         hasFailed = true;
         if (!sync.isBehind()) {
           LOG.error(
-              "Cannot record the instructions for {}; check the data directory's disk: {}",
-              date,
+              "Cannot record the instructions in {}; check the data directory's disk: {}",
+              shard.file,
               e.getMessage());
         }
       }
     }
     return !hasFailed;
+  }
+
+  /** Frees the memory of the written dates before {@code firstRetained}. */
+  public void unloadDatesBefore(LocalDate firstRetained) {
+    if (changedShards.isEmpty() && !sync.isBehind()) {
+      shardsByDate.keySet().removeIf(date -> LocalDate.parse(date).isBefore(firstRetained));
+    }
   }
 
   boolean hasFailedWrite() {
@@ -117,19 +152,10 @@ public final class ServedFiles {
   void pruneDates(Instant now) throws IOException {
     for (String date : MessageFile.listDates(directory)) {
       if (PlanStore.isExpired(directory.resolve(date), now)) {
-        Files.delete(directory.resolve(date));
-        plansByDate.remove(date);
+        DurableFiles.deleteRecursively(directory.resolve(date));
+        shardsByDate.remove(date);
         firstSlotsByDate.remove(date);
       }
     }
-  }
-
-  private @Nullable Map<Integer, ServedPlan> readPlans(String date) {
-    return MessageFile.readMessage(directory.resolve(date), CODEC)
-        .map(
-            stored ->
-                stored.plans().stream()
-                    .collect(Collectors.toConcurrentMap(ServedPlan::agent, plan -> plan)))
-        .orElse(null);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -83,19 +84,29 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     }
     Setpoints late = parsePayload(payload, planSlotCount - firstSlot, planSlotCount - firstSlot);
     var padded = new TreeMap<>(late.seriesByName);
+    Setpoints current = followed.parseSetpoints();
+    // Any other array may have that length by chance.
+    padded
+        .keySet()
+        .removeIf(name -> !current.seriesByName.containsKey(name) && !name.startsWith("P_"));
+    // The elapsed slots of the day's own instruction are overlaid when it is read.
+    int filledStart =
+        followed.watts().length < followed.day().getSlotCount()
+            ? 0
+            : followed.elapsedSlotCount().orElse(0);
     padded.replaceAll(
         (name, series) ->
             Stream.concat(Collections.<Number>nCopies(firstSlot, 0).stream(), series.stream())
                 .toList());
     return parsePayload(
             late.withSeries(padded).payload, followed.day().getSlotCount(), planSlotCount)
-        .keepSlots(followed.parseSetpoints(), slot -> slot < firstSlot)
+        .keepSlots(current, slot -> slot >= filledStart && slot < firstSlot)
         .payload;
   }
 
   /**
    * Takes the values of {@code followed}, if it has any, in the slots that pass {@code isKept}. A
-   * device that only one of the two plans names is off in the slots of the other.
+   * deferrable load that only one of the two plans names is off in the slots of the other.
    */
   public Setpoints keepSlots(Setpoints followed, IntPredicate isKept) {
     if (followed.seriesByName.isEmpty()) {
@@ -104,16 +115,24 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     var merged = new TreeMap<>(seriesByName);
     followed.seriesByName.forEach(
         (name, series) -> {
-          int keptEnd = IntStream.range(0, series.size()).filter(isKept).max().orElse(-1) + 1;
+          boolean isLoad = DEFERRABLE_LOAD.matcher(name).matches();
           List<Number> own =
-              seriesByName.getOrDefault(name, Collections.nCopies(getSlotCount(), 0));
+              seriesByName.getOrDefault(name, Collections.nCopies(isLoad ? getSlotCount() : 0, 0));
+          // For any other series, 0 is a value, so it ends before a gap.
+          int keptEnd =
+              IntStream.range(0, series.size())
+                      .takeWhile(slot -> isLoad || slot < own.size() || isKept.test(slot))
+                      .filter(isKept)
+                      .max()
+                      .orElse(-1)
+                  + 1;
           if (keptEnd > 0) {
             merged.put(name, replaceValues(padValues(own, keptEnd), series, isKept));
           }
         });
     merged.replaceAll(
         (name, series) ->
-            followed.seriesByName.containsKey(name)
+            followed.seriesByName.containsKey(name) || !DEFERRABLE_LOAD.matcher(name).matches()
                 ? series
                 : replaceValues(series, Collections.nCopies(followed.getSlotCount(), 0), isKept));
     return withSeries(merged);
@@ -121,18 +140,22 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
 
   /**
    * Adds the deferrable loads of {@code previous} from its {@code firstSlot} on, wherever this plan
-   * leaves the device off. A load that this plan's power lacks has been moved or cancelled.
+   * leaves the device off. A lower forecast also lowers the power, so a load is omitted only if the
+   * power falls by just that load, or can no longer contain it while this plan runs the device at
+   * another time.
    *
-   * @param missingWatts by slot of this plan: the previous plan's power minus its own
+   * @param previousWatts the power of {@code previous} from {@code firstSlot} on
    */
-  public Setpoints addDeferrableLoads(Setpoints previous, int firstSlot, int[] missingWatts) {
+  public Setpoints addDeferrableLoads(
+      Setpoints previous, int firstSlot, int[] previousWatts, int[] ownWatts) {
     var merged = new TreeMap<>(seriesByName);
     // A load is not missing if the battery supplies it instead of the grid.
-    double[] missing = new double[missingWatts.length];
+    double[] missing = new double[Math.min(previousWatts.length, ownWatts.length)];
     Arrays.setAll(
         missing,
         slot ->
-            missingWatts[slot]
+            previousWatts[slot]
+                - ownWatts[slot]
                 - Math.max(
                     0, getValue(BATTERY, slot) - previous.getValue(BATTERY, firstSlot + slot)));
     ToDoubleFunction<String> sumCarried =
@@ -148,8 +171,19 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
           IntStream.range(0, Math.min(carried.size(), missing.length))
               .filter(slot -> isOn(carried.get(slot)))
               .toArray();
-      if (Arrays.stream(slots)
-          .allMatch(slot -> missing[slot] / carried.get(slot).doubleValue() > 0.5)) {
+      IntToDoubleFunction getLoad = slot -> carried.get(slot).doubleValue();
+      boolean isCancelled =
+          Arrays.stream(slots)
+              .allMatch(slot -> Math.abs(missing[slot] / getLoad.applyAsDouble(slot) - 1) < 0.05);
+      boolean isMoved =
+          sumValues(name, slot -> true) != 0
+              && Arrays.stream(slots)
+                  .allMatch(
+                      slot ->
+                          missing[slot] > getLoad.applyAsDouble(slot) / 2
+                              && ownWatts[slot] >= 0
+                              && ownWatts[slot] < getLoad.applyAsDouble(slot));
+      if (isCancelled || isMoved) {
         Arrays.stream(slots).forEach(slot -> missing[slot] -= carried.get(slot).doubleValue());
       } else {
         List<Number> own =

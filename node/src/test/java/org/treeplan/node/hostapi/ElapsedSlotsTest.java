@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.member.PlanSetpoints;
 
 /** The power and the setpoints that a home was told for a slot that has ended never change. */
 class ElapsedSlotsTest extends HomeRoutesFixture {
@@ -100,6 +101,10 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     commitPlan(0);
     setHour(15);
     JsonNode expected = getInstruction(TODAY).get("payload");
+    PlanSetpoints setpoints =
+        store.getSetpoints(0, TODAY.date().toString(), ledger.getCommittedPlans(), 1, 96);
+    assertThat(setpoints.agreeInSlots(0, 1, 44)).isTrue();
+    assertThat(setpoints.agreeInSlots(0, 1, 45)).as("a member may move").isFalse();
 
     commitPlan(1);
 

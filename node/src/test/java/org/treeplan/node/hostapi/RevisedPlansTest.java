@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.protocol.member.ServedPlan;
 
 /**
  * Revisions, reservations and repeated submissions keep power, setpoints and selection in
@@ -320,6 +324,165 @@ class RevisedPlansTest extends HomeRoutesFixture {
     storeRound(ledger.openRun(now, false).createRound(now, List.of()));
 
     assertChargingHours(21);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without setpoints, a night load that all candidates have is taken for base load",
+      withExceptions = AssertionError.class)
+  void aShorterRevisionWithoutSetpointsRemovesTheNightCharge() throws IOException {
+    submitPlans(TODAY, "", createPlan(TODAY, 0, 36, createSeries(26), "other", createSeries()));
+    submitPlans(
+        TOMORROW, "", createPlan(TOMORROW, 0, 24, createSeries(2), "other", createSeries()));
+
+    submitPlans(TODAY, "", createPlan(TODAY, 0, 24, createSeries(18), "other", createSeries()));
+
+    assertThat(
+            sendRequest("GET", "schedule?date=" + TOMORROW.date(), "")
+                .at("/slots/8/watts")
+                .asInt(-1))
+        .isZero();
+  }
+
+  @Test
+  void aLowerForecastForTheNextDayKeepsTheNightCharge() throws IOException {
+    submitPlans(
+        TODAY,
+        "",
+        createPlan(
+            TODAY,
+            0,
+            36,
+            Arrays.stream(createSeries(26)).map(watts -> watts + 3000).toArray(),
+            "P_deferrable0",
+            createSeries(26)));
+
+    putPlans(TOMORROW, 2, 19);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aLongerRevisionNeedNotRepeatTheMorningAfterMidnight() throws IOException {
+    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 2));
+    putPlans(TOMORROW, -1, 19);
+    storeRound(new TestRounds(AGENT, TOMORROW).openRun(now, false).createRound(now, List.of()));
+    setHour(15);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 15, 36, 19))).isEqualTo(200);
+  }
+
+  @Test
+  void aShiftedSolarForecastIsNoMove() throws IOException {
+    submitPlans(
+        TODAY,
+        "",
+        createPlan(
+            TODAY,
+            0,
+            24,
+            Arrays.stream(createSeries(12)).map(watts -> -watts).toArray(),
+            "other",
+            createSeries()));
+    setHour(15);
+
+    assertThat(
+            submitPlans(
+                TODAY,
+                "",
+                createPlan(
+                    TODAY,
+                    0,
+                    24,
+                    Arrays.stream(createSeries(16)).map(watts -> -watts).toArray(),
+                    "other",
+                    createSeries())))
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aRevisionGetsNoValueThatTheHomeHasNotSent() throws IOException {
+    submitPlans(TODAY, "", createPlan(TODAY, 0, 24, createSeries(), "room", createSeries(2)));
+    setHour(18);
+
+    submitPlans(
+        TODAY, "", createPlan(TODAY, 18, 24, createSeries(), "hourly_prices", createSeries()));
+    assertThat(getInstruction(TODAY).at("/payload/hourly_prices")).hasSize(24);
+    submitPlans(TODAY, "", createCarPlan(TODAY, 18, 24));
+
+    assertThat(sendRequest("GET", "schedule", "").findValues("room")).isEmpty();
+  }
+
+  @Test
+  void storedPlansDoNotGrowByElapsedSetpoints() throws IOException {
+    putPlans(TODAY, -1, 2);
+    setHour(12);
+
+    submitPlans(TODAY, "", createCarPlan(TODAY, 12, 24));
+
+    assertChargingHours(2);
+    assertThat(
+            sendRequest("GET", "plans/" + TODAY.date(), "")
+                .at("/plans/0/payload/P_deferrable0/8")
+                .asInt(-1))
+        .isZero();
+  }
+
+  @Test
+  void oneAgentsRecordIsWrittenWithoutThoseOfAllOthers() throws IOException {
+    IntStream.range(0, 320)
+        .forEach(
+            agent ->
+                rounds
+                    .getServed()
+                    .putPlan(
+                        "2027-02-02",
+                        new ServedPlan(agent, new int[96], Optional.empty(), 1, 0, 0)));
+
+    rounds.getServed().syncChanges();
+    restartHost();
+
+    assertThat(directory.resolve("rounds/served/2027-02-02").toFile().listFiles()).hasSize(10);
+    assertThat(rounds.getServedPlan(319, "2027-02-02").isPresent()).isTrue();
+  }
+
+  @Test
+  void maintenanceUnloadsTheRecordsOfPastDates() throws IOException {
+    setHour(1);
+    putPlans(TODAY, -1, 18);
+    ServedPlan loaded = rounds.getServedPlan(0, TODAY.date().toString());
+    setHour(49);
+
+    api.runMaintenance();
+
+    assertThat(rounds.getServedPlan(0, TODAY.date().toString()).watts())
+        .isNotSameAs(loaded.watts())
+        .isEqualTo(loaded.watts());
+  }
+
+  @Test
+  void uncountedPlansWithTheSelectedOneAreAcceptedAfterALostDisk() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(14);
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+
+    putPlans(TODAY, -1, 18, 2, 21);
+
+    assertChargingHours(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new load after midnight is accepted and dropped once the next day is final",
+      withExceptions = AssertionError.class)
+  void aNewLoadInAFinalNightIsRefused() throws IOException {
+    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18));
+    storeRound(new TestRounds(AGENT, TOMORROW).openRun(now, false).createRound(now, List.of()));
+    setHour(16);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 16, 36, 18, 26))).isNotEqualTo(200);
   }
 
   private void finalizeNightCharge() throws IOException {

@@ -62,11 +62,8 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     if (watts.length < daySlotCount) {
       return 0;
     }
-    // A short instruction continues with its own morning, as in a run.
     int[] changes =
-        IntStream.range(0, slotCount)
-            .map(slot -> plan[slot] - watts[slot < watts.length ? slot : slot % daySlotCount])
-            .toArray();
+        IntStream.range(0, slotCount).map(slot -> computeChangeWatts(plan, slot)).toArray();
     int ignoredWatts =
         Arrays.stream(changes).asLongStream().sum() == 0
             ? 0
@@ -88,5 +85,17 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     return wattHours > EnergyTolerance.computeWattHours(watts, daySlotCount, slotSeconds)
         ? sign * wattHours
         : 0;
+  }
+
+  /**
+   * Ignores exported power, which follows the solar forecast. Past the end of the instruction, only
+   * a load that its morning does not have is a change.
+   */
+  private int computeChangeWatts(int[] plan, int slot) {
+    boolean isPastEnd = slot >= followed.watts().length;
+    int change =
+        Math.max(0, plan[slot])
+            - Math.max(0, followed.watts()[isPastEnd ? slot % daySlotCount : slot]);
+    return isPastEnd ? Math.max(0, change) : change;
   }
 }

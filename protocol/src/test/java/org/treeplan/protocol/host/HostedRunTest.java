@@ -160,7 +160,7 @@ class HostedRunTest {
   }
 
   /** Accepts only {@link #VALID_SIGNATURE}, and encrypts nothing. */
-  private static final class FakeCryptography implements Cryptography {
+  static final class FakeCryptography implements Cryptography {
     @Override
     public byte[] computePublicKey(byte[] privateKey) {
       return Keys.computePublicKey(privateKey);

@@ -1,0 +1,96 @@
+package org.treeplan.protocol.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.treeplan.protocol.agent.LedgerClient;
+import org.treeplan.protocol.authority.DropCounter;
+import org.treeplan.protocol.member.AgentIdentity;
+import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.runtime.AgentFaults;
+import org.treeplan.protocol.runtime.ManualScheduler;
+import org.treeplan.protocol.runtime.RecordingNetwork;
+
+class SecretCheckTest {
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final List<Call.LedgerRequest> requests = new ArrayList<>();
+  private final LedgerClient ledger =
+      new LedgerClient(
+          scheduler,
+          List.of(-1),
+          () -> -1,
+          (replica, request, isRetry) -> requests.add(request),
+          new SplittableRandom(1));
+
+  private static final class EmptyStore implements RoundStore {
+    @Override
+    public void updateRounds(String date, UnaryOperator<KnownRounds> update) {}
+
+    @Override
+    public KnownRounds getRounds(String date) {
+      return KnownRounds.NONE;
+    }
+
+    @Override
+    public List<String> listDates() {
+      return List.of();
+    }
+
+    @Override
+    public void storeEnrolledKeys(EnrolledKeys keys) {}
+
+    @Override
+    public EnrolledKeys readEnrolledKeys() {
+      return EnrolledKeys.NONE;
+    }
+  }
+
+  @Test
+  void aRestoreUndoesARemoval() {
+    var environment =
+        new HostEnvironment(
+            scheduler,
+            new RecordingNetwork(),
+            new SplittableRandom(1),
+            new HostedRunTest.FakeCryptography(),
+            (agent, date) -> List.of(),
+            new EmptyStore(),
+            AgentFaults.NONE,
+            new DropCounter());
+    var check =
+        new SecretCheck(
+            environment,
+            ledger,
+            scheduler,
+            IntStream.range(0, 2)
+                .mapToObj(
+                    agent ->
+                        new AgentIdentity(
+                            agent, new byte[AgentIdentity.SECRET_BYTES], 1, 10_000, true))
+                .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity)));
+    check.compareRevocationCount(1);
+    answerLookups(true);
+    assertThat(check.isRemoved(0)).isTrue();
+
+    check.compareRevocationCount(0);
+    answerLookups(false);
+
+    assertThat(check.isRemoved(0)).isFalse();
+  }
+
+  private void answerLookups(boolean isFirstRemoved) {
+    var reply =
+        new Reply.Agents(
+            List.of(
+                new Reply.PublicAgent(0, new byte[32], isFirstRemoved),
+                new Reply.PublicAgent(1, new byte[32], false)));
+    requests.forEach(request -> ledger.receive(-1, new Call.LedgerResponse(request.id(), reply)));
+  }
+}
