@@ -293,7 +293,7 @@ class HomeScheduleTest {
               day.ledger.getFrozenSlotCount(),
               Optional.of(day.calendar.getSlotCount()).filter(unused -> day.isNextDayFinal()));
       PlanSet plans =
-          store.listEligibleVersions(0, day.date, Long.MAX_VALUE).stream()
+          listOfferedVersions(day).stream()
               .filter(
                   set ->
                       frozen.computeDistanceWatts(
@@ -322,6 +322,13 @@ class HomeScheduleTest {
     InstructionView instruction = day.findInstruction().orElseThrow();
     assertThat(instruction.plan().values()).as("%s", history).isEqualTo(expected);
     assertThat(instruction.source()).as("%s", history).isEqualTo("selection");
+  }
+
+  /** Only a history with faults reserves plans, which a run can skip for earlier ones. */
+  private List<PlanSet> listOfferedVersions(Day day) {
+    return hasFaults
+        ? store.listEligibleVersions(0, day.date, Long.MAX_VALUE)
+        : List.of(store.findLatestVersion(0, day.date, Long.MAX_VALUE).orElseThrow());
   }
 
   private void reconnectHost() {
@@ -417,7 +424,7 @@ class HomeScheduleTest {
         .as("%s", history)
         .usingRecursiveComparison()
         .isEqualTo(day.submitted);
-    assertThat(store.listEligibleVersions(0, day.date, Long.MAX_VALUE))
+    assertThat(listOfferedVersions(day))
         .as("the plans for runs after %s", history)
         .anyMatch(
             plans ->

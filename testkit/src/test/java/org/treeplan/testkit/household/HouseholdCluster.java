@@ -1,6 +1,7 @@
 package org.treeplan.testkit.household;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -102,6 +103,19 @@ final class HouseholdCluster {
         today, createSubmission(today, 400, 24, new int[] {18, 19, 21}, "evening", "late", "last"));
   }
 
+  /** Submits two plans for the whole of today, of which one charges at 02:00. */
+  void submitElapsedPlan() throws Exception {
+    JsonNode submission =
+        Json.MAPPER.valueToTree(createSubmission(tomorrow, 400, "evening", "night"));
+    submission
+        .get("plans")
+        .forEach(
+            plan ->
+                ((ObjectNode) plan)
+                    .put("start", today.atStartOfDay(timeZone).toInstant().toString()));
+    sendRequest("PUT", "plans/" + today, submission);
+  }
+
   private void submitForHost(LocalDate date, Map<String, Object> submission) throws Exception {
     for (AgentConfig other : HostConfig.read(configDirectory).agents()) {
       cluster
@@ -122,11 +136,17 @@ final class HouseholdCluster {
         date.equals(today)
             ? LocalTime.now(timeZone).toSecondOfDay() / 900 + (ids.length > 1 ? 1 : 0)
             : 0;
+    int stepsPerHour = date.equals(today) ? 4 : 1;
+    int minuteCount = 60 * hourCount - 15 * firstSlot;
     var plans = new ArrayList<Map<String, Object>>();
     for (int index = 0; index < ids.length; index++) {
-      int[] watts = new int[4 * hourCount];
+      int[] watts = new int[stepsPerHour * hourCount];
       Arrays.fill(watts, baseWatts);
-      Arrays.fill(watts, 4 * startHours[index], 4 * (startHours[index] + 3), baseWatts + 7400);
+      Arrays.fill(
+          watts,
+          stepsPerHour * startHours[index],
+          stepsPerHour * (startHours[index] + 3),
+          baseWatts + 7400);
       plans.add(
           Map.of(
               "id",
@@ -136,7 +156,7 @@ final class HouseholdCluster {
               "start",
               date.atStartOfDay(timeZone).plusMinutes(15L * firstSlot).toOffsetDateTime(),
               "duration",
-              "PT" + 15 * (watts.length - firstSlot) + "M",
+              minuteCount == 24 * 60 ? "P1D" : "PT" + minuteCount + "M",
               "unit",
               "W",
               "values",

@@ -1,6 +1,7 @@
 package org.treeplan.testkit.household;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
@@ -92,6 +93,8 @@ class HouseholdPageIT {
     assertChartShowsSelection(browser, cluster, cluster.tomorrow);
     browser.saveScreenshot("household-amended");
 
+    assertThatThrownBy(() -> cluster.submitElapsedPlan())
+        .hasMessageContaining("in the elapsed slots");
     cluster.submitEveningPlansForHost();
     cluster.runWithFreeHours(cluster.today, 18);
     cluster.runWithFreeHours(cluster.today, 19);
