@@ -100,7 +100,11 @@ final class SelectionRoutes {
                 () ->
                     new RefusedException(
                         Reason.NOT_FOUND,
-                        "agent " + agent.id() + " is not in the roster of run " + round.runId()));
+                        "agent "
+                            + agent.id()
+                            + " is not in the roster of run "
+                            + round.runId()
+                            + ": this device enrolled after the date's first run had opened, and takes part from the next date"));
     if (selection.kind() == Selection.Kind.UNRESOLVED) {
       throw new RefusedException(
           Reason.CONFLICT,

@@ -162,7 +162,11 @@ record InputRoutes(
     boolean opensLater =
         scheduler.findSchedule(state, date).isPresent()
             && RunScheduler.findScheduledRun(state, date).isEmpty();
-    if (!runs.isEmpty() && joining.isEmpty() && !opensLater) {
+    // A run that a restore has abandoned hides the earlier result, so the next is a first run.
+    boolean hasStarted =
+        runs.stream().anyMatch(run -> run.phase() == RunPhase.OPTIMIZING)
+            || !state.listResults(List.of(date.toString())).isEmpty();
+    if (hasStarted && joining.isEmpty() && !opensLater) {
       throw new RefusedException(
           Reason.CONFLICT,
           "run %s has started, so its inputs are fixed; amend the day with %s"

@@ -259,6 +259,19 @@ class DailyInputsTest {
   }
 
   @Test
+  void acceptsInputsAfterARestoreHasAbandonedTheDatesAmendment() {
+    readSuccess(openRun(CUTOFF, formatCurve("prices", 2)));
+    replica.advanceClock(CUTOFF);
+    readSuccess(openRun(LATER_CUTOFF, formatCurve("prices", 2)));
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+
+    readSuccess(patchInputs("upper_limit_watts", 7));
+    readSuccess(openRun(LATER_CUTOFF, formatCurve("prices", 3)));
+
+    assertThat(replica.getObjective("2027-01-12-3").limits().upperWatts()).containsOnly(7);
+  }
+
+  @Test
   void liftsTheInheritedLimitsButKeepsTheAmendmentsOwn() {
     readSuccess(patchInputs("upper_limit_watts", 7));
     readSuccess(openRun(CUTOFF, formatCurve("prices", 2)));

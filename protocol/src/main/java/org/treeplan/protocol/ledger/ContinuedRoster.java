@@ -25,7 +25,8 @@ final class ContinuedRoster {
           !registry.isRemoved(number)
               || base.getTokens().isJoined(index)
               || hasFallback(registry.getAgent(number))
-              || request.getFrozenSlotCount() > 0);
+              || request.getFrozenSlotCount() > 0
+              || shrinksZone(base, registry.getAgent(number), registry));
     }
     Set<String> countedIds =
         numbers.stream()
@@ -48,6 +49,12 @@ final class ContinuedRoster {
         .filter(agent -> hidesFallbacks || !hasFallback(agent))
         .forEach(agent -> numbers.set(agent.number()));
     return registry.selectRoster(numbers::get);
+  }
+
+  /** A zone that falls below the minimum size would end the enforcement of its node's limits. */
+  private static boolean shrinksZone(RunRecord base, AgentRecord removed, Registry registry) {
+    return base.getSpec().getGrid().getZoneCount() > 1
+        && registry.findAgent(removed.id()).filter(successor -> !hasFallback(successor)).isEmpty();
   }
 
   private static boolean hasFallback(AgentRecord agent) {

@@ -4,8 +4,10 @@ import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.INVALID;
 
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.grid.GridPlanner;
@@ -116,10 +118,24 @@ record RunLifecycle(
     CONFLICT.require(
         version < LedgerFormat.ANCHOR_VERSION
             || findBase(request).isPresent()
-            || !result.countsPlans()
-            || !includesEnrolledHomes(spec),
+            || findEnrolledTree(result).isEmpty(),
         "a fresh run that leaves out the enrolled homes cannot replace run %s, which counts their plans; amend it instead",
         spec.id());
+  }
+
+  /**
+   * Returns the strictest tree under which {@code result} or an ancestor has counted enrolled
+   * homes.
+   */
+  private Optional<TreeSettings> findEnrolledTree(RunRecord result) {
+    Stream<RunRecord> ancestors =
+        result.getRequest().getAncestors().stream()
+            .filter(unused -> usesFormat6())
+            .map(ancestor -> runs.getByKey(ancestor.run()));
+    return Stream.concat(Stream.of(result), ancestors)
+        .filter(run -> run.countsPlans() && includesEnrolledHomes(run.getSpec()))
+        .map(run -> run.getRequest().tree())
+        .max(Comparator.comparingInt(TreeSettings::minMovers));
   }
 
   private void validateBase(RunRecord base, RunRequest request) {
@@ -172,9 +188,8 @@ record RunLifecycle(
    */
   private RunRequest inheritMinMovers(RunRequest request) {
     return findBase(request)
-        .filter(
-            base -> usesFormat6() && base.countsPlans() && includesEnrolledHomes(base.getSpec()))
-        .map(base -> base.getRequest().tree())
+        .filter(unused -> usesFormat6())
+        .flatMap(this::findEnrolledTree)
         .filter(tree -> tree.minMovers() > request.tree().minMovers())
         .map(request::withTree)
         .orElse(request);

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -180,6 +181,29 @@ class ContinuedRunTest {
     mixed.openRun(mixed.createRequest(DATE));
 
     mixed.assertRefused(new Command.OpenRun(mixed.createFreshRequest(DATE, 4)), "is unfinished");
+  }
+
+  @Test
+  void protectsEnrolledHomesAfterAnAmendmentThatLeftThemOut() {
+    TestLedger mixed = new TestLedger(10);
+    mixed.completeFirstRun(mixed.createFreshRequest(DATE, 3), 9, 9, 9, 9);
+    mixed.finalizeRun(
+        mixed.openRun(mixed.createFreshRequest(DATE, 4).withAmendment(Amendment.REQUESTED)));
+
+    mixed.assertRefused(
+        new Command.OpenRun(mixed.createFreshRequest(DATE, 4)), "leaves out the enrolled homes");
+    assertThat(mixed.openRun(mixed.createRequest(DATE)).getRequest().tree().minMovers())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void keepsAZoneAtItsSizeAfterRemovals() {
+    String date = "2027-01-20";
+    ledger.setFeeders(0, 1);
+    ledger.finalizeRun(ledger.openRun(ledger.createRequest(date)));
+    IntStream.of(0, 2, 4, 6, 8).forEach(ledger::removeAgent);
+
+    assertThat(ledger.openRun(ledger.createRequest(date)).getSpec().getGrid().nodes()).hasSize(2);
   }
 
   private RunRecord amendResult(int frozenSlotCount) {

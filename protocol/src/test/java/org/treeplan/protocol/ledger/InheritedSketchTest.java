@@ -6,11 +6,8 @@ import static org.treeplan.protocol.ledger.TestLedger.DATE;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.treeplan.core.grid.Grid;
-import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
@@ -39,9 +36,9 @@ class InheritedSketchTest {
 
   @Test
   void addsTheSketchesOfMergedZonesByTotal() {
-    setFeeders(0, 1);
+    ledger.setFeeders(0, 1);
     completeRun(createSketches(1, 10), createSketches(2, 10), createSketches(2, 30));
-    setFeeders();
+    ledger.setFeeders();
 
     RoleTask.Baseline baseline = openAmendment();
 
@@ -51,9 +48,9 @@ class InheritedSketchTest {
 
   @Test
   void keepsEachSketchWithItsRenumberedZone() {
-    setFeeders(0, 1);
+    ledger.setFeeders(0, 1);
     completeRun(createSketches(1, 10), createSketches(2, 10));
-    setFeeders(1, 0);
+    ledger.setFeeders(1, 0);
 
     RoleTask.Baseline baseline = openAmendment();
 
@@ -95,27 +92,6 @@ class InheritedSketchTest {
 
   private RoleTask.Baseline openAmendment() {
     return ledger.openRun(ledger.createRequest(DATE)).getHead().baseline();
-  }
-
-  /** Home {@code h} is on feeder {@code h % 2}. */
-  private void setFeeders(int... feeders) {
-    List<GridDefinition.Entry> entries =
-        Arrays.stream(feeders)
-            .mapToObj(
-                feeder ->
-                    new GridDefinition.Entry(
-                        new Grid.Node("feeder" + feeder, Grid.NO_NODE, 1_000_000, 0),
-                        IntStream.range(0, TestLedger.HOME_COUNT)
-                            .filter(home -> home % 2 == feeder)
-                            .mapToObj(home -> "home" + home)
-                            .toList()))
-            .toList();
-    ledger.execute(
-        new Command.Reconfigure(
-            ledger.state.getRevision(),
-            List.of(),
-            List.of(),
-            Optional.of(new GridDefinition(entries, 0))));
   }
 
   private static void assertGuard(RoleTask.Baseline baseline, long[]... expectedZones) {

@@ -57,9 +57,12 @@ class NextDayGuardTest {
   @CsvSource({"500000,true", "1030000,true", "1100000,false"})
   void freezesAnAmendmentWhenTheNextDayOpens(long nextCutoffMillis, boolean expected) {
     openRun("2027-01-12", 1_000_000, Amendment.REQUESTED);
+    long key = getKey(AMENDMENT);
     openRun("2027-01-13", nextCutoffMillis, Amendment.REQUESTED);
 
     assertThat(isFrozen()).isEqualTo(expected);
+    assertThat(apply(new Command.ClaimEpoch(key, 0, 5, 11)))
+        .isInstanceOf(expected ? Reply.Refused.class : Reply.Done.class);
     assertThat(state.getRun(AMENDMENT).phase()).isEqualTo(RunPhase.JOINING);
     assertThat(state.getRun(AMENDMENT).request().startAtMillis() > nowMillis).isEqualTo(expected);
   }

@@ -9,12 +9,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
@@ -67,6 +70,27 @@ final class TestLedger {
 
   void removeAgent(int number) {
     execute(new Command.Administer(new RegistryCommand.RemoveAgent(number)));
+  }
+
+  /** Home {@code h} is on feeder {@code h % 2}. */
+  void setFeeders(int... feeders) {
+    List<GridDefinition.Entry> entries =
+        Arrays.stream(feeders)
+            .mapToObj(
+                feeder ->
+                    new GridDefinition.Entry(
+                        new Grid.Node("feeder" + feeder, Grid.NO_NODE, 1_000_000, 0),
+                        IntStream.range(0, TestLedger.HOME_COUNT)
+                            .filter(home -> home % 2 == feeder)
+                            .mapToObj(home -> "home" + home)
+                            .toList()))
+            .toList();
+    execute(
+        new Command.Reconfigure(
+            state.getRevision(),
+            List.of(),
+            List.of(),
+            Optional.of(new GridDefinition(entries, 0))));
   }
 
   void advanceClock(Duration duration) {
