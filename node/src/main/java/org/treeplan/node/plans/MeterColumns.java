@@ -2,8 +2,8 @@ package org.treeplan.node.plans;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.FlowDirection;
@@ -18,6 +18,8 @@ final class MeterColumns {
   record Series(Column column, double[] watts) {}
 
   private static final int PHASE_COUNT = 3;
+  private static final Pattern PLAN_WORD =
+      Pattern.compile("(?i)plan|opti[oe]|variant|s[cz]enario|alternati|candidate");
 
   /** The relative error of a sum of rounded readings. */
   private static final double ROUNDING_TOLERANCE = 0.02;
@@ -57,7 +59,7 @@ final class MeterColumns {
                 sharesBaseLoad(plan, other) || hasSimilarEnergy(plan, other, ROUNDING_TOLERANCE))) {
       return Optional.empty();
     }
-    if (!plan.column.header().toLowerCase(Locale.ROOT).contains("plan")
+    if (!PLAN_WORD.matcher(plan.column.header()).find()
         && others.stream()
                 .filter(
                     other -> differsByOneCharacter(plan.column.getName(), other.column.getName()))

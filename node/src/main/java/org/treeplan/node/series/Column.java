@@ -153,7 +153,12 @@ public record Column(int index, String header, boolean hasSharedUnit) {
 
   /** Returns whether the header contains a word such as "price", as a plan's name also may. */
   public boolean mentionsOtherQuantity() {
-    return OTHER_WORD.matcher(header).find();
+    if (!UNIT_SUFFIX.matcher(header).find()) {
+      return OTHER_WORD.matcher(header).find();
+    }
+    // The unit at the end of "pricePerKWh" is not that of the values.
+    String words = header.replaceAll("(?<=\\p{Ll})(?=\\p{Lu})", " ");
+    return OTHER_WORD.matcher(words).find() || PER_ENERGY.matcher(words).find();
   }
 
   /** Returns whether the header or a cell in {@code rows} names a time, a date or a season. */

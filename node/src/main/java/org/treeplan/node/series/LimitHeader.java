@@ -11,16 +11,21 @@ import java.util.stream.Stream;
 record LimitHeader(String text) {
   private static final Pattern MINIMUM =
       Pattern.compile("(?i)(?<!\\p{L})(min(im\\p{L}*|dest\\p{L}*)?)(?!\\p{L})");
-  private static final Pattern LOWER = Pattern.compile("(?i)lower|unter|onder");
+  private static final Pattern LOWER =
+      Pattern.compile("(?i)lower|(unter|onder)(gren|limi|(e[mnrs]?|ste)?(?-i:(?!\\p{Ll})))");
   private static final Pattern LOWER_LIMIT = Pattern.compile("(?i)min(imum)?|lower([ _]limit)?");
-  private static final Pattern MAXIMUM = Pattern.compile("(?i)limi|max|cap|gren[sz]");
+  private static final Pattern MAXIMUM = Pattern.compile("(?i)limi|max|cap|gren[sz]|upper");
 
   /** The words of a header that limits the signed total itself. */
   private static final Pattern TOTAL_WORD =
       Pattern.compile("(?i)limi\\p{L}*|gren[sz]\\p{L}*|power|total|load|net|value");
 
   boolean namesLimit() {
-    return namesLowerBound() || MAXIMUM.matcher(text).find() || mentionsDirection();
+    return namesBound() || mentionsDirection();
+  }
+
+  boolean namesBound() {
+    return namesLowerBound() || MAXIMUM.matcher(text).find();
   }
 
   /** Returns the side of a header without a direction, such as "min" or "max". */

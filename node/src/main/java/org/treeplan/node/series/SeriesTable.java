@@ -39,6 +39,9 @@ public record SeriesTable(
   /** Elsewhere in a title, a word such as WEST is more likely a name than a zone. */
   private static final Pattern ZONE_STATEMENT = Pattern.compile("(?i)\\b(time|zeit|tijd).{0,30}");
 
+  /** Only below such a header is a cell such as NT a zone, and not a tariff. */
+  private static final Pattern ZONE_HEADER = Pattern.compile("(?i)zone");
+
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
   public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
     return notation
@@ -106,7 +109,12 @@ public record SeriesTable(
       return;
     }
     Stream<String> labels =
-        columns.stream().map(column -> column.header() + " " + rows.get(0).getCell(column.index()));
+        columns.stream()
+            .map(
+                column ->
+                    column.header()
+                        + (ZONE_HEADER.matcher(column.header()).find() ? " " : "\n")
+                        + rows.get(0).getCell(column.index()));
     String context =
         periods.isEmpty()
             ? ""

@@ -169,13 +169,18 @@ final class TimeColumns {
     return List.of(cell);
   }
 
-  /** Of several columns with one role, prefers one named as the start, then one with a zone. */
+  /**
+   * Of several columns with one role, prefers one named as the start, then one with a zone, then
+   * UTC to a region.
+   */
   private Optional<Column> selectColumn(Predicate<Column> hasRole) {
     List<Column> candidates = columns.stream().filter(hasRole).toList();
     candidates =
         Column.preferColumns(candidates, column -> START_HEADER.matcher(column.header()).find());
     candidates =
         Column.preferColumns(candidates, column -> ZoneNames.findZone(column.header()).isPresent());
+    candidates =
+        Column.preferColumns(candidates, column -> ZoneNames.findRegion(column.header()).isEmpty());
     if (candidates.size() > 1) {
       throw InputErrors.createError(
           "columns %s and %s both hold times or dates; name them start and end, or remove one"

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
@@ -50,6 +51,7 @@ class MeterColumnsTest {
         createCase("option 1,option 2,option 3", hour -> hour == 18 ? "8,1,4" : "1,1,1"),
         createCase(
             "evening,night,skip", hour -> hour == 18 ? "7,0,0" : hour == 2 ? "0,7,0" : "0,0,0"),
+        createCase("option 1,option 2,option 3", hour -> "1.0,0.95,0.9"),
         createCase("usual,self-consumption,no export", hour -> "1,0.8,0.9"));
   }
 
@@ -58,6 +60,30 @@ class MeterColumnsTest {
   void readsAlternativesWithoutACostRow(String header, String rows) {
     assertThat(parsePlans("time," + header + "\n" + rows, Optional.of("kW")).getPlanCount())
         .isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pricePerKWh", "priceEurPerKwh", "tariffKwh", "costPerKWh"})
+  void refusesACamelCasePriceColumn(String header) {
+    String text =
+        "time,load (kW)," + header + "\n" + joinItems(24, "\n", hour -> hour + ":00,0.4,0.25");
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()))
+        .hasMessageContaining("is ambiguous");
+  }
+
+  static Stream<Arguments> listPlansWithTimeAnnotations() {
+    return Stream.of(
+        createCase("time,load (W),time_resolution", hour -> "400,PT1H"),
+        createCase("Uhrzeit,Last (W),Zeitfenster", hour -> hour > 5 ? "400,HT" : "400,NT"),
+        createCase(
+            "time (Europe/Amsterdam),time (UTC),load (W)",
+            hour -> WINTER.getStart().plusSeconds(3600L * hour) + ",400"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPlansWithTimeAnnotations")
+  void readsAPlanBesideAColumnAboutTime(String header, String rows) {
+    assertThat(parsePlans(header + "\n" + rows, Optional.empty()).getWatts(0)).containsOnly(400);
   }
 
   @Test

@@ -32,6 +32,12 @@ class AmbiguousCurveTest {
         arguments(UPPER, "from,to,min (kW),max (kW)\n17:00,20:00,20,", "17:00,20:00,"),
         arguments(UPPER, "from,to,min (kW),max (kW)\n17:00,20:00,,150", "17:00,20:00,150"),
         arguments(LOWER, "from,to,min (kW),max (kW)\n17:00,20:00,,150", "17:00,20:00,"),
+        arguments(
+            UPPER, "from,to,lower bound (kW),upper bound (kW)\n17:00,20:00,50,", "17:00,20:00,"),
+        arguments(
+            LOWER,
+            "Exported from the planning sheet\nkW\n" + "150\n".repeat(24),
+            "00:00,24:00,150"),
         arguments(UPPER, "from,to,actual (kW),limit (kW)\n17:00,20:00,,150", "17:00,20:00,150"),
         arguments(UPPER, "from (UTC +1),to (UTC +1),kW\n17:00,20:00,150", "17:00,20:00,150"),
         arguments(UPPER, "from (UTC+0530),to,kW\n17:00,20:00,150", "12:30,15:30,150"),
@@ -65,6 +71,10 @@ class AmbiguousCurveTest {
 
   static Stream<Arguments> listAmbiguousLimits() {
     return Stream.of(
+        arguments(
+            UPPER,
+            "van,tot,limiet onderstation (kW),limiet kabel (kW)\n17:00,20:00,150,",
+            "--*-column"),
         arguments(UPPER, "from,to,limit (kW),forecast (kW)\n17:00,20:00,,90", "--*-column"),
         arguments(
             UPPER,
