@@ -110,7 +110,13 @@ class ClassicIT {
     }
     Files.write(
         Files.createDirectory(root.resolve("conf")).resolve("epos.properties"),
-        List.of("dataset=small", "numIterations=5", "numPlans=2", "alpha=0", "beta=" + beta));
+        List.of(
+            "dataset=small",
+            "numIterations=5",
+            "numPlans=2",
+            "localCostFunction=INDEX",
+            "alpha=0",
+            "beta=" + beta));
 
     assertThat(
             Main.createCommandLine()
