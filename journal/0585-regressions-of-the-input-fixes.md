@@ -10,7 +10,10 @@
 | `PT1H` and the tariff `NT` were foreign zones | Any cell below a header with "time" was searched | Only a cell below a header with "zone" is |
 | Columns for UTC and for a region were refused | Both now name a zone | UTC is preferred, as before |
 | `option 1` to `option 3` were three phases | Only "plan" exempted numbered columns | Its synonyms do too |
+| `START_AT_UTC` lost its zone | AT was Atlantic Time | It is no abbreviation |
+| `from (local)` took the zone of `date (UTC)` | The date header's zone always applied | Not beside a local time |
 
+Two older misreads stay open, with expected failures: a counter that is reset during the day, and `P_grid` below a title in kW.
 These are corrections of patterns, so other wordings can still be misjudged.
 
-**Tests.** 11 cases in `AmbiguousCurveTest` and `MeterColumnsTest`, which failed before. **Cost:** none measured.
+**Tests.** 11 cases in `AmbiguousCurveTest` and `MeterColumnsTest`, which failed before, and two for the last rows, which were not run without the fix. **Cost:** none measured.

@@ -66,6 +66,9 @@ final class TimeColumns {
     String firstTime = firstRow.getCell(startTime.or(() -> endTime).orElseThrow().index());
     headers =
         (Timestamp.DATE.matcher(firstTime).lookingAt()
+                    || startTime
+                        .filter(column -> column.header().matches("(?i).*lo[ck]a+l.*"))
+                        .isPresent()
                 ? Stream.of(startTime, endTime)
                 : Stream.of(startTime, endTime, startDate, endDate))
             .flatMap(Optional::stream)

@@ -26,7 +26,7 @@ final class ZoneNames {
       Pattern.compile("(?i)(?<!\\p{L})(CES?T|MES?Z)(?!\\p{L})");
   private static final Pattern REGION = Pattern.compile("[A-Z][A-Za-z]+(/[A-Z][A-Za-z_-]+){1,2}");
   private static final Pattern ABBREVIATION =
-      Pattern.compile("(?<!\\p{Lu})(?!GMT)([A-Z]{1,3}T|MSK)(?!\\p{L}|\\d+[HMS])");
+      Pattern.compile("(?<!\\p{Lu})(?!GMT|AT)([A-Z]{1,3}T|MSK)(?!\\p{L}|\\d+[HMS])");
 
   private ZoneNames() {}
 

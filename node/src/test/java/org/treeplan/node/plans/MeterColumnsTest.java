@@ -125,6 +125,25 @@ class MeterColumnsTest {
     assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a counter that is reset during the day is read as energy per step",
+      withExceptions = AssertionError.class)
+  void refusesACounterThatIsResetAtMidnightUtc() {
+    String text =
+        "time,energy (kWh)\n" + joinItems(24, "\n", hour -> hour + ":00," + (hour + 22) % 24);
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "P_grid is read in W although the title states kW",
+      withExceptions = AssertionError.class)
+  void refusesAGridColumnBelowATitleWithAnotherUnit() {
+    String text = "Power in kW\ntime,P_grid\n" + joinItems(24, "\n", hour -> hour + ":00,3.6");
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
+  }
+
   private static Arguments createCase(String header, IntFunction<Object> formatCells) {
     return arguments(header, joinItems(24, "\n", hour -> hour + ":00," + formatCells.apply(hour)));
   }

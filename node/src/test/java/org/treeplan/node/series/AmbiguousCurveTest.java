@@ -38,6 +38,11 @@ class AmbiguousCurveTest {
             LOWER,
             "Exported from the planning sheet\nkW\n" + "150\n".repeat(24),
             "00:00,24:00,150"),
+        arguments(UPPER, "START_AT_UTC,END_AT_UTC,LIMIT_KW\n16:00,19:00,150", "17:00,20:00,150"),
+        arguments(
+            UPPER,
+            "date (UTC),from (local),to (local),kW\n2027-01-12,17:00,20:00,150",
+            "17:00,20:00,150"),
         arguments(UPPER, "from,to,actual (kW),limit (kW)\n17:00,20:00,,150", "17:00,20:00,150"),
         arguments(UPPER, "from (UTC +1),to (UTC +1),kW\n17:00,20:00,150", "17:00,20:00,150"),
         arguments(UPPER, "from (UTC+0530),to,kW\n17:00,20:00,150", "12:30,15:30,150"),
