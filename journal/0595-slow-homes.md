@@ -15,4 +15,4 @@ missed without a proof, a search that has lacked replies is resumed once with mo
 `SearchLoopTest.aResultIsNotOptimalWhileAConnectedHomeIsSilent` fail at 25b67d8.
 
 **Cost.** Measured before the early stop was added. Three simulated seeds ended at gaps of at most 0.10% after 101-104 s, and met the limit at 6 s after 219 s. The first six real runs of the script
-all reached the control's peak: four in 20-23 s, and two in 256 s.
+all reached the control's peak: four in 20-23 s, and two in 256 s. The script as a whole then exceeded its 1,200 s.

@@ -70,6 +70,21 @@ public final class PlanSet {
     return beta.filter(own -> own >= 1).isPresent();
   }
 
+  /**
+   * Returns whether this set has only plans of {@code earlier}, and another of them as its default.
+   */
+  public boolean reordersPlansOf(PlanSet earlier) {
+    return !Arrays.equals(getWatts(getDefaultIndex()), earlier.getWatts(earlier.getDefaultIndex()))
+        && IntStream.range(0, getPlanCount())
+            .allMatch(index -> earlier.streamEqualPlans(getWatts(index)).findAny().isPresent());
+  }
+
+  /** Returns the indexes of the plans whose power is {@code planWatts}. */
+  public IntStream streamEqualPlans(int[] planWatts) {
+    return IntStream.range(0, getPlanCount())
+        .filter(index -> Arrays.equals(getWatts(index), planWatts));
+  }
+
   public int getPlanCount() {
     return watts.length;
   }

@@ -799,7 +799,7 @@ components:
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
         peak_watts: {type: [integer, "null"], format: int64}
         lookahead_peak_watts: {type: [integer, "null"], format: int64}
-        lower_bound_watts: {type: [integer, "null"], format: int64}
+        lower_bound_watts: {type: [integer, "null"], format: int64, description: Null while a connected home is counted by an estimate.}
         certified_gap:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.

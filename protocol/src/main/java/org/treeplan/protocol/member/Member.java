@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
@@ -99,6 +100,9 @@ public final class Member {
     Optional<Offer> offer = Optional.empty();
     if (overlap == ShiftOverlap.ONLY_CANDIDATE) {
       status = MemberStatus.ACTIVE;
+    } else if (status.canMove() && plans.findReorderedIndex().isPresent()) {
+      status = MemberStatus.ACTIVE;
+      keepsShift = false;
     } else if (status.canMove()) {
       offer = offset.findOffer(poll, token);
     }
@@ -187,15 +191,22 @@ public final class Member {
     SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
     LoadedPlans latest = plans.getLatest();
     Shift current = plans.getShift();
-    Shift nearest = plans.findNearestShift();
+    OptionalInt reorderedIndex = plans.findReorderedIndex();
+    Shift nearest = reorderedIndex.isPresent() ? current : plans.findNearestShift();
     long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
     int index =
         plans
             .getCandidates()
             .chooseMove(
-                poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
+                poll.signal().orElseThrow(),
+                reorderedIndex.orElse(nearest.index()),
+                randomness.seed(),
+                statistics);
     // A shift that the offset repeats stays until that offset is added.
     Shift next = keepsShift ? current : new Shift(latest, latest.source().toEligibleIndex(index));
+    if (reorderedIndex.isPresent() && !keepsShift) {
+      next = index == reorderedIndex.getAsInt() ? current : plans.findCountedShift(next.index());
+    }
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
     if (movesLookahead

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,6 +106,40 @@ final class MemberPlans {
   /** Returns empty at the standard profile. */
   Optional<LoadedPlans> findAnchor() {
     return Optional.ofNullable(anchor);
+  }
+
+  /**
+   * Returns the latest candidate that has the counted load, if the latest plans only reorder the
+   * counted set. The member then goes on within that set, and needs no offset.
+   */
+  OptionalInt findReorderedIndex() {
+    Shift counted = getShift();
+    PlanSet countedPlans = counted.set().source().getStored();
+    PlanSet latestPlans = getLatest().source().getStored();
+    return anchor != null
+            && anchor.digest() == counted.set().digest()
+            && anchor.digest() != getLatest().digest()
+            && latestPlans.reordersPlansOf(countedPlans)
+        ? latestPlans
+            .streamEqualPlans(countedPlans.getWatts(counted.index()))
+            .filter(getCandidates()::hasIndex)
+            .findFirst()
+        : OptionalInt.empty();
+  }
+
+  /**
+   * Returns the counted set's shift for {@code latestIndex}. Requires a {@link
+   * #findReorderedIndex}.
+   */
+  Shift findCountedShift(int latestIndex) {
+    HorizonPlans counted = getShift().set().source();
+    return counted
+        .getStored()
+        .streamEqualPlans(getLatest().source().getStored().getWatts(latestIndex))
+        .filter(index -> counted.toEligibleIndex(index) == index)
+        .mapToObj(index -> new Shift(getShift().set(), index))
+        .findFirst()
+        .orElse(getShift());
   }
 
   /** Returns the shift of the latest candidates that is nearest to the counted one. */

@@ -41,7 +41,7 @@ class FieldTest {
   }
 
   @Test
-  void endsWithinTwoPercentUnderTheDefaultSettings() {
+  void seedFourEndsWithinTwoPercentUnderTheDefaultSettings() {
     assertThat(computeDefaultGapPercent(4)).isLessThan(2);
   }
 

@@ -8,6 +8,7 @@ import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
 import static org.treeplan.testkit.simulation.SimulatedDate.createPeakWithLimit;
 import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,15 +83,19 @@ class RevisedShiftTest {
         .isEqualTo(selectedWatts + (long) REVISING_COUNT * Math.min(0, addedWatts));
   }
 
-  @Test
-  void resubmittedSelectionsHideNoOtherRevision() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void resubmittedSelectionsHideNoOtherRevision(int addedWatts) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
     long[] before = Aggregate.getWatts(date.getLatestRound().total());
 
     date.submitPlans(
         streamRevising(),
-        agent -> createPlans(date.getCountedWatts(agent), date.getPlans(agent).getWatts(0)));
+        agent ->
+            createPlans(
+                date.getCountedWatts(agent),
+                addLoad(date.getPlans(agent).getWatts(0), 0, 1, addedWatts)));
     date.raisePlans(IntStream.of(REVISING_COUNT), 100);
     date.executeRun(PRICES);
 
@@ -206,6 +211,51 @@ class RevisedShiftTest {
 
     assertThat(date.streamEstimatedAgents()).isEmpty();
     assertThat(date.getStatus().health().faultyAgents()).isEmpty();
+  }
+
+  @Test
+  void homesThatMakeTheirSelectionTheDefaultStillMove() {
+    assertResubmittingHomesMove(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a home that resubmits its selection beside a new candidate cannot move without a batch of other homes",
+      withExceptions = AssertionError.class)
+  void homesThatMakeTheirSelectionTheDefaultMoveToANewCandidate() {
+    assertResubmittingHomesMove(1);
+  }
+
+  private static void assertResubmittingHomesMove(int addedWatts) {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+
+    date.submitPlans(
+        streamRevising(),
+        agent ->
+            createPlans(
+                date.getCountedWatts(agent),
+                addLoad(date.getPlans(agent).getWatts(0), 0, 1, addedWatts)));
+    date.executeRun(
+        Objective.of("price", Arrays.stream(PRICES.curve()).map(price -> 40 - price).toArray()));
+    date.simulation.getEvents().runFor(5 * SECOND);
+
+    for (int agent = 0; agent < REVISING_COUNT; agent++) {
+      int[] instructedWatts =
+          date.simulation
+              .getHosts()
+              .get(date.simulation.getShape().getHost(agent))
+              .findInstruction(
+                  date.simulation.getPopulation().getIdentity(agent),
+                  date.getStatus().request().date())
+              .orElseThrow()
+              .plan()
+              .watts();
+      assertThat(date.getPlans(agent).getWatts(1))
+          .isEqualTo(date.getCountedWatts(agent))
+          .isEqualTo(instructedWatts);
+    }
   }
 
   private static void restartWithPowerLimit(SimulatedDate date, int watts) {
