@@ -14,6 +14,6 @@ One with rounds ends at once, and the new run gets a fixed start at least a join
 | End the amendment at the next day's round 0 | The carry-overs would be revisions, which need a batch and may raise the cost |
 | Delay the next day until the amendment's cutoff | It has its own cutoff |
 
-**Tests.** `AdjacentDaysIT` on real processes, and three new cases of `NextDayGuardTest`.
+**Tests.** `AdjacentDaysIT` on real processes (100 kW for a real 400 kW without the fix), and three new cases of `NextDayGuardTest`.
 
 **Cost.** The amendment ends earlier than before, and can leave its cap unmet. The run that ends it cannot start before its `start_at`.

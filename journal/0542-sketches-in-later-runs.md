@@ -16,6 +16,6 @@ merged zone has the sum of its parts in each revealed total. The guard removes d
 
 **Limits.** A merged zone knows the last 1,024 / zone count totals, and none that ledger format 5 recorded.
 
-**Test.** `InheritedSketchTest`.
+**Test.** `InheritedSketchTest`, with the format 5 case as an expected failure. The tester's script for `--fresh` no longer reaches that cause, because its run now inherits `min_movers`.
 
 **Cost.** At most 72 KB per retained run with several zones.

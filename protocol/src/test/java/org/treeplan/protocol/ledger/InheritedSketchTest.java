@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
@@ -44,6 +45,20 @@ class InheritedSketchTest {
 
     assertThat(readSketches(baseline)).isEqualTo(createSketches(32));
     assertGuard(baseline, createSketches(32, 12, 11, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ledger format 5 did not record which zones' sketches were revealed together",
+      withExceptions = AssertionError.class)
+  void addsTheSketchesOfMergedZonesOfLedgerFormat5() {
+    ledger.formatVersion = 5;
+    ledger.setFeeders(0, 1);
+    completeRun(createSketches(1, 10), createSketches(2, 10), createSketches(2, 30));
+    ledger.formatVersion = LedgerFormat.VERSION;
+    ledger.setFeeders();
+
+    assertThat(openAmendment().guard().zones().get(0).sketches()).contains(11, 12, 32);
   }
 
   @Test
