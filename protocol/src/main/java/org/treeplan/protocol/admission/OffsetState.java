@@ -23,8 +23,6 @@ public final class OffsetState {
   /** The first token iteration whose shift is one of the latest plans, or {@link #REVISED}. */
   private final long[] currentSinceIterations;
 
-  /** The digest of the plan set that each member's last verified move has named, or 0. */
-  private final long[] namedDigests;
 
   /**
    * The anchor digest that the root's last batch has given each member, or 0. A new root drops an
@@ -38,7 +36,6 @@ public final class OffsetState {
     ids = new long[agentCount];
     traits = new byte[agentCount];
     addedAnchors = new long[agentCount];
-    namedDigests = new long[agentCount];
     currentSinceIterations = new long[agentCount];
   }
 
@@ -64,18 +61,6 @@ public final class OffsetState {
     }
     offeringAgents.andNot(answeredAgents);
     Arrays.stream(offers.agents()).forEach(offeringAgents::set);
-  }
-
-  /** Records the {@code tokens} of verified moves, whether they are opened or not. */
-  public void recordMoves(int[] agents, TokenTable tokens) {
-    for (int row = 0; row < agents.length; row++) {
-      namedDigests[agents[row]] = tokens.digests()[row];
-    }
-  }
-
-  /** Returns the digest of plans that {@code agent} keeps stored for this run, or 0. */
-  public long getNamedDigest(int agent) {
-    return namedDigests[agent];
   }
 
   /** Records that the root has approved the shift in {@code token}. */

@@ -96,7 +96,7 @@ final class Committer {
           case LAST_ROUND -> lastTokens;
         };
     lastTokens = shifts.withBatchesOf(working, notice.batchCount());
-    queued = new Queued(id, notice, lastTokens.withDefaultSelections(base));
+    queued = new Queued(id, notice, lastTokens);
     sendQueued();
   }
 

@@ -132,8 +132,6 @@ final class Iteration {
     }
     if (getKind() == IterationKind.JOIN) {
       run.replyValidity.recordJoinRelease(context.poll().iteration());
-    } else if (getKind() == IterationKind.MOVE) {
-      batches.forEach(batch -> run.offsets.recordMoves(batch.sum().agents(), batch.sum().tokens()));
     }
     List<Pool> planned =
         groupByZone(batches, batch -> batch.sum().cohort()).entrySet().stream()

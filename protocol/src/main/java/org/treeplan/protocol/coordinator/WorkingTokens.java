@@ -53,26 +53,6 @@ final class WorkingTokens {
     return copy;
   }
 
-  /**
-   * Returns a copy in which each member that has replied, but is in no approved sum, selects its
-   * default plan. That is a shift of zero from its standard profile, so no total changes.
-   */
-  WorkingTokens withDefaultSelections(WorkingTokens committed) {
-    WorkingTokens copy = copy();
-    for (int agent = 0; agent < tokens.getSize(); agent++) {
-      long digest = run.offsets.getNamedDigest(agent);
-      if (digest != 0 && !tokens.isJoined(agent)) {
-        // The default plan of a REVISED member disagrees with what it does in the frozen slots.
-        copy.tokens.set(
-            agent,
-            run.attendance.getStatus(agent) == MemberStatus.ACTIVE
-                ? Token.STANDARD_PROFILE.withShift(0, (byte) 0, digest).withBlindedChecksum(0)
-                : committed.tokens.get(agent));
-      }
-    }
-    return copy;
-  }
-
   /** Returns, for every zone, the sum of the batches that {@code earlier} lacks. */
   ZoneTotals sumBatchesSince(WorkingTokens earlier) {
     if (getBatchCount() <= earlier.getBatchCount()) {

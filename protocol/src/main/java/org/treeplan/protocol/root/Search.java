@@ -54,8 +54,6 @@ final class Search {
   /** Whether {@link #proposedBound} is for plans that a home no longer has. */
   private boolean isProposedBoundVoid;
 
-  /** Whether late homes may have had their first turn since the last round was proposed. */
-  private boolean hasPolledLateHomes;
 
   private boolean isInherited;
 
@@ -246,7 +244,6 @@ final class Search {
     SealedContent.Report report = sums.report();
     totals = totals.addSums(sumByZone(moves));
     iterationCount++;
-    hasPolledLateHomes |= memberCounts.waitingCount() > memberCounts.revisedDefaultCount();
     loop.recordOutcome(
         new IterationOutcome(
             totals.copyUnfrozenSlots(),
@@ -284,10 +281,7 @@ final class Search {
     }
     Optional<StopReport> report =
         findStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
-    // Any round gives a selection to the late homes that are in no approved sum.
-    boolean hasNewSelections = hasPolledLateHomes && report.isPresent();
     if (!advances
-        && !hasNewSelections
         && certificate.equals(proposedBound)
         && report.equals(proposedReport)) {
       return Optional.empty();
@@ -295,7 +289,6 @@ final class Search {
     isInherited = false;
     proposedBound = certificate;
     isProposedBoundVoid = false;
-    hasPolledLateHomes = false;
     proposedReport = report;
     return Optional.of(
         withheld.addRound(
