@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.token.Token;
-import org.treeplan.protocol.token.TokenTable;
 
 /**
  * What the coordinator knows about each member's latest plans: its offset, and whether its shift is
@@ -22,7 +21,6 @@ public final class OffsetState {
 
   /** The first token iteration whose shift is one of the latest plans, or {@link #REVISED}. */
   private final long[] currentSinceIterations;
-
 
   /**
    * The anchor digest that the root's last batch has given each member, or 0. A new root drops an

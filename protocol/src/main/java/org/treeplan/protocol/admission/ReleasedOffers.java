@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The offsets of one date that may have been opened but are not committed, by agent number. Those
@@ -39,7 +38,7 @@ public record ReleasedOffers(List<OfferTable> groups, Reversals reversals) {
       }
     }
     next.removeIf(group -> group.getSize() == 0);
-    return new ReleasedOffers(List.copyOf(next), reversals.removeOffers(batch));
+    return new ReleasedOffers(List.copyOf(next), reversals);
   }
 
   /**
@@ -77,9 +76,9 @@ public record ReleasedOffers(List<OfferTable> groups, Reversals reversals) {
   /** Returns those of {@code offers} that are in a group, or undo a committed one. */
   OfferTable filterGrouped(OfferTable offers) {
     Map<OfferTable.Key, Integer> rows = offers.indexRows();
-    return Stream.concat(groups.stream(), reversals.findGroups(offers).stream())
-        .map(group -> takeGroup(group, rows).inside())
-        .reduce(OfferTable.EMPTY, OfferTable::appendRows);
+    List<Split> splits = takeGroups(rows);
+    splits.addAll(createHistory(offers, rows).splitReversals());
+    return splits.stream().map(Split::inside).reduce(OfferTable.EMPTY, OfferTable::appendRows);
   }
 
   /**
@@ -91,21 +90,25 @@ public record ReleasedOffers(List<OfferTable> groups, Reversals reversals) {
       return List.of(new Split(offers, OfferTable.EMPTY, false));
     }
     Map<OfferTable.Key, Integer> rows = offers.indexRows();
-    List<Split> splits = new ArrayList<>();
-    for (OfferTable group : groups) {
-      splits.add(takeGroup(group, rows));
-    }
-    OfferTable ungrouped = offers.selectRows(rows.values().stream().mapToInt(Integer::intValue));
-    List<OfferTable> earlier = new ArrayList<>(reversals.findGroups(ungrouped));
-    List<Split> undone = new ArrayList<>();
-    earlier.forEach(group -> undone.add(takeGroup(group, rows)));
-    if (rows.isEmpty()) {
+    List<Split> splits = takeGroups(rows);
+    OfferHistory history = createHistory(offers, rows);
+    List<Split> undone = history.splitReversals();
+    if (undone.stream().mapToInt(split -> split.inside().getSize()).sum() == rows.size()) {
       splits.addAll(undone);
-      return splits;
+    } else {
+      splits.add(new Split(history.markRepetitions(), OfferTable.EMPTY, false));
     }
-    earlier.addAll(groups);
-    splits.add(
-        new Split(OfferHistory.markRepetitions(ungrouped, earlier), OfferTable.EMPTY, false));
+    return splits;
+  }
+
+  private OfferHistory createHistory(OfferTable offers, Map<OfferTable.Key, Integer> rows) {
+    OfferTable selected = offers.selectRows(rows.values().stream().mapToInt(Integer::intValue));
+    return new OfferHistory(selected, reversals.groups(), groups);
+  }
+
+  private List<Split> takeGroups(Map<OfferTable.Key, Integer> rows) {
+    List<Split> splits = new ArrayList<>();
+    groups.forEach(group -> splits.add(takeGroup(group, rows)));
     return splits;
   }
 

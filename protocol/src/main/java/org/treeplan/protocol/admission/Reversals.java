@@ -2,9 +2,7 @@ package org.treeplan.protocol.admission;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -17,9 +15,13 @@ public record Reversals(List<OfferTable> groups) {
   /** Three revisions of 40,000 homes, which take 1.7 MB. */
   private static final int MAX_OFFER_COUNT = 1 << 17;
 
-  /** Adds the reversal of {@code group}, unless all of its agents have joined with it. */
+  /**
+   * Adds the reversal of {@code group}, unless all of its agents have joined with it, or its ids
+   * are of an earlier format.
+   */
   Reversals addCommitted(OfferTable group, IntPredicate wasAnchored) {
-    if (Arrays.stream(group.agents()).noneMatch(wasAnchored)) {
+    if (Arrays.stream(group.agents()).noneMatch(wasAnchored)
+        || group.countTrait(Offer.HAS_ID_FIELDS) == 0) {
       return this;
     }
     List<OfferTable> next = new ArrayList<>(groups);
@@ -29,23 +31,5 @@ public record Reversals(List<OfferTable> groups) {
       offerCount -= next.remove(0).getSize();
     }
     return new Reversals(List.copyOf(next));
-  }
-
-  Reversals removeOffers(OfferTable released) {
-    Set<OfferTable.Key> keys = released.indexRows().keySet();
-    return new Reversals(
-        groups.stream()
-            .map(group -> group.filterRows(row -> !keys.contains(group.getKey(row))))
-            .filter(group -> group.getSize() > 0)
-            .toList());
-  }
-
-  /** Returns the groups that share an agent with {@code offers}. */
-  List<OfferTable> findGroups(OfferTable offers) {
-    BitSet agents = new BitSet();
-    Arrays.stream(offers.agents()).filter(agent -> agent >= 0).forEach(agents::set);
-    return groups.stream()
-        .filter(group -> Arrays.stream(group.agents()).anyMatch(agents::get))
-        .toList();
   }
 }

@@ -54,7 +54,6 @@ final class Search {
   /** Whether {@link #proposedBound} is for plans that a home no longer has. */
   private boolean isProposedBoundVoid;
 
-
   private boolean isInherited;
 
   /** Continues with the loop of {@code stopped}, if that is present. */
@@ -281,9 +280,7 @@ final class Search {
     }
     Optional<StopReport> report =
         findStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
-    if (!advances
-        && certificate.equals(proposedBound)
-        && report.equals(proposedReport)) {
+    if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }
     isInherited = false;

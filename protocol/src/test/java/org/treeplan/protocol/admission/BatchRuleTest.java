@@ -171,6 +171,35 @@ class BatchRuleTest {
     }
   }
 
+  @Test
+  void undoesSeveralCommittedBatchesAtOnce() {
+    BatchRule rule =
+        createRuleAfterCommits(createRevisions(0, 12, FIRST_ID), createRevisions(0, 12, SECOND_ID));
+
+    assertThat(rule.selectBatch(createRevisions(0, 12, FIRST_ID ^ SECOND_ID)).getSize())
+        .isEqualTo(12);
+    assertThat(rule.selectBatch(createRevisions(1, 12, FIRST_ID ^ SECOND_ID)).getSize())
+        .isEqualTo(12 - MIN_MOVERS);
+  }
+
+  @Test
+  void hidesAHomeThatWasOnlyInTheFirstOfTheUndoneBatches() {
+    BatchRule rule =
+        createRuleAfterCommits(createRevisions(0, 13, FIRST_ID), createRevisions(0, 12, SECOND_ID));
+
+    assertThat(rule.selectBatch(createRevisions(0, 12, FIRST_ID ^ SECOND_ID)).getSize())
+        .isEqualTo(13 - MIN_MOVERS);
+  }
+
+  @Test
+  void undoesOnlyTheLookaheadOfACommittedBatch() {
+    BatchRule rule = createRuleAfterCommits(createRevisions(0, 12, FIRST_ID));
+    long id = (FIRST_ID & Offer.LOOKAHEAD_ID_MASK) | (SECOND_ID & ~Offer.LOOKAHEAD_ID_MASK);
+
+    assertThat(rule.permitsBatch(createRevisions(0, 12, id))).isTrue();
+    assertThat(rule.permitsBatch(createRevisions(1, 12, id))).isFalse();
+  }
+
   /** A linear combination of batches is constant on the agents that were in the same batches. */
   @Test
   void agentsThatShareAllBatchesAreNeverFewerThanMinMovers() {

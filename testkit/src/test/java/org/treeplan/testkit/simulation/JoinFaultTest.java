@@ -1,7 +1,5 @@
 package org.treeplan.testkit.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
@@ -18,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.Selection;
@@ -76,7 +75,9 @@ class JoinFaultTest {
   }
 
   @Test
-  @ExpectedToFail(value = "fewer than min_movers homes move, so no sum has their replies", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "fewer than min_movers homes move, so no sum has their replies",
+      withExceptions = AssertionError.class)
   void givesAFewLateHomesASelection() {
     RunTruth truth = new WorkloadRun(homes, 4, agent -> 1).executeRun(25);
 

@@ -158,6 +158,26 @@ class SubtractionTest {
     assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 123), 0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "homes that repeat one change cancel between two batches",
+      withExceptions = AssertionError.class)
+  void proportionalRevisionsHideAnother() {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+    date.raisePlans(IntStream.of(0), 123);
+    long[][] batches = new long[2][];
+
+    for (int index = 0; index < batches.length; index++) {
+      long[] before = date.getLatestRound().total();
+      IntStream.range(1, AGENT_COUNT).forEach(agent -> date.raisePlans(IntStream.of(agent), agent));
+      date.executeRun(createPrices(EVENING));
+      batches[index] = subtractWatts(date.getLatestRound().total(), before);
+    }
+
+    assertThat(subtractWatts(batches[0], batches[1])).doesNotContain(123);
+  }
+
   private void createDate(IntFunction<PlanSet> plansByAgent) {
     date = new SimulatedDate(listHomes(plansByAgent), 0);
   }

@@ -219,6 +219,8 @@ class RareFaultTest {
 
     assertThat(executeRun(createRequest(3)).epoch()).isEqualTo(2);
     assertThat(getRounds().get(1).commitNanos() - firstMoveNanos.get()).isLessThan(SECOND);
+    // The search awaits at most 3 s of silence.
+    assertThat(firstMoveNanos.get() - getRounds().get(0).commitNanos()).isLessThan(4 * SECOND);
   }
 
   @Test
