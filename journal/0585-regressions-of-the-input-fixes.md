@@ -10,10 +10,11 @@
 | `PT1H` and the tariff `NT` were foreign zones | Any cell below a header with "time" was searched | Only a cell below a header with "zone" is |
 | Columns for UTC and for a region were refused | Both now name a zone | UTC is preferred, as before |
 | `option 1` to `option 3` were three phases | Only "plan" exempted numbered columns | Its synonyms do too |
+| 48 rows of `Delivery hour` filled one day, as before the fixes | Only a header that began with "hour" counted hours | Any word does, except beside "half", "quarter" or a number |
 | `START_AT_UTC` lost its zone | AT was Atlantic Time | It is no abbreviation |
 | `from (local)` took the zone of `date (UTC)` | The date header's zone always applied | Not beside a local time |
 
 Two older misreads stay open, with expected failures: a counter that is reset during the day, and `P_grid` below a title in kW.
 These are corrections of patterns, so other wordings can still be misjudged.
 
-**Tests.** 11 cases in `AmbiguousCurveTest` and `MeterColumnsTest`, which failed before, and two for the last rows, which were not run without the fix. **Cost:** none measured.
+**Tests.** 12 cases in `AmbiguousCurveTest` and `MeterColumnsTest`, which failed before, and two for the last rows, which were not run without the fix. **Cost:** none measured.

@@ -67,6 +67,8 @@ public record Column(int index, String header, boolean hasSharedUnit) {
       Pattern.compile(
           "(?i)" + PRICE_NAME + "(?:" + CURRENCY + "|(?: ?/ ?|[ _]p(?:er|ro)[ _])[km]wh)?");
   private static final Pattern HOUR_HEADER = Pattern.compile("(?i)hour|uur|stunde");
+  private static final Pattern HOUR_WORD =
+      Pattern.compile("(?i)(?:(?!.*(?:hal[fbv]|quarter|\\d)).*[ _])?(?:" + HOUR_HEADER + ")");
   private static final Pattern INDEX_HEADER =
       Pattern.compile(HOUR_HEADER + "|slot|index|#|nr\\.?|period|position|isp|ptu");
   private static final Pattern PERIOD_WORD =
@@ -189,7 +191,7 @@ public record Column(int index, String header, boolean hasSharedUnit) {
 
   /** Excludes "half hour" and "quarter hour". */
   boolean countsHours() {
-    return HOUR_HEADER.matcher(header).lookingAt();
+    return HOUR_WORD.matcher(header).lookingAt();
   }
 
   boolean isIndex() {

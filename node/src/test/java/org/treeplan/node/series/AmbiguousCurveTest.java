@@ -123,6 +123,18 @@ class AmbiguousCurveTest {
   }
 
   @Test
+  void refusesTwoDaysOfDeliveryHours() {
+    String text = "Delivery hour,price\n" + formatIndexedRows(48, "9");
+    var selection = new CurveSelection(Optional.of("price"), Map.of());
+    assertThatThrownBy(() -> Curve.parsePrices(text, LOCAL, selection).alignToDay(WINTER))
+        .hasMessageContaining("counts 48 rows, expected 24");
+    assertThat(
+            Curve.parsePrices(text.replace("Delivery", "Half"), LOCAL, selection)
+                .alignToDay(WINTER))
+        .containsOnly(9);
+  }
+
+  @Test
   void keepsABlankPriceColumn() {
     String text = "time,price (EUR/MWh),sequence\n" + joinItems(24, "\n", hour -> hour + ":00,,1");
     assertThatThrownBy(() -> Curve.parsePrices(text, LOCAL, CurveSelection.ALL))
