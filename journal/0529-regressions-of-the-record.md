@@ -14,3 +14,6 @@ agents.
 **Limit.** Power alone cannot always tell a forecast from a load, so these rules remain estimates.
 
 **Test.** The six tests of `RevisedPlansTest` from `aLowerForecastForTheNextDayKeepsTheNightCharge` on.
+
+**Cost.** One run with 3,000 agents on a busy machine: one read per agent took 2.1 s before midnight, and 3.2 s after it, with 33 MB written
+(2,331 MB before the shards). 50 serial revisions took 0.7 s and 1.3 s.
