@@ -14,4 +14,4 @@
 | **The strict refinement starts at the descent's damping** | 2 | All met |
 
 **Tests.** `SearchQualityTest.largeSitesMoveAgainAfterAMissedLimit` has two seeds that were missed before. Seed 7 is the one of the first 40 that is still missed, and is an expected failure.
-The two causes of 0380 are not fixed.
+The two causes of 0380 are not fixed. The script, whose limits come from a MILP solver, still fails: its second problem is missed by 16%.

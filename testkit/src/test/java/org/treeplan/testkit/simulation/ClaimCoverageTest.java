@@ -140,6 +140,28 @@ class ClaimCoverageTest {
         .isEqualTo(AgentStatus.INCOMPATIBLE);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a proof stays if the root hears of returning homes only after the close",
+      withExceptions = AssertionError.class)
+  void homesThatReturnJustBeforeTheCloseVoidAProof() {
+    SimulatedDate date = proveLimitWithoutHalf(60 * SECOND);
+    long absenceMillis =
+        date.cluster.getLatestRun().getSpec().getCloseAtMillis()
+            - date.simulation.getWallClockMillis()
+            - 1;
+    streamHalf()
+        .forEach(
+            agent ->
+                date.simulation
+                    .getAgentFaults()
+                    .crashAgent(agent, absenceMillis * EventQueue.MILLISECOND));
+
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getStopReport().proofs()).isEmpty();
+  }
+
   /** Returns once the search has proved a feasible limit infeasible for half of the homes. */
   private static SimulatedDate proveLimitWithoutHalf(long absenceNanos) {
     SimulatedDate date = new SimulatedDate(HOMES, 0);
