@@ -6,6 +6,9 @@ import java.security.KeyPair;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.treeplan.node.tls.Certificates;
@@ -22,9 +25,19 @@ class NativeCryptographyTest {
 
   @Test
   void computesPublicKeysOnSeveralThreads() {
-    List<byte[]> privateKeys = Stream.generate(this::generateBytes).limit(2_000).toList();
+    List<byte[]> privateKeys = Stream.generate(this::generateBytes).limit(4_000).toList();
+    ExecutorService executor = Executors.newFixedThreadPool(8);
 
-    assertThat(privateKeys.parallelStream().map(implementations.get(0)::computePublicKey).toArray())
+    List<CompletableFuture<byte[]>> publicKeys =
+        privateKeys.stream()
+            .map(
+                key ->
+                    CompletableFuture.supplyAsync(
+                        () -> implementations.get(0).computePublicKey(key), executor))
+            .toList();
+    executor.shutdown();
+
+    assertThat(publicKeys.stream().map(CompletableFuture::join).toArray())
         .isEqualTo(privateKeys.stream().map(Keys::computePublicKey).toArray());
   }
 

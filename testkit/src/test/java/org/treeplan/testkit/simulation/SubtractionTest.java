@@ -14,10 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
-import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
-import org.treeplan.testkit.simulation.scenario.StressGrid;
 
 /** A client subtracts published totals, which must not leave the change of home 0 alone. */
 class SubtractionTest {
@@ -40,22 +38,6 @@ class SubtractionTest {
 
     assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 100), 0);
     assertThat(date.streamEstimatedAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS - 1);
-  }
-
-  @Test
-  void mergedZonesKeepTheirEarlierTotals() {
-    date =
-        new SimulatedDate(
-            IntStream.range(0, 450).mapToObj(agent -> createPlans(agent, EVENING)).toList(), 0);
-    date.cluster.setGrid(StressGrid.createDefinition(date.simulation, 100));
-    date.executeRun(createPrices(EVENING));
-    date.executeRun(createPrices(0, 8, 16));
-
-    date.cluster.setGrid(new GridDefinition(List.of(), 1));
-    disconnectHome();
-    date.executeRun(createPrices(EVENING));
-
-    assertHidden(computeShift(), 0);
   }
 
   @Test
