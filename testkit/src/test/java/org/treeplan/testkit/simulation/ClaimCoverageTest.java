@@ -162,6 +162,20 @@ class ClaimCoverageTest {
     assertThat(date.getStopReport().proofs()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an estimate rules out a proof, so the search uses all its time or iterations",
+      withExceptions = AssertionError.class)
+  void anAmendmentWithAnEstimateStopsAtAnInfeasibleLimit() {
+    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.executeRun(PEAK);
+    date.raisePlans(IntStream.of(0), 200);
+
+    date.executeRun(createPeakWithLimit(date.getPeakWatts() / 2));
+
+    assertThat(date.getStopReport().reason()).isNotIn(StopReason.DEADLINE, StopReason.BUDGET);
+  }
+
   /** Returns once the search has proved a feasible limit infeasible for half of the homes. */
   private static SimulatedDate proveLimitWithoutHalf(long absenceNanos) {
     SimulatedDate date = new SimulatedDate(HOMES, 0);

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -20,7 +21,7 @@ import org.treeplan.testkit.simulation.scenario.Scenario;
 /** The quick, fixed set of simulations. {@link Scenario#execute} throws on any violation. */
 class ScenarioTest {
   static LongStream streamSeeds() {
-    return LongStream.rangeClosed(1, 60);
+    return LongStream.rangeClosed(1, 80);
   }
 
   @ParameterizedTest(name = "simulate --seed {0}")
@@ -56,6 +57,14 @@ class ScenarioTest {
   @ValueSource(longs = {15345, 39944, 42446, 79804, 89034, 91261, 94328, 94593, 110268})
   void invariantsHoldUnderRareFaults(long seed) {
     assertThat(executeRandomScenario(seed).getLatestRun().isFinal()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OffsetChecker judges only a part of the waiting batch",
+      withExceptions = Violation.class)
+  void invariantsHoldWithFourWaitingOffsets() {
+    assertThat(executeRandomScenario(710162).getLatestRun().isFinal()).isTrue();
   }
 
   @Test
