@@ -94,6 +94,18 @@ abstract class HomeRoutesFixture {
     rounds.close();
   }
 
+  void finalizeNightCharge() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+    commitPlan(0);
+    putPlans(TOMORROW, 2, 19);
+    storeRound(
+        new TestRounds(AGENT, TOMORROW)
+            .openRun(now, false)
+            .commitPlan(store, 0)
+            .createRound(now, List.of()));
+    setHour(16);
+  }
+
   void loseDisk() throws IOException {
     DurableFiles.deleteRecursively(directory.resolve("plans"));
     DurableFiles.deleteRecursively(directory.resolve("rounds"));

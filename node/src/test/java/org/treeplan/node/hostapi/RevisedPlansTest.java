@@ -484,16 +484,4 @@ class RevisedPlansTest extends HomeRoutesFixture {
 
     assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 16, 36, 18, 26))).isNotEqualTo(200);
   }
-
-  private void finalizeNightCharge() throws IOException {
-    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
-    commitPlan(0);
-    putPlans(TOMORROW, 2, 19);
-    storeRound(
-        new TestRounds(AGENT, TOMORROW)
-            .openRun(now, false)
-            .commitPlan(store, 0)
-            .createRound(now, List.of()));
-    setHour(16);
-  }
 }
