@@ -22,6 +22,8 @@ public final class OffsetState {
   /** The first token iteration whose shift is one of the latest plans, or {@link #REVISED}. */
   private final long[] currentSinceIterations;
 
+  private boolean hasRecordedRevisedShift;
+
   /**
    * The anchor digest that the root's last batch has given each member, or 0. A new root drops an
    * uncommitted batch, and a member that is silent then does not repeat its offer.
@@ -39,6 +41,7 @@ public final class OffsetState {
 
   /** Records that {@code agent} has answered a poll with {@code token}, without its offer. */
   public void recordAnswer(int agent, Token token, boolean isRevised) {
+    hasRecordedRevisedShift |= isRevised;
     arrivalCount += isRevised && !isEstimated(agent) ? 1 : 0;
     currentSinceIterations[agent] =
         isRevised ? REVISED : Math.min(currentSinceIterations[agent], token.iteration());
@@ -86,6 +89,11 @@ public final class OffsetState {
 
   public boolean hasOffer(int agent) {
     return offeringAgents.get(agent);
+  }
+
+  /** Returns whether any member has answered that it cannot follow its shift. */
+  public boolean hasRecordedRevisedShift() {
+    return hasRecordedRevisedShift;
   }
 
   /** Returns whether the working shift of {@code agent} is none of its latest plans'. */

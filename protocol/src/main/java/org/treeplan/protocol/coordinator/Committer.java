@@ -164,7 +164,8 @@ final class Committer {
                 round.iterationCount(),
                 round.certificate(),
                 round.checkpoint(),
-                round.stopReport())
+                round.stopReport(),
+                run.offsets.hasRecordedRevisedShift())
             : new Command.CommitJoins(run.spec.key(), epoch, content));
     baseId = next.id();
     baseLimitWatts += content.addedLimitWatts();

@@ -408,7 +408,7 @@ final class RunRecord {
         spec, profiles.subtractProfiles(spec, next, totals), content, next, nextLimitWatts);
     // The operator has asked for new plans. If they raise the cost, this round becomes round 0.
     if (state != RunState.INHERITING
-        || !inheritance.orElseThrow().hasNewPlansIn(next)
+        || !(command.hasRevisedShifts() || inheritance.orElseThrow().hasNewPlansIn(next))
         || !RoundValidator.isWorse(spec, totals, getLatestTotals())) {
       RoundValidator.requireNoWorse(spec, totals, getLatestTotals());
       startWithoutRoot(nowMillis);

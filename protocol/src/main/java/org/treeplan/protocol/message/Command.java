@@ -136,6 +136,8 @@ public sealed interface Command extends Request {
    * @param id greater than the id of every iteration in this round
    * @param baseId the id of the round that this one extends; round 0 has id 0
    * @param checkpoint opaque to the ledger
+   * @param hasRevisedShifts whether a member has told the coordinator that it cannot follow its
+   *     shift, which elapsed slots can cause without new plans
    */
   record CommitRound(
       long run,
@@ -146,8 +148,33 @@ public sealed interface Command extends Request {
       int iterationCount,
       Optional<Certificate> certificate,
       byte[] checkpoint,
-      Optional<StopReport> stopReport)
-      implements Fenced {}
+      Optional<StopReport> stopReport,
+      boolean hasRevisedShifts)
+      implements Fenced {
+    /** Creates a round of members that can all follow their shifts. */
+    public CommitRound(
+        long run,
+        int epoch,
+        long id,
+        long baseId,
+        RoundContent content,
+        int iterationCount,
+        Optional<Certificate> certificate,
+        byte[] checkpoint,
+        Optional<StopReport> stopReport) {
+      this(
+          run,
+          epoch,
+          id,
+          baseId,
+          content,
+          iterationCount,
+          certificate,
+          checkpoint,
+          stopReport,
+          false);
+    }
+  }
 
   /** Makes the latest round the last one, so that hosts can back it up before the final entry. */
   record CloseRun(long run, int epoch) implements Fenced {}

@@ -7,11 +7,13 @@ import static org.treeplan.protocol.ledger.TestLedger.HOME_COUNT;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
@@ -19,6 +21,7 @@ import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -204,6 +207,45 @@ class ContinuedRunTest {
     IntStream.of(0, 2, 4, 6, 8).forEach(ledger::removeAgent);
 
     assertThat(ledger.openRun(ledger.createRequest(date)).getSpec().getGrid().nodes()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void raisesTheCostWithoutNewPlansOnlyForRevisedShifts(boolean hasRevisedShifts) {
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(1));
+    long[] change = TestRounds.createTotal(0, 1000, 1000, 1000);
+    var content =
+        new Command.RoundContent(
+            Aggregate.sum(List.of(getTotal(base), change)),
+            run.getHead().baseline().round().blinding()
+                + TestRounds.createContent(change, TokenTable.create(0), 0).blinding(),
+            List.of(),
+            0,
+            ZoneTotals.NONE,
+            new long[0],
+            ZoneTotals.NONE);
+    var commit =
+        new Command.CommitRound(
+            run.getSpec().key(),
+            0,
+            3,
+            0,
+            content,
+            1,
+            Optional.empty(),
+            new byte[0],
+            Optional.empty(),
+            hasRevisedShifts);
+
+    if (hasRevisedShifts) {
+      ledger.execute(commit);
+      assertThat(ledger.state.getRounds(run.getSpec().id()))
+          .singleElement()
+          .extracting(round -> round.total())
+          .isEqualTo(content.total());
+    } else {
+      ledger.assertRefused(commit, "cost is worse");
+    }
   }
 
   private RunRecord amendResult(int frozenSlotCount) {
