@@ -27,9 +27,6 @@ public final class CsvPlans {
   /** Bounds the heap, of which a row needs about 600 bytes. */
   private static final int MAX_ROW_COUNT = 40_000;
 
-  /** A plan that never falls may still rise in the morning, the afternoon and the evening. */
-  private static final int MAX_RISE_COUNT = 3;
-
   /**
    * What a spreadsheet may leave unstated.
    *
@@ -155,7 +152,7 @@ public final class CsvPlans {
                   });
             });
     if (unit.isEnergy()) {
-      checkNotCumulative(
+      MeterColumns.checkNotCumulative(
           values.stream().mapToDouble(Double::doubleValue).toArray(), table.costRow().isPresent());
     }
     parsedColumns.add(
@@ -176,27 +173,6 @@ public final class CsvPlans {
         PlanValues.parseLocalCost(cost),
         false,
         new Submission.Annotation(id, Optional.empty()));
-  }
-
-  /**
-   * Refuses a meter's register, which falls only if it is reset in the first or the last step. It
-   * may be constant for hours, so a few rises suffice unless {@code isDeclaredPlan}.
-   */
-  private static void checkNotCumulative(double[] energies, boolean isDeclaredPlan) {
-    int riseCount = 0;
-    for (int step = 1; step < energies.length; step++) {
-      boolean mayBeReset = step == 1 || (step == energies.length - 1 && energies[step] == 0);
-      if (energies[step] < energies[step - 1] && (isDeclaredPlan || !mayBeReset)) {
-        return;
-      }
-      riseCount += energies[step] > energies[step - 1] ? 1 : 0;
-    }
-    boolean risesInMostSteps = 2 * riseCount > energies.length;
-    if (risesInMostSteps || (!isDeclaredPlan && riseCount > MAX_RISE_COUNT)) {
-      throw InputErrors.createError(
-          "the values only rise, like cumulative meter readings; expected the energy per step, or mean power"
-              + (risesInMostSteps ? "" : "; add a cost row if the column is a plan"));
-    }
   }
 
   private static ZoneId parseTimeZone(String name) {

@@ -43,6 +43,8 @@ record EmhassPlan(
   private static final Pattern SETPOINT_COLUMN =
       Pattern.compile("(?i)P_deferrable\\d+|P_(batt|PV_curtailment)(_\\d+)?");
 
+  private static final Pattern COMPONENT_COLUMN = Pattern.compile(SETPOINT_COLUMN + "|P_PV|P_Load");
+
   EmhassPlan {
     for (int slot = 0; slot < rows.size(); slot++) {
       String status = rows.get(slot).getOrDefault("optim_status", "Optimal");
@@ -74,25 +76,23 @@ record EmhassPlan(
 
   /** Also matches renamed headers, so that the columns of devices are never taken for plans. */
   static boolean isResultTable(SeriesTable table) {
+    List<String> keys = table.columns().stream().map(EmhassPlan::formatKey).toList();
     return table.columns().stream()
-        .anyMatch(column -> column.header().matches("(?i)P[ _]grid|optim[ _]status"));
+            .anyMatch(column -> column.header().matches("(?i)P[ _]grid|optim[ _]status"))
+        || (keys.stream().anyMatch(GRID_COLUMN::equalsIgnoreCase)
+            && keys.stream().anyMatch(COMPONENT_COLUMN.asMatchPredicate()));
   }
 
-  /** The powers are in {@code requestedUnit}, or in watts as EMHASS writes them. */
+  /** Unless a header or {@code requestedUnit} states a unit, the powers are in watts. */
   static EmhassPlan fromTable(
       SeriesTable table, DeliveryDay day, Optional<SeriesUnit> requestedUnit) {
-    SeriesUnit unit = requestedUnit.orElse(SeriesUnit.parse("W"));
-    if (unit.isEnergy()) {
-      throw InputErrors.createError(
-          "unit is " + unit + ", expected W, kW or MW for " + GRID_COLUMN);
-    }
+    SeriesUnit unit = resolveUnit(table, requestedUnit);
     var rows = new ArrayList<Map<String, String>>();
     for (CsvRow row : table.rows()) {
       var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
       table.columns().stream()
           .takeWhile(column -> column.index() < row.cells().size())
-          .forEach(
-              column -> cells.put(column.header().replace(' ', '_'), row.getCell(column.index())));
+          .forEach(column -> cells.put(formatKey(column), row.getCell(column.index())));
       rows.add(cells);
     }
     List<Column> powerColumns =
@@ -100,6 +100,31 @@ record EmhassPlan(
     DecimalSeparator decimal = table.resolveDecimalSeparator(powerColumns);
     return new EmhassPlan(
         rows, table.createTimeline(day), cell -> decimal.parseNumber(cell) * unit.watts());
+  }
+
+  /** Returns the one unit of the grid column and the setpoints. */
+  private static SeriesUnit resolveUnit(SeriesTable table, Optional<SeriesUnit> requestedUnit) {
+    SeriesUnit watts = SeriesUnit.parse("W");
+    List<SeriesUnit> units =
+        table.columns().stream()
+            .filter(
+                column ->
+                    formatKey(column).equalsIgnoreCase(GRID_COLUMN)
+                        || SETPOINT_COLUMN.matcher(formatKey(column)).matches())
+            .flatMap(
+                column -> table.resolveUnit(column, requestedUnit, Optional.of(watts)).stream())
+            .distinct()
+            .toList();
+    if (units.size() > 1 || units.stream().anyMatch(SeriesUnit::isEnergy)) {
+      throw InputErrors.createError(
+          "%s and the setpoints have the units %s, expected one of W, kW or MW; state it in each header"
+              .formatted(GRID_COLUMN, units));
+    }
+    return units.stream().findFirst().orElse(watts);
+  }
+
+  private static String formatKey(Column column) {
+    return column.getName().replace(' ', '_');
   }
 
   /** The result retains only the cells of {@code column}. */

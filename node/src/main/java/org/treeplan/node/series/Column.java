@@ -40,6 +40,9 @@ public record Column(int index, String header, boolean hasSharedUnit) {
   private static final String PRICE_NAME = "\\p{L}*(?:prices?|preise?|prijs|prix|tarie?ff?)";
   private static final String OTHER_NAME = "temperatu+re?|soc|co2|voltage|irradiance";
 
+  /** The headers of columns that say whether or where a row applies. */
+  static final String LABEL_NAME = "status|ean(.?code)?|meter.?(id|nr)";
+
   /** By precedence: in brackets, at the end, or anywhere but in a rating such as "11 kW". */
   private static final List<Pattern> UNIT_POSITIONS =
       List.of(
@@ -78,7 +81,7 @@ public record Column(int index, String header, boolean hasSharedUnit) {
       Pattern.compile(
           "(?i)notes?|comments?|remarks?|reasons?|descriptions?|opmerking(en)?|bemerkung(en)?");
   private static final Pattern OTHER_HEADER =
-      Pattern.compile(NOTE_HEADER + "|status|quality|ean(.?code)?|meter.?(id|nr)|" + OTHER_NAME);
+      Pattern.compile(NOTE_HEADER + "|quality|" + LABEL_NAME + "|" + OTHER_NAME);
   private static final Pattern OTHER_WORD =
       Pattern.compile(
           "(?i)%s(?:%s|%s|temp|costs?|kosten)%s"
@@ -187,6 +190,10 @@ public record Column(int index, String header, boolean hasSharedUnit) {
 
   boolean isNote() {
     return NOTE_HEADER.matcher(header).matches();
+  }
+
+  boolean mentionsNote() {
+    return NOTE_HEADER.matcher(header).find();
   }
 
   /** Excludes "half hour" and "quarter hour". */

@@ -43,6 +43,7 @@ record ColumnSelector(
             column ->
                 filled.contains(column)
                     || (!column.header().isEmpty()
+                        && (column.getQuantity() == quantity || !column.mentionsNote())
                         && column.isBlank(table.rows())
                         && filled.stream()
                             .noneMatch(other -> outranksBlankColumn(other, column, allowsBlanks))))
@@ -75,6 +76,8 @@ record ColumnSelector(
   }
 
   private int rankHeader(Column column) {
-    return (namesCurve.test(column) ? 2 : 0) + (column.getQuantity() == quantity ? 1 : 0);
+    return (namesCurve.test(column) ? 4 : 0)
+        + (column.getQuantity() == quantity ? 2 : 0)
+        + (column.getName().equalsIgnoreCase("value") ? 1 : 0);
   }
 }

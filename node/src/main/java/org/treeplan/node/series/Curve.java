@@ -36,7 +36,8 @@ public final class Curve {
     this.resampling = resampling;
     unreadColumns = UnreadColumns.find(table, column.column(), selection);
     if (resampling.isLimit()) {
-      unreadColumns.refuseRowLabels();
+      unreadColumns.refuseRowLabels(
+          table.rows().stream().filter(row -> !column.isBlank(row)).toList());
     }
   }
 
@@ -87,7 +88,9 @@ public final class Curve {
    */
   public List<LocalDate> listDates(DeliveryDay expectedDay) {
     ZoneId zone = expectedDay.timeZone();
-    return hasDates() ? table.createTimeline(expectedDay.date(), zone).listDates(zone) : List.of();
+    return table.hasDates()
+        ? table.createTimeline(expectedDay.date(), zone).listDates(zone)
+        : List.of();
   }
 
   /**
@@ -100,7 +103,7 @@ public final class Curve {
       return selectWallClockValues(day, Horizon.streamWallClockSlots(day));
     }
     double[] dayValues = alignToDay(day);
-    if (!hasDates()) {
+    if (!table.hasDates()) {
       return dayValues;
     }
     Timeline timeline = table.createTimeline(day);
@@ -154,7 +157,7 @@ public final class Curve {
    * day}. Refuses a file that does not apply to every day.
    */
   public double[] alignToWallClock(DeliveryDay day) {
-    if (hasDates()) {
+    if (table.hasDates()) {
       List<LocalDate> dates = listDates(day);
       throw InputErrors.createError(
           "the rows are dated %s to %s, expected a file without dates, which applies to every day; 'treeplan inputs set' takes a dated file"
@@ -188,7 +191,7 @@ public final class Curve {
             .or(table::findStatedZone)
             .or(() -> table.listTimestamps().findFirst().flatMap(Timestamp::offset))
             .orElse(ZoneOffset.UTC);
-    LocalDate date = hasDates() ? getOnlyDate(zone) : LocalDate.EPOCH;
+    LocalDate date = table.hasDates() ? getOnlyDate(zone) : LocalDate.EPOCH;
     long daySeconds = DeliveryDay.computeDaySeconds(date, zone);
     if (daySeconds % slotCount != 0
         || (!impliesStep(daySeconds, slotCount) && table.rows().size() != slotCount)) {
@@ -220,10 +223,6 @@ public final class Curve {
     return dates.get(0);
   }
 
-  private boolean hasDates() {
-    return table.listTimestamps().anyMatch(timestamp -> timestamp.date().isPresent());
-  }
-
   /** Compares the offsets in both seasons, since CET and Europe/Amsterdam differ only in name. */
   private boolean isLocalTime(DeliveryDay day) {
     ZoneId zone = table.findStatedZone().orElse(day.timeZone());
@@ -245,7 +244,7 @@ public final class Curve {
       }
       return !fitsWallClock;
     }
-    return hasDates() || !isLocalTime(day) || impliesStep(daySeconds, table.rows().size());
+    return table.hasDates() || !isLocalTime(day) || impliesStep(daySeconds, table.rows().size());
   }
 
   private double[] resampleValues(DeliveryDay day) {

@@ -68,11 +68,12 @@ record CurveColumn(
           "--cost-unit is required, because the header names no unit such as (kW)");
     }
     boolean isExport = resampling.isLimit() && readHeader(table, column).isExport(resampling);
+    var name = new LimitHeader(column.getName());
     if (isExport) {
       checkSameSign(column, table.rows());
     } else if (resampling == Resampling.MAXIMUM
         && !FlowDirection.IMPORT.isMentionedIn(readHeader(table, column).text())
-        && new LimitHeader(column.getName()).namesUnknownFlow()
+        && (name.namesUnknownFlow() || name.mayBeExportBelow(table.title()))
         && listSigns(column, table.rows()).equals(List.of(1))) {
       throw InputErrors.createError(
           "the positive values of %s may be the largest export or the lowest import; name the column export limit or lower limit"

@@ -18,13 +18,32 @@ record LimitHeader(String text) {
 
   /** The words of a header that limits the signed total itself. */
   private static final Pattern TOTAL_WORD =
-      Pattern.compile("(?i)limi\\p{L}*|gren[sz]\\p{L}*|power|total|load|net|value");
+      Pattern.compile(
+          "(?iu)(leistungs|vermogens)?(limi|gren[sz])\\p{L}*|power|total|load|demand|net|value"
+              + "|grid|feeder|site|low(est)?|floor|bottom|inférieure?|min|in");
+
+  private static final Pattern PROVENANCE_WORD =
+      Pattern.compile("(?i)(im|ex)port(ed|iert|eerd)|(data|daten|csv|excel).?export");
+
+  /** Distinguishes a title above the header "kW" from a header such as "export limit". */
+  boolean mayBeTitle() {
+    int wordCount = text.split(" +", -1).length;
+    return namesBound()
+        ? wordCount > 2 && PROVENANCE_WORD.matcher(text).find()
+        : wordCount > (mentionsDirection() ? 1 : 2) || PROVENANCE_WORD.matcher(text).find();
+  }
+
+  /** Returns whether {@code title} may give a direction that this header leaves open. */
+  boolean mayBeExportBelow(String title) {
+    return !namesLowerBound()
+        && FlowDirection.EXPORT.isMentionedIn(PROVENANCE_WORD.matcher(title).replaceAll(""));
+  }
 
   boolean namesLimit() {
     return namesBound() || mentionsDirection();
   }
 
-  boolean namesBound() {
+  private boolean namesBound() {
     return namesLowerBound() || MAXIMUM.matcher(text).find();
   }
 

@@ -1,7 +1,9 @@
 package org.treeplan.node.series;
 
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -42,6 +44,11 @@ public record SeriesTable(
   /** Only below such a header is a cell such as NT a zone, and not a tariff. */
   private static final Pattern ZONE_HEADER = Pattern.compile("(?i)zone");
 
+  /** The unit in "battery 10 kWh" or "EUR/kWh" is not that of the columns. */
+  private static final Pattern RATING_OR_RATE =
+      Pattern.compile(
+          "(?i)(?<![^ (])\\d\\d?([.,]\\d+)? ?k(wh?|va)\\b|((\\p{Sc}|\\b\\p{L}{2,3})/|per )[km]wh\\b");
+
   /** Returns the stated decimal separator, or infers it from the cells of {@code valueColumns}. */
   public DecimalSeparator resolveDecimalSeparator(List<Column> valueColumns) {
     return notation
@@ -71,7 +78,16 @@ public record SeriesTable(
       return stated;
     }
     Optional<SeriesUnit> unit = requested.or(() -> defaultUnit);
-    Column.findUnit(title).ifPresent(mentioned -> mentioned.checkAgreement("the title", unit));
+    Optional<SeriesUnit> mentioned = Column.findUnit(RATING_OR_RATE.matcher(title).replaceAll(""));
+    if (mentioned.isPresent()
+        && requested.isEmpty()
+        && unit.isPresent()
+        && !mentioned.equals(unit)) {
+      throw InputErrors.createError(
+          "the unit %s in the title contradicts the default unit %s; state the unit with the parameter unit or the option --cost-unit"
+              .formatted(mentioned.get(), unit.get()));
+    }
+    mentioned.ifPresent(titleUnit -> titleUnit.checkAgreement("the title", requested));
     return unit;
   }
 
@@ -160,6 +176,28 @@ public record SeriesTable(
   boolean hasIntervals() {
     return periods.stream()
         .anyMatch(period -> period.start().isPresent() && period.end().isPresent());
+  }
+
+  boolean hasDates() {
+    return listTimestamps().anyMatch(timestamp -> timestamp.date().isPresent());
+  }
+
+  /** Returns whether each time of day is in exactly one period. */
+  boolean partitionsDay() {
+    List<Period> sorted =
+        periods.stream()
+            .sorted(Comparator.comparing(period -> period.getFirstTimestamp().time()))
+            .toList();
+    for (int index = 0; index < sorted.size(); index++) {
+      Duration start = sorted.get(index).getFirstTimestamp().time();
+      Duration nextStart = sorted.get((index + 1) % sorted.size()).getFirstTimestamp().time();
+      Duration gap =
+          sorted.get(index).end().map(Timestamp::time).orElse(nextStart).minus(nextStart);
+      if (start.equals(nextStart) || !(gap.isZero() || gap.equals(Duration.ofDays(1)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether two rows with the same timestamps differ in {@code column}. */

@@ -22,9 +22,12 @@ final class TimeColumns {
     }
   }
 
-  /** A word ends at a character other than a letter, or where camel case starts the next. */
+  /**
+   * A word ends at a character other than a letter, or where camel case starts the next. A lone
+   * capital, as in "ToU", starts none.
+   */
   private static final String WORD_BOUNDARY =
-      "(?:(?<!\\p{L})|(?!\\p{L})|(?-i:(?<=\\p{Ll})(?=\\p{Lu})|(?=\\p{Lu}\\p{Ll})))";
+      "(?:(?<!\\p{L})|(?!\\p{L})|(?-i:(?<=\\p{Ll})(?=\\p{Lu}{2})|(?=\\p{Lu}\\p{Ll})))";
 
   private static final Pattern END_HEADER =
       Pattern.compile(

@@ -2,47 +2,87 @@ package org.treeplan.node.series;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.treeplan.node.series.Column.Quantity;
 import org.treeplan.protocol.runtime.RefusedException;
 
 /** The non-empty columns of {@code table} that give a {@link Curve} neither values nor times. */
 record UnreadColumns(SeriesTable table, List<Column> columns) {
+  /** Below these headers, a number is a label too. */
+  private static final Pattern LABEL_HEADER =
+      Pattern.compile("(?i)" + Column.LABEL_NAME + "|node(.?id)?");
+
+  private static final Pattern CALENDAR_HEADER =
+      Pattern.compile("(?i)period|(week)?day|month|season");
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile("(?i)((morning|(after)?noon|(mid)?day|evening|night|off|peak)\\P{L}*){1,3}");
+  private static final Pattern CANCELLATION =
+      Pattern.compile("(?i)cancell?ed|withdrawn|revoked|storniert|geannuleerd");
+
   static UnreadColumns find(SeriesTable table, Column valueColumn, CurveSelection selection) {
     return new UnreadColumns(
         table,
         table.columns().stream()
             .filter(column -> !column.equals(valueColumn) && !selection.isFilter(column))
-            .filter(column -> !(column.isIndex() && column.hasNumber(table.rows())))
             .filter(column -> !column.isUnnamedIndex(table.rows()))
             .filter(column -> column.hasContent(table.rows()))
             .toList());
   }
 
   Optional<String> describeColumns() {
-    return columns.isEmpty()
+    List<Column> named =
+        columns.stream()
+            .filter(column -> !(column.isIndex() && column.hasNumber(table.rows())))
+            .toList();
+    return named.isEmpty()
         ? Optional.empty()
-        : Optional.of("ignored the columns " + Column.quoteHeaders(columns));
+        : Optional.of("ignored the columns " + Column.quoteHeaders(named));
   }
 
-  /** Refuses labels such as a node or a weekday, without which a limit would apply too widely. */
-  void refuseRowLabels() {
+  /**
+   * Refuses labels such as a node or a weekday, without which the limits in {@code limitRows} would
+   * apply too widely.
+   */
+  void refuseRowLabels(List<CsvRow> limitRows) {
     for (Column column : columns) {
-      if (isLabel(column) && column.listValues(table.rows()).size() > 1) {
+      if (column.isNote()) {
+        continue;
+      }
+      List<String> values = column.listValues(limitRows);
+      if (values.stream().anyMatch(value -> !value.equalsIgnoreCase(values.get(0)))
+          && isLabel(column, values)) {
         throw InputErrors.createError(
             describeLabels(column) + ", or name the column notes to apply every row");
+      }
+      for (CsvRow row : limitRows) {
+        String cell = row.getCell(column.index());
+        if (CANCELLATION.matcher(cell).matches()) {
+          throw InputErrors.createError(
+              "%s: the column %s marks the row as %s; leave its limit blank"
+                  .formatted(row.describeLine(), InputErrors.quoteText(column.header()), cell));
+        }
       }
     }
   }
 
-  /**
-   * Only a header that declares a note exempts the text beside a period with a start and an end.
-   */
-  private boolean isLabel(Column column) {
-    return switch (column.getQuantity()) {
-      case POWER, PRICE -> false;
-      case OTHER -> !column.isNote() && table.hasIntervals() && !column.hasNumber(table.rows());
-      case UNSPECIFIED -> !column.hasNumber(table.rows());
-    };
+  /** Returns whether {@code values} may restrict a row in a way that its times do not state. */
+  private boolean isLabel(Column column, List<String> values) {
+    boolean isUnspecified = column.getQuantity() == Quantity.UNSPECIFIED;
+    if (isUnspecified && !column.hasNumber(table.rows())) {
+      return true;
+    }
+    if (!table.hasIntervals()) {
+      return false;
+    }
+    boolean countsRows = column.findIndexViolation(table.rows()).isEmpty();
+    if (CALENDAR_HEADER.matcher(column.header()).matches()) {
+      return (table.hasDates() ? table.separatesDuplicates(column) : !table.partitionsDay())
+          && !(column.isIndex() && countsRows)
+          && !values.stream().allMatch(TIME_OF_DAY.asMatchPredicate());
+    }
+    boolean isFlag = isUnspecified && !countsRows && Set.of("0", "1").containsAll(values);
+    return isFlag || LABEL_HEADER.matcher(column.header()).matches();
   }
 
   /** Adds the column that separates rows with equal timestamps, if any, to {@code refusal}. */

@@ -2,14 +2,11 @@ package org.treeplan.node.series;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Parses CSV without timestamps: one line of values, or one row per step below optional titles. */
 final class UntimedTableParser {
-  private static final Pattern PROVENANCE_WORD = Pattern.compile("(?i)[mx]port(ed|iert|eerd)");
-
   private UntimedTableParser() {}
 
   /** The table's rows include blank ones. */
@@ -78,15 +75,10 @@ final class UntimedTableParser {
         UnitCells.isUnitRow(last)
             && !new Column(0, last.getCell(0)).isIndex()
             && rows.get(index).hasContent()
-            && (last.cells().size() > 1 || !isTitle(rows.get(index).getCell(0)))
+            && (last.cells().size() > 1
+                || !new LimitHeader(rows.get(index).getCell(0)).mayBeTitle())
             && rows.get(index).cells().size() >= last.cells().size();
     return hasUnitRow ? index : dataIndex - 1;
-  }
-
-  /** Distinguishes a title above the header "kW" from a header such as "export limit". */
-  private static boolean isTitle(String text) {
-    return text.split(" +", -1).length > 2
-        && (PROVENANCE_WORD.matcher(text).find() || !new LimitHeader(text).namesBound());
   }
 
   /** An invalid first value is data, so that it is not skipped as a title. */

@@ -25,8 +25,10 @@ final class ZoneNames {
   private static final Pattern CENTRAL_EUROPE =
       Pattern.compile("(?i)(?<!\\p{L})(CES?T|MES?Z)(?!\\p{L})");
   private static final Pattern REGION = Pattern.compile("[A-Z][A-Za-z]+(/[A-Z][A-Za-z_-]+){1,2}");
+
+  /** Excludes the Dutch TOT, and words of two letters but for the zones of the United States. */
   private static final Pattern ABBREVIATION =
-      Pattern.compile("(?<!\\p{Lu})(?!GMT|AT)([A-Z]{1,3}T|MSK)(?!\\p{L}|\\d+[HMS])");
+      Pattern.compile("(?<!\\p{Lu})(?!GMT|TOT)([A-Z]{2,3}T|[ECMP]T|MSK)(?!\\p{L}|\\d+[HMS])");
 
   private ZoneNames() {}
 

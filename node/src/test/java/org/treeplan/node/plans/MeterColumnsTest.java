@@ -27,6 +27,10 @@ class MeterColumnsTest {
             "Active energy kWh,Returned energy kWh", hour -> hour / 6 == 2 ? "0,1.8" : "0.6,0"),
         createCase("house (kW),car (kW),all (kW)", hour -> hour == 18 ? "1,2,3" : "1,0,1"),
         createCase("L1 (W),L2 (W),L3 (W)", hour -> (300 + hour) + ",280," + (270 - hour)),
+        createCase("Phase A (W),Phase B (W)", hour -> "300,300"),
+        createCase("PowerL1 (W),PowerL2 (W),PowerL3 (W)", hour -> "300,301,302"),
+        createCase("a_power (W),b_power (W),c_power (W)", hour -> "300,200,420"),
+        createCase("import (kWh)", hour -> Math.min((hour + 18) % 24, 7)),
         createCase("Duration,Consumption,Unit", hour -> "60,0.5,kWh"),
         createCase("import today (kWh)", hour -> Math.min(hour, 7)),
         createCase("import today (kWh)", hour -> hour == 0 ? 9 : Math.min(hour, 7)));
@@ -52,6 +56,10 @@ class MeterColumnsTest {
         createCase(
             "evening,night,skip", hour -> hour == 18 ? "7,0,0" : hour == 2 ? "0,7,0" : "0,0,0"),
         createCase("option 1,option 2,option 3", hour -> "1.0,0.95,0.9"),
+        createCase("p0,p1,p2", hour -> "1.0,0.95,0.9"),
+        createCase("21 C,20 C,19 C", hour -> "1.0,0.95,0.9"),
+        createCase("full,top-up,skip", hour -> hour < 6 ? "7,0,0" : hour == 18 ? "0,7,0" : "0,0,0"),
+        createCase("fast,slow,skip", hour -> hour < 6 ? "4,0,0" : hour < 14 ? "0,3,0" : "0,0,0"),
         createCase("usual,self-consumption,no export", hour -> "1,0.8,0.9"));
   }
 
@@ -86,6 +94,46 @@ class MeterColumnsTest {
     assertThat(parsePlans(header + "\n" + rows, Optional.empty()).getWatts(0)).containsOnly(400);
   }
 
+  static Stream<Arguments> listRisingPlans() {
+    return Stream.of(
+        createCase("late charge (kWh)", hour -> hour < 21 ? 0 : hour == 21 ? 3.5 : 7),
+        createCase("evening peak (kWh)", hour -> hour < 15 || hour > 20 ? 1 : hour - 13));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRisingPlans")
+  void readsRisingEnergyWithoutACostRow(String header, String rows) {
+    assertThat(parsePlans("time," + header + "\n" + rows, Optional.empty()).getWatts(0))
+        .contains(7000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Battery 10 kWh", "PV 5 kW", "Prices in EUR/kWh", "Power in W"})
+  void readsAGridColumnInWattsBelowATitle(String title) {
+    String text = title + "\ntime,P_grid\n" + joinItems(24, "\n", hour -> hour + ":00,400");
+    assertThat(parsePlans(text, Optional.empty()).getWatts(0)).containsOnly(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P_PV (kW),P_batt (kW),P_grid (kW)", "P_PV,P_batt,P_grid\n,kW,kW,kW"})
+  void readsAnEmhassResultWithUnitsAsOnePlan(String header) {
+    String text = "time," + header + "\n" + joinItems(24, "\n", hour -> hour + ":00,1,2,3.6");
+    PlanSet plans = parsePlans(text, Optional.empty());
+    assertThat(plans.getPlanCount()).isEqualTo(1);
+    assertThat(plans.getWatts(0)).containsOnly(3600);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a counter with two rises has the values of a charge that starts within a step",
+      withExceptions = AssertionError.class)
+  void refusesACounterWithTwoRises() {
+    String text =
+        "time,charger (kWh)\n"
+            + joinItems(24, "\n", hour -> hour + ":00," + (hour < 21 ? 0 : hour == 21 ? 3.5 : 7));
+    assertThatThrownBy(() -> parsePlans(text, Optional.empty()));
+  }
+
   @Test
   void appliesTheRequestedUnitToTheGridColumn() {
     String text = "time,P_grid\n" + joinItems(24, "\n", hour -> hour + ":00,3.6");
@@ -104,9 +152,6 @@ class MeterColumnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "three phases of equal energy are read as alternative plans",
-      withExceptions = AssertionError.class)
   void refusesPhasesOfEqualEnergy() {
     String text =
         "time,L1 (W),L2 (W),L3 (W)\n"
@@ -115,9 +160,6 @@ class MeterColumnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a daily counter with at most three rises is read as energy per step",
-      withExceptions = AssertionError.class)
   void refusesACounterWithFewRises() {
     String text =
         "time,import today (kWh)\n"
@@ -126,9 +168,6 @@ class MeterColumnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a counter that is reset during the day is read as energy per step",
-      withExceptions = AssertionError.class)
   void refusesACounterThatIsResetAtMidnightUtc() {
     String text =
         "time,energy (kWh)\n" + joinItems(24, "\n", hour -> hour + ":00," + (hour + 22) % 24);
@@ -136,9 +175,6 @@ class MeterColumnsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "P_grid is read in W although the title states kW",
-      withExceptions = AssertionError.class)
   void refusesAGridColumnBelowATitleWithAnotherUnit() {
     String text = "Power in kW\ntime,P_grid\n" + joinItems(24, "\n", hour -> hour + ":00,3.6");
     assertThatThrownBy(() -> parsePlans(text, Optional.empty()));

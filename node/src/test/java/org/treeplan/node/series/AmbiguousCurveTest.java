@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A curve's file is read like its clean form, or refused with the cause and the remedy. */
 class AmbiguousCurveTest {
@@ -58,6 +58,26 @@ class AmbiguousCurveTest {
             "16:00,19:00,150\n00:00,01:00,9"),
         arguments(UPPER, "from,to,kW\n00:00+03:00,03:00+03:00,9", "22:00,01:00,9"),
         arguments(UPPER, "hour,limit\n-,MW\n" + formatIndexedRows(24, "5"), "00:00,24:00,5000"),
+        arguments(UPPER, "VAN,TOT,KW\n17:00,20:00,150", "17:00,20:00,150"),
+        arguments(UPPER, "Zeitfenster NT\nvon,bis,kW\n17:00,20:00,150", "17:00,20:00,150"),
+        arguments(
+            UPPER,
+            "ToU time,kW\n" + joinItems(24, "\n", hour -> hour + (hour == 17 ? ":00,150" : ":00,")),
+            "17:00,18:00,150"),
+        arguments(LOWER, "Data export\nkW\n" + "150\n".repeat(24), "00:00,24:00,150"),
+        arguments(LOWER, "from,to,feeder limit (kW)\n17:00,20:00,150", "17:00,20:00,150"),
+        arguments(UPPER, "from,to,name,value\n17:00,20:00,,150", "17:00,20:00,150"),
+        arguments(UPPER, "from,to,kW,limit reason\n17:00,20:00,150,", "17:00,20:00,150"),
+        arguments(
+            UPPER, "period,from (CET),to,kW\nNT,22:00,06:00,9\nHT,06:00,22:00,9", "00:00,24:00,9"),
+        arguments(
+            UPPER,
+            "period,date,from (CET),to,kW\nwinter,2027-01-12,17:00,20:00,9\nsummer,2027-07-14,11:00,14:00,8",
+            "17:00,20:00,9"),
+        arguments(
+            UPPER,
+            "status,from,to,kW\nactive,17:00,20:00,9\ninactive,20:00,22:00,",
+            "17:00,20:00,9"),
         arguments(UPPER, "window,kW\n11:00-1:00 PM,150", "11:00,13:00,150"),
         arguments(UPPER, "from,to,CapacityMW\n17:00,20:00,15", "17:00,20:00,15000"),
         arguments(
@@ -98,6 +118,11 @@ class AmbiguousCurveTest {
         arguments(UPPER, "Times in EST\nfrom,to,kW\n17:00,20:00,150", "--curve-time-zone"),
         arguments(UPPER, "from,to,kW,tz\n17:00,20:00,150,Europe/London", "--curve-time-zone"),
         arguments(UPPER, "from,to,min (kW)\n17:00,20:00,20", "is a lower limit"),
+        arguments(
+            LOWER,
+            "Export limits of feeder 7\nfrom,to,kW\n11:00,15:00,150",
+            "export limit or lower limit"),
+        arguments(LOWER, "Meter export\nkW\n" + "150\n".repeat(24), "export limit or lower limit"),
         arguments(UPPER, "window,kW\n5:00-8:00 PM,150", "AM or PM"),
         arguments(UPPER, "from,to,kW\n5:00 PM,8:00,150", "AM or PM"),
         arguments(
@@ -114,12 +139,47 @@ class AmbiguousCurveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all rows of a limit apply if their status or period is a number",
-      withExceptions = AssertionError.class)
   void refusesNumericRowLabels() {
     String text = "status,from,to,limit (kW)\n1,17:00,20:00,150\n0,11:00,14:00,90";
     assertThatThrownBy(() -> parseLimit(text, LOCAL, UPPER).alignToDay(WINTER));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "status,0,1",
+    "active,1,0",
+    "month,1,7",
+    "node,17,18",
+    "period,4,2",
+    "period,winter peak,summer peak",
+    "status,cancelled,cancelled"
+  })
+  void refusesPeriodsThatMayNotAllApply(String header, String first, String second) {
+    assertThatThrownBy(() -> parseLabelledLimit(header, first, second))
+        .hasMessageContainingAll(header, first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "period,1,2",
+    "period,morning peak,evening peak",
+    "nr,A1,A2",
+    "id,0,1",
+    "forecast,90,80",
+    "quality,measured,estimated",
+    "status,active,Active"
+  })
+  void appliesPeriodsWithDescriptiveLabels(String header, String first, String second) {
+    assertThat(parseLabelledLimit(header, first, second).alignToDay(WINTER)).contains(100, 150);
+  }
+
+  @Test
+  void refusesACancelledStep() {
+    String text =
+        "time,kW,status\n"
+            + joinItems(24, "\n", hour -> hour + ":00,150," + (hour == 17 ? "cancelled" : "ok"));
+    assertThatThrownBy(() -> parseLimit(text, LOCAL, UPPER))
+        .hasMessageContainingAll("line 19", "leave its limit blank");
   }
 
   @Test
@@ -201,6 +261,14 @@ class AmbiguousCurveTest {
             .replace("@", AUTUMN.date().toString());
     assertThatThrownBy(() -> parseLimit(text, LOCAL, UPPER).alignToDay(AUTUMN))
         .hasMessageContaining("sort the rows");
+  }
+
+  private static Curve parseLabelledLimit(String header, String first, String second) {
+    String text =
+        "%s,from,to,limit (W)\n%s,07:00,09:00,100\n%s,17:00,20:00,150"
+            .formatted(header, first, second);
+    var selection = new CurveSelection(Optional.of("limit"), Map.of());
+    return Curve.parseWatts(text, LOCAL, selection, Optional.empty(), Optional.empty(), UPPER);
   }
 
   private static String formatIndexedRows(int rowCount, String cells) {
