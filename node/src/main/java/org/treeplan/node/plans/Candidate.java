@@ -33,11 +33,7 @@ record Candidate(
       throw InputErrors.createError(
           "id has " + idLength + " characters, expected at most " + MAX_ID_LENGTH);
     }
-    int payloadBytes = annotation.payload().orElse("").getBytes(StandardCharsets.UTF_8).length;
-    if (payloadBytes > MAX_PAYLOAD_BYTES) {
-      throw InputErrors.createError(
-          "payload has " + payloadBytes + " bytes, expected at most " + MAX_PAYLOAD_BYTES);
-    }
+    checkPayloadSize("payload", annotation.payload());
   }
 
   Candidate(
@@ -89,13 +85,27 @@ record Candidate(
             candidates.stream().mapToLong(Candidate::localCost).toArray(),
             defaultIndex,
             beta),
-        candidates.stream().map(candidate -> candidate.fillAnnotation(followed)).toList());
+        IntStream.range(0, candidates.size())
+            .mapToObj(index -> candidates.get(index).fillAnnotation(index, followed))
+            .toList());
   }
 
-  private Submission.Annotation fillAnnotation(FollowedPlan followed) {
-    return new Submission.Annotation(
-        annotation.id(),
-        Setpoints.fillPayload(annotation.payload(), followed, series.firstSlot(), watts.length));
+  private Submission.Annotation fillAnnotation(int index, FollowedPlan followed) {
+    Optional<String> payload =
+        Setpoints.fillPayload(annotation.payload(), followed, series.firstSlot(), watts.length);
+    checkPayloadSize(
+        describePlan(index, annotation.id().orElse(""))
+            + ": payload with its setpoints from midnight",
+        payload);
+    return new Submission.Annotation(annotation.id(), payload);
+  }
+
+  private static void checkPayloadSize(String name, Optional<String> payload) {
+    int byteCount = payload.orElse("").getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > MAX_PAYLOAD_BYTES) {
+      throw InputErrors.createError(
+          name + " has " + byteCount + " bytes, expected at most " + MAX_PAYLOAD_BYTES);
+    }
   }
 
   /** Names a plan in an error message. */

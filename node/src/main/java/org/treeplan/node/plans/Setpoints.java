@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,6 +42,9 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
   /** Positive while the battery discharges. */
   private static final String BATTERY = "P_batt";
 
+  /** Stands for a slot without a setpoint, which is {@code null} in JSON. */
+  private static final Number GAP = Double.NaN;
+
   private static final ObjectReader READER =
       Json.MAPPER
           .reader()
@@ -56,8 +60,14 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
               if (member.isArray()
                   && member.size() >= daySlotCount
                   && member.size() <= planSlotCount
-                  && member.valueStream().allMatch(JsonNode::isNumber)) {
-                seriesByName.put(name, member.valueStream().map(JsonNode::numberValue).toList());
+                  && member.valueStream().anyMatch(JsonNode::isNumber)
+                  && member.valueStream().allMatch(value -> value.isNumber() || value.isNull())) {
+                seriesByName.put(
+                    name,
+                    member
+                        .valueStream()
+                        .map(value -> value.isNull() ? GAP : value.numberValue())
+                        .toList());
               }
             });
     return new Setpoints(payload, seriesByName);
@@ -70,7 +80,9 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
 
   /** Returns the series alone, as a JSON object. */
   public Optional<String> formatSeries() {
-    return seriesByName.isEmpty() ? Optional.empty() : Optional.of(Json.format(seriesByName));
+    return seriesByName.isEmpty()
+        ? Optional.empty()
+        : Optional.of(formatPayload(Json.MAPPER.createObjectNode(), seriesByName));
   }
 
   /**
@@ -85,10 +97,10 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     Setpoints late = parsePayload(payload, planSlotCount - firstSlot, planSlotCount - firstSlot);
     var padded = new TreeMap<>(late.seriesByName);
     Setpoints current = followed.parseSetpoints();
-    // Any other array may have that length by chance.
-    padded
-        .keySet()
-        .removeIf(name -> !current.seriesByName.containsKey(name) && !name.startsWith("P_"));
+    if (planSlotCount - firstSlot < followed.day().getSlotCount()) {
+      // An array that is shorter than a day, such as 24 prices, may have that length by chance.
+      padded.keySet().removeIf(name -> !current.seriesByName.containsKey(name) && !isPower(name));
+    }
     // The elapsed slots of the day's own instruction are overlaid when it is read.
     int filledStart =
         followed.watts().length < followed.day().getSlotCount()
@@ -96,7 +108,11 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
             : followed.elapsedSlotCount().orElse(0);
     padded.replaceAll(
         (name, series) ->
-            Stream.concat(Collections.<Number>nCopies(firstSlot, 0).stream(), series.stream())
+            Stream.concat(
+                    IntStream.range(0, firstSlot)
+                        .<Number>mapToObj(
+                            slot -> isPower(name) || current.hasValue(name, slot) ? 0 : GAP),
+                    series.stream())
                 .toList());
     return parsePayload(
             late.withSeries(padded).payload, followed.day().getSlotCount(), planSlotCount)
@@ -245,8 +261,18 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
   }
 
   private double getValue(String name, int slot) {
+    return hasValue(name, slot)
+        ? Objects.requireNonNull(seriesByName.get(name)).get(slot).doubleValue()
+        : 0;
+  }
+
+  private boolean hasValue(String name, int slot) {
     List<Number> series = seriesByName.getOrDefault(name, List.of());
-    return slot < series.size() ? series.get(slot).doubleValue() : 0;
+    return slot < series.size() && !GAP.equals(series.get(slot));
+  }
+
+  private static boolean isPower(String name) {
+    return name.startsWith("P_");
   }
 
   private int getSlotCount() {
@@ -263,7 +289,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     var values = new TreeMap<String, Number>();
     seriesByName.forEach(
         (name, series) -> {
-          if (slot < series.size()) {
+          if (hasValue(name, slot)) {
             values.put(name, series.get(slot));
           }
         });
@@ -279,8 +305,18 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
         || seriesByName.keySet().stream().noneMatch(name -> document.path(name).isArray())) {
       return new Setpoints(payload, other);
     }
-    other.forEach(document::putPOJO);
-    return new Setpoints(Optional.of(Json.format(document)), other);
+    return new Setpoints(Optional.of(formatPayload(document, other)), other);
+  }
+
+  private static String formatPayload(ObjectNode document, Map<String, List<Number>> seriesByName) {
+    seriesByName.forEach(
+        (name, series) ->
+            document.putPOJO(
+                name,
+                series.stream()
+                    .map(value -> GAP.equals(value) ? NullNode.getInstance() : value)
+                    .toList()));
+    return Json.format(document);
   }
 
   private static List<Number> replaceValues(

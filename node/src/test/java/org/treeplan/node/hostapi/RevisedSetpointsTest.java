@@ -51,9 +51,6 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rolling plan's series without the prefix P_ is indexed from midnight",
-      withExceptions = AssertionError.class)
   void aRollingSeriesAppliesOnlyInTheSubmittedSlots() throws IOException {
     setHour(14);
     int[] watts = Arrays.copyOf(createSeries(20 - 14), 96);
@@ -62,14 +59,27 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
     assertThat(submitPlans(TODAY, "", createLatePlan(14, watts, Map.of("charger_amps", amps))))
         .isEqualTo(200);
 
-    // The host may either align the series or omit it from the setpoints.
-    assertThat(listActiveHours(TODAY, "charger_amps")).isSubsetOf(20);
+    assertThat(listActiveHours(TODAY, "charger_amps")).containsExactly(20);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each P_ series is padded from midnight after the payload's size is checked",
-      withExceptions = AssertionError.class)
+  void aNewSeriesHasNoValueBeforeItsPlanStarts() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24))).isEqualTo(200);
+    setHour(12);
+    int[] celsius = IntStream.generate(() -> 20).limit(96).toArray();
+    assertThat(submitPlans(TODAY, "", createLatePlan(14, new int[96], Map.of("room", celsius))))
+        .isEqualTo(200);
+    restartHost();
+    String route = "plans/" + TODAY.date();
+    sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+
+    assertThat(sendRequest("GET", "schedule", "").findValues("room"))
+        .hasSize(96)
+        .allMatch(value -> value.asInt() == 20);
+    assertThat(listActiveHours(TODAY, "room")).startsWith(14);
+  }
+
+  @Test
   void theStoredPayloadOfALatePlanHasABoundedSize() throws IOException {
     assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24))).isEqualTo(200);
     setHour(23);
