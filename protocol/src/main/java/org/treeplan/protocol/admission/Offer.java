@@ -31,6 +31,9 @@ public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) 
   /** It changes the local cost, and no slot. */
   public static final int CHANGES_ONLY_COST = 64;
 
+  /** The member has sent the same energy or lookahead in a run that a restore has lost. */
+  public static final int REPEATS_LOST_OFFSET = 128;
+
   /** The bits of an id that depend only on the energy of the delivery day. */
   public static final long ENERGY_ID_MASK = 0xFFFFL;
 

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.admission.BatchRule;
+import org.treeplan.protocol.admission.LostBatchRule;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.timing.Timeouts;
 
@@ -102,7 +103,8 @@ final class BatchGate {
       BatchRule rule = createRule();
       listOffersByZone(agent -> true)
           .forEach(
-              (zone, offers) -> zones.set(zone, rule.omitsLookahead(offers, hasUnrecordedRelease)));
+              (zone, offers) ->
+                  zones.set(zone, rule.omitsLookahead(offers, needsUnknownOffer(offers))));
     }
     return zones;
   }
@@ -129,13 +131,16 @@ final class BatchGate {
     BatchRule rule = createRule();
     List<Pool> permitted = new ArrayList<>();
     List<OfferTable> batches = new ArrayList<>();
+    boolean hasUnknownOffer = false;
     lackedAgents = (BitSet) plannedAgents.clone();
     for (Pool pool : pools) {
       pool.streamAgents().forEach(lackedAgents::clear);
       OfferTable batch = listOffers(pool.streamAgents());
       if (rule.permitsBatch(batch)) {
         permitted.add(pool);
-        batches.add(hasUnrecordedRelease ? batch.addUnknownOffer() : batch);
+        boolean isRepeat = needsUnknownOffer(batch);
+        hasUnknownOffer |= isRepeat;
+        batches.add(isRepeat ? batch.addUnknownOffer() : batch);
       }
     }
     if (!permitted.isEmpty()) {
@@ -149,7 +154,7 @@ final class BatchGate {
       onRecorded.accept(permitted);
       return;
     }
-    List<Pool> released = hasUnrecordedRelease ? List.of() : permitted;
+    List<Pool> released = hasUnknownOffer ? List.of() : permitted;
     hasUnrecordedRelease = false;
     committer.recordRelease(batches, () -> onRecorded.accept(released));
   }
@@ -158,6 +163,7 @@ final class BatchGate {
     return listOffersByZone(filter).values().stream()
         .map(createRule()::selectBatch)
         .filter(batch -> batch.getSize() > 0)
+        .filter(new LostBatchRule(createRule())::permitsPartOf)
         .toList();
   }
 
@@ -178,6 +184,10 @@ final class BatchGate {
 
   private OfferTable listOffers(IntStream agents) {
     return run.offsets.listOffers(agents).mapAgents(run::getAgentNumber);
+  }
+
+  private boolean needsUnknownOffer(OfferTable batch) {
+    return hasUnrecordedRelease || new LostBatchRule(createRule()).mayRepeatLostBatch(batch);
   }
 
   private BatchRule createRule() {

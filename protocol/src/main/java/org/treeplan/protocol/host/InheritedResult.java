@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.BaseResult;
+import org.treeplan.protocol.member.OffsetLog;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
@@ -46,6 +47,12 @@ record InheritedResult(
                 request,
                 definition.spec().openedAtMillis(),
                 request.getFrozenSlotCount());
+  }
+
+  @Override
+  public OffsetLog getOffsetLog() {
+    return new StoredOffsetLog(
+        environment.rounds(), definition.spec().request().date(), definition.recordedRuns());
   }
 
   private InstructionFinder createFinder(int index) {

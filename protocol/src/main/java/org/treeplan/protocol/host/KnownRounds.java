@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.treeplan.protocol.member.SentOffset;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.token.Token;
 
@@ -14,12 +15,14 @@ import org.treeplan.protocol.token.Token;
  *
  * @param lostRounds those of runs that the ledger has abandoned or lost in a restore. No agent
  *     follows them
+ * @param sentOffsets those of the enrolled agents, in all runs
  */
-public record KnownRounds(List<KnownRound> rounds, List<KnownRound> lostRounds) {
+public record KnownRounds(
+    List<KnownRound> rounds, List<KnownRound> lostRounds, List<SentOffset> sentOffsets) {
   public static final KnownRounds NONE = new KnownRounds(List.of());
 
   public KnownRounds(List<KnownRound> rounds) {
-    this(rounds, List.of());
+    this(rounds, List.of(), List.of());
   }
 
   /**
@@ -77,7 +80,15 @@ public record KnownRounds(List<KnownRound> rounds, List<KnownRound> lostRounds) 
                             !replaced.equals(Optional.of(known)) && !isObsolete(known, merged)))
             .sorted(Comparator.comparingLong(KnownRound::run).reversed())
             .toList(),
-        lostRounds.stream().filter(lost -> lost.run() != added.run()).toList());
+        lostRounds.stream().filter(lost -> lost.run() != added.run()).toList(),
+        sentOffsets);
+  }
+
+  KnownRounds withOffsets(List<SentOffset> added) {
+    return new KnownRounds(
+        rounds,
+        lostRounds,
+        Stream.concat(sentOffsets.stream(), added.stream()).distinct().toList());
   }
 
   private static boolean isObsolete(KnownRound known, KnownRound added) {
@@ -95,6 +106,7 @@ public record KnownRounds(List<KnownRound> rounds, List<KnownRound> lostRounds) 
         rounds.stream().filter(round -> !runs.contains(round.run())).toList(),
         Stream.concat(
                 rounds.stream().filter(round -> runs.contains(round.run())), lostRounds.stream())
-            .toList());
+            .toList(),
+        sentOffsets);
   }
 }

@@ -192,7 +192,8 @@ final class HostRequests {
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
-        run.getInheritedTokens().select(indexes));
+        run.getInheritedTokens().select(indexes),
+        state.readRuns(runs -> runs.listRecordedKeys(spec.request().date())));
   }
 
   private static Reply listRuns(RunCatalog runs, String date) {

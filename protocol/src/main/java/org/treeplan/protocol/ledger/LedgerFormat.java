@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
@@ -37,9 +36,7 @@ public final class LedgerFormat {
       List<Command.PutSetting> settings,
       boolean isRestored,
       GridDefinition grid,
-      long restoreId,
       WriteOutcomes.Snapshot writeOutcomes,
-      Optional<RestoreGuard> restoreGuard,
       ClockReadings clocks) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */

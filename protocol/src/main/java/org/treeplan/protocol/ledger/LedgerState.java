@@ -59,7 +59,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   private Registry registry;
   private RunCatalog runs;
   private GridDefinition grid = GridDefinition.NONE;
-  private long restoreId;
+
   private ClockReadings clocks = ClockReadings.NONE;
   private WriteOutcomes writeOutcomes = new WriteOutcomes();
   private volatile int revocationCount;
@@ -75,7 +75,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false, Optional.empty());
+    runs = new RunCatalog(bufferFactory, false);
   }
 
   @Override
@@ -102,9 +102,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             entries,
             runs.isRestored(),
             grid,
-            restoreId,
             writeOutcomes.createSnapshot(),
-            runs.getRestoreGuard(),
             clocks),
         runs.getAll());
   }
@@ -117,10 +115,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs =
-        new RunCatalog(bufferFactory, snapshot.head().isRestored(), snapshot.head().restoreGuard());
+    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
     clocks = snapshot.head().clocks();
-    restoreId = snapshot.head().restoreId();
+
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
     grid = snapshot.head().grid();
     snapshot.runs().forEach(runs::add);
@@ -231,11 +228,6 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
   /** Returns {@link Registry#getRevocationCount} without taking this object's lock. */
   public int getRevocationCount() {
     return revocationCount;
-  }
-
-  /** Returns {@link Command.MarkRestored#restoreId} of the latest restore, or 0 without one. */
-  public synchronized long getRestoreId() {
-    return restoreId;
   }
 
   /** Returns the number of stand-in hosts, which precede all enrolled homes. */
@@ -384,10 +376,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
               lifecycle.usesFormat6()
                   ? registry.eraseRemovedHomes(listedAgents, getConfirmedMillis(nowMillis))
                   : registry.eraseRemovedAgents(listedAgents));
-    } else if (command instanceof Command.MarkRestored restore) {
-      restoreId = restore.restoreId();
+    } else if (command instanceof Command.MarkRestored) {
       writeOutcomes = new WriteOutcomes();
-      runs.markRestored(lifecycle.usesFormat6());
+      runs.markRestored();
     } else if (command instanceof Command.StoreBackups store) {
       RunRecord run = runs.getByKey(store.run());
       if (runs.acceptsBackups(run, nowMillis)) {

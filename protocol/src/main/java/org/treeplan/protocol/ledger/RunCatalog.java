@@ -40,14 +40,7 @@ final class RunCatalog {
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  /** Present after a restore of ledger format 6 or later. */
-  private Optional<RestoreGuard> restoreGuard;
-
-  RunCatalog(
-      Supplier<AppendBuffer> bufferFactory,
-      boolean isRestored,
-      Optional<RestoreGuard> restoreGuard) {
-    this.restoreGuard = restoreGuard;
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
 
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
@@ -57,14 +50,7 @@ final class RunCatalog {
     return isRestored;
   }
 
-  Optional<RestoreGuard> getRestoreGuard() {
-    return restoreGuard;
-  }
-
-  void markRestored(boolean usesFormat6) {
-    if (usesFormat6) {
-      restoreGuard = Optional.of(new RestoreGuard(runsByKey.size()));
-    }
+  void markRestored() {
     isRestored = true;
     listUnfinished().forEach(RunRecord::abandonRun);
   }
@@ -111,6 +97,20 @@ final class RunCatalog {
 
   Stream<RunRecord> streamByDate(String date) {
     return getAll().stream().filter(run -> run.getRequest().date().equals(date));
+  }
+
+  /**
+   * Returns the keys of the runs of {@code date} whose batches are all recorded. A reopened run
+   * passes its record on with its id.
+   */
+  long[] listRecordedKeys(String date) {
+    return streamByDate(date)
+        .filter(
+            run ->
+                run.getPhase() != RunPhase.ABANDONED
+                    || getById(run.getSpec().id()).getPhase() != RunPhase.ABANDONED)
+        .mapToLong(run -> run.getSpec().key())
+        .toArray();
   }
 
   List<RunRecord> listUnfinished() {

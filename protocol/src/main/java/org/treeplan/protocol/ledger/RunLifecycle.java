@@ -241,11 +241,6 @@ record RunLifecycle(
     RunRecord run = runs.createRun(spec, attendance, registry);
     base.ifPresent(result -> run.inheritResult(result, usesFormat6()));
     replacedAnchors.ifPresent(run::inheritReleases);
-    if (runs.getRestoreGuard()
-        .filter(guard -> guard.protectsRun(runs, request, nowMillis))
-        .isPresent()) {
-      run.markLostBatch();
-    }
     replaced.ifPresent(RunRecord::abandonRun);
     runs.addOpenedRun(run);
   }
@@ -373,8 +368,9 @@ record RunLifecycle(
         .orElseGet(registry::createRoster);
   }
 
+  /** From ledger format 6 on, the members report what a restore has lost, in their offers. */
   private boolean isRepeat(RunRequest request) {
-    return runs.isRestored()
+    return (runs.isRestored() && !usesFormat6())
         || runs.findNewest(request.date(), phase -> true)
             .filter(run -> version < LedgerFormat.ANCHOR_VERSION || mayHaveOpenedPlans(run))
             .isPresent();

@@ -61,7 +61,6 @@ final class RunRecord {
       boolean isClosed,
       Optional<Inheritance> inheritance,
       Anchors anchors,
-      boolean mayRepeatLostBatch,
       PlanLengths planLengths,
       RevealedSketches revealedSketches) {
     RunState getState() {
@@ -98,9 +97,6 @@ final class RunRecord {
   private long homeSeedShare;
   private boolean hasOpenedJoins;
 
-  /** Whether a restore may have lost a release of this date, and none has been recorded since. */
-  private boolean mayRepeatLostBatch;
-
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
 
@@ -129,7 +125,6 @@ final class RunRecord {
     homeSeedShare = snapshot.homeSeedShare();
     hasOpenedJoins = snapshot.hasOpenedJoins();
     limitWatts = snapshot.limitWatts();
-    mayRepeatLostBatch = snapshot.mayRepeatLostBatch();
     planLengths = snapshot.planLengths();
     revealedSketches = snapshot.revealedSketches();
     state = snapshot.getState();
@@ -209,7 +204,6 @@ final class RunRecord {
 
   void releaseBatches(List<OfferTable> batches) {
     anchors = anchors.addBatches(batches);
-    mayRepeatLostBatch = false;
   }
 
   void recordPlanLengths(List<OfferTable> batches) {
@@ -218,14 +212,6 @@ final class RunRecord {
 
   PlanLengths getPlanLengths() {
     return planLengths;
-  }
-
-  void markLostBatch() {
-    mayRepeatLostBatch = true;
-  }
-
-  boolean mayRepeatLostBatch() {
-    return mayRepeatLostBatch;
   }
 
   /** Returns whether the latest round counts any agent by its plans. */
@@ -276,7 +262,6 @@ final class RunRecord {
         state == RunState.CLOSED,
         inheritance,
         anchors,
-        mayRepeatLostBatch,
         planLengths,
         revealedSketches);
   }
@@ -560,8 +545,7 @@ final class RunRecord {
         tokens,
         homeSeedShare,
         spec.request().includesLookahead(),
-        mayRepeatLostBatch
-            || (hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches()),
+        hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches(),
         limitWatts);
   }
 

@@ -16,6 +16,11 @@ public interface BaseResult {
     return Token.STANDARD_PROFILE;
   }
 
+  /** Returns the offsets of this run and the earlier ones of its date. */
+  default OffsetLog getOffsetLog() {
+    return OffsetLog.NONE;
+  }
+
   /** Returns the index of the one of {@code plans} that the agent is instructed to follow. */
   default int findFollowedIndex(int index, PlanSet plans) {
     return plans.getDefaultIndex();

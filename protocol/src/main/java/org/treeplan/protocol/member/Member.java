@@ -42,7 +42,7 @@ public final class Member {
     key = new SelectionKey(identity, context.getSpec().key(), context.getRequest().getAncestors());
     plans = new MemberPlans(context, identity, source, baseResult, key);
     masker = new ReplyMasker(context);
-    offset = new MemberOffset(context, identity, key, plans, masker);
+    offset = new MemberOffset(context, identity, key, plans, masker, baseResult.getOffsetLog());
     announcement =
         new Message.Announcement(
             context.getIndex(),

@@ -29,6 +29,7 @@ final class MemberOffset {
   private final SelectionKey key;
   private final MemberPlans plans;
   private final ReplyMasker masker;
+  private final OffsetLog log;
   private @Nullable KnownOffer knownOffer;
 
   /** The basis of the current offer's last reply, which the relay keeps; 0 before the first. */
@@ -41,12 +42,14 @@ final class MemberOffset {
       AgentIdentity identity,
       SelectionKey key,
       MemberPlans plans,
-      ReplyMasker masker) {
+      ReplyMasker masker,
+      OffsetLog log) {
     this.context = context;
     this.identity = identity;
     this.key = key;
     this.plans = plans;
     this.masker = masker;
+    this.log = log;
   }
 
   Optional<Offer> findOffer(MemberPoll poll, Token token) {
@@ -95,6 +98,7 @@ final class MemberOffset {
                     plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
                 ? Offer.IS_EXPOSED
                 : 0);
+    traits |= repeatsLostOffset(traits) ? Offer.REPEATS_LOST_OFFSET : 0;
     return Optional.of(
         new Offer(
             hashDefaultPlan(nextAnchor) ^ plans.findAnchor().map(this::hashDefaultPlan).orElse(0L),
@@ -102,6 +106,35 @@ final class MemberOffset {
             (byte)
                 (context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0),
             false));
+  }
+
+  private boolean repeatsLostOffset(int traits) {
+    if (!isHidden(traits)) {
+      return false;
+    }
+    boolean changesEnergy = (traits & Offer.CHANGES_ENERGY) != 0;
+    boolean hasLookahead = (traits & (Offer.CHANGES_LOOKAHEAD | Offer.OMITS_LOOKAHEAD)) != 0;
+    SentOffset next = describeOffset();
+    return log.listLostOffsets(next).stream()
+        .anyMatch(
+            lost ->
+                (changesEnergy && lost.energyHash() == next.energyHash())
+                    || (hasLookahead && lost.lookaheadHash() == next.lookaheadHash()));
+  }
+
+  /** Returns whether an offset with {@code traits} must stay hidden from the operator. */
+  private boolean isHidden(int traits) {
+    return (traits & Offer.IS_EXPOSED) == 0
+        && context.getIndex() >= context.getRosterPolicy().roster().getStandInCount();
+  }
+
+  private SentOffset describeOffset() {
+    HorizonPlans latest = plans.getLatest().source();
+    return new SentOffset(
+        context.getSpec().key(),
+        identity.getNumber(),
+        latest.hashDefaultEnergy(),
+        latest.hashDefaultLookahead());
   }
 
   private long hashDefaultPlan(LoadedPlans set) {
@@ -167,6 +200,9 @@ final class MemberOffset {
 
   /** The statistic tells the root how many members of a batch have an {@code overlap}. */
   MaskedReply createReply(MemberPoll poll, Token base, Offer offer, ShiftOverlap overlap) {
+    if (isHidden(offer.traits())) {
+      log.recordOffset(describeOffset());
+    }
     LoadedPlans latest = plans.getLatest();
     SearchSettings search = poll.request().search();
     // Round 0 of plain I-EPOS is its first iteration.

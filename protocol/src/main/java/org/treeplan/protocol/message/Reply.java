@@ -30,13 +30,15 @@ public sealed interface Reply {
    * @param seedCommitment see {@link Grant}
    * @param inheritingAgents in an amendment, the roster indexes of the host's agents
    * @param inheritedTokens their tokens in the result that is amended
+   * @param recordedRuns the keys of the date's runs that no restore has lost or abandoned
    */
   record Spec(
       RunSpec spec,
       int firstEnrolledHost,
       byte[] seedCommitment,
       int[] inheritingAgents,
-      TokenTable inheritedTokens)
+      TokenTable inheritedTokens,
+      long[] recordedRuns)
       implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}

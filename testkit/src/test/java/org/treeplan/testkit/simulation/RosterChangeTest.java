@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
@@ -84,9 +83,6 @@ class RosterChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a restore, a batch needs twice min_movers",
-      withExceptions = AssertionError.class)
   void countsThreeRevisionsAfterARestoreThatLostNothing() {
     assertThat(amendAfterRevisions(true)).isZero();
   }

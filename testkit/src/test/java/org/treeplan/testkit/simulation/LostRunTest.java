@@ -1,0 +1,129 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.message.Command;
+
+/**
+ * Which homes a run leaves out after a restore. Two equal clusters execute the runs of the backup.
+ * The first goes on to the lost runs, and the second then gets its hosts' rounds.
+ */
+class LostRunTest {
+  private static final int HOME_COUNT = EnrolledCluster.HOME_COUNT;
+  private static final int MIN_MOVERS = EnrolledCluster.MIN_MOVERS;
+
+  private final EnrolledCluster original = new EnrolledCluster();
+  private final EnrolledCluster restored = new EnrolledCluster();
+
+  @Test
+  void protectsEachDateThatHasLostARun() {
+    for (int day = 0; day < 3; day++) {
+      planDay(original, day);
+    }
+    restoreLedger();
+    for (int day = 0; day < 3; day++) {
+      assertThat(planDay(restored, day)).as("day %d", day).isEqualTo(MIN_MOVERS);
+    }
+  }
+
+  @Test
+  void protectsADateWhoseLostRunOpenedAWeekAhead() {
+    planDay(original, 7);
+    restoreLedger();
+    assertThat(planDay(restored, 1)).isZero();
+    restored.simulation.advanceWallClock(Duration.ofDays(6));
+    assertThat(planDay(restored, 7)).isEqualTo(MIN_MOVERS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void leavesDailyRunsAloneAfterATrialRunFarAhead(int today) {
+    for (EnrolledCluster cluster : List.of(original, restored)) {
+      planDay(cluster, 30);
+      cluster.simulation.advanceWallClock(Duration.ofDays(today));
+    }
+    planDay(original, today + 1);
+    restoreLedger();
+    assertThat(planDay(restored, today + 1)).isEqualTo(MIN_MOVERS);
+    restored.simulation.advanceWallClock(Duration.ofDays(1));
+    assertThat(planDay(restored, today + 2)).isZero();
+  }
+
+  @Test
+  void protectsALostRevisionUntilABatchHasRecordedIt() {
+    loseRevisions(3 * MIN_MOVERS);
+    assertThat(revisePlans(restored, 0, 0, 1)).isZero();
+    assertThat(revisePlans(restored, 1, 3 * MIN_MOVERS, 1)).isEqualTo(MIN_MOVERS);
+    assertThat(revisePlans(restored, 0, 0, 1)).isEqualTo(MIN_MOVERS);
+    assertThat(revisePlans(restored, HOME_COUNT - MIN_MOVERS, HOME_COUNT, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  void countsOtherRevisionsThanTheLostOnes() {
+    loseRevisions(MIN_MOVERS + 1);
+    assertThat(revisePlans(restored, 0, MIN_MOVERS, 2)).isZero();
+  }
+
+  @Test
+  void withholdsAFewLostRevisionsUntilNewOnesHideThem() {
+    loseRevisions(MIN_MOVERS + 1);
+    assertThat(revisePlans(restored, 0, MIN_MOVERS, 1)).isEqualTo(MIN_MOVERS);
+    assertThat(revisePlans(restored, HOME_COUNT - MIN_MOVERS, HOME_COUNT, 1)).isZero();
+  }
+
+  @Test
+  void protectsALostRunOfAReleaseThatStoredNoOffsets() {
+    planDay(original, 1);
+    restoreLedger(known -> new KnownRounds(known.rounds()));
+    assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  void protectsALostRunOfWhichNoHostHasStoredARound() {
+    planDay(original, 1);
+    restoreLedger(known -> new KnownRounds(List.of(), List.of(), known.sentOffsets()));
+    assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  private void loseRevisions(int homeCount) {
+    planDay(original, 1);
+    planDay(restored, 1);
+    assertThat(revisePlans(original, 0, homeCount, 1)).isZero();
+    restoreLedger();
+  }
+
+  private void restoreLedger() {
+    restoreLedger(UnaryOperator.identity());
+  }
+
+  private void restoreLedger(UnaryOperator<KnownRounds> convertRounds) {
+    for (int host = 0; host < HOME_COUNT; host++) {
+      PlanDisk source = original.simulation.getHosts().get(host).getDisk();
+      PlanDisk target = restored.simulation.getHosts().get(host).getDisk();
+      for (String date : source.listDates()) {
+        target.updateRounds(date, unused -> convertRounds.apply(source.getRounds(date)));
+      }
+    }
+    restored.simulation.advanceWallClock(Duration.ofHours(1));
+    restored.execute(new Command.MarkRestored(1));
+  }
+
+  /** Returns the number of homes that wait after the first run of {@code day}. */
+  private static int planDay(EnrolledCluster cluster, int day) {
+    cluster.submitPlans(day, 0, HOME_COUNT, 0);
+    return cluster.completeRun(cluster.createRequest(day)).waitingCount();
+  }
+
+  /** Returns the number of homes that wait after an amendment of day 1. */
+  private static int revisePlans(EnrolledCluster cluster, int fromHome, int toHome, int revision) {
+    cluster.submitPlans(1, fromHome, toHome, revision);
+    return cluster.completeRun(cluster.createRequest(1)).waitingCount();
+  }
+}
