@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -59,12 +58,13 @@ class ScenarioTest {
     assertThat(executeRandomScenario(seed).getLatestRun().isFinal()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "OffsetChecker judges only a part of the waiting batch",
-      withExceptions = Violation.class)
-  void invariantsHoldWithFourWaitingOffsets() {
-    assertThat(executeRandomScenario(710162).getLatestRun().isFinal()).isTrue();
+  /** The last batch stays out for a reason other than the cost of the available homes' offsets. */
+  @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
+  @CsvSource({"RANDOM, 710162", "RANDOM_GRID, 101", "RANDOM_GRID, 232"})
+  void invariantsHoldWithAWaitingBatch(Name name, long seed) {
+    Scenario scenario = NamedScenarios.createScenario(name, seed, 0);
+    scenario.execute();
+    assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
   }
 
   @Test

@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.testkit.simulation.Violation;
@@ -61,6 +63,38 @@ public final class LimitChecker {
                     reason,
                     shortfallWatts,
                     space.canMeet(limits) ? "meets" : "misses"));
+  }
+
+  /**
+   * Returns whether {@code zoneTotals} have a worse slot than round 0 under a limit that round 0
+   * violates.
+   */
+  static boolean raisesWorstShortfall(RunTruth run, List<long[]> zoneTotals) {
+    List<long[]> initialTotals = listZoneTotals(run, run.getRounds().get(0).round());
+    return !run.getRequest().search().isClassic()
+        && listLimits(run).stream()
+            .anyMatch(
+                limit -> {
+                  long initialWatts = findMaxShortfall(run, limit, initialTotals);
+                  return initialWatts > 0
+                      && findMaxShortfall(run, limit, zoneTotals) > initialWatts;
+                });
+  }
+
+  /** A run without a grid has one zone. */
+  static List<long[]> listZoneTotals(RunTruth run, Round round) {
+    return run.getSpec().getGrid().isEmpty() ? List.of(round.total()) : round.listZoneTotals();
+  }
+
+  private static long findMaxShortfall(RunTruth run, GroupLimit limit, List<long[]> zoneTotals) {
+    List<long[]> includedTotals =
+        IntStream.range(0, run.getLatestRound().agentCount())
+            .filter(limit.includesAgent())
+            .map(run.getSpec().runGrid()::getZone)
+            .distinct()
+            .mapToObj(zoneTotals::get)
+            .toList();
+    return limit.streamShortfalls(Aggregate.sum(includedTotals)).max().orElse(0);
   }
 
   private static boolean mustMeetLimits(RunTruth run) {

@@ -18,6 +18,7 @@ import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.run.Round;
@@ -38,6 +39,11 @@ final class OffsetChecker implements Observer {
   private final List<Release> releases = new ArrayList<>();
   private final Map<Integer, Long> latestOfferIds = new HashMap<>();
 
+  /** By agent, the latest iteration to which it has replied with its offset. */
+  private final Map<Integer, Long> offsetIterations = new HashMap<>();
+
+  private long joinIteration = -1;
+
   OffsetChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
     this.rounds = rounds;
@@ -45,8 +51,13 @@ final class OffsetChecker implements Observer {
 
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
-    if (message instanceof Message.MemberAnswer answer) {
-      answer.offer().ifPresent(offer -> latestOfferIds.put(answer.member().agent(), offer.id()));
+    if (message instanceof Message.RelayPoll relay && relay.poll().kind() == IterationKind.JOIN) {
+      joinIteration = relay.poll().iteration();
+    } else if (message instanceof Message.MemberAnswer answer && answer.offer().isPresent()) {
+      latestOfferIds.put(answer.member().agent(), answer.offer().get().id());
+      if (answer.iteration() == joinIteration && answer.reply().isPresent()) {
+        offsetIterations.put(answer.member().agent(), joinIteration);
+      }
     }
   }
 
@@ -87,7 +98,7 @@ final class OffsetChecker implements Observer {
             .toArray();
     if (minMovers == 1) {
       // The ledger records no batch that hides nobody.
-      checkRejection(run, waiting);
+      checkRejection(run, findWholeBatch(run, waiting));
       return;
     }
     for (int zone = 0; zone < grid.grid().getZoneCount(); zone++) {
@@ -117,6 +128,24 @@ final class OffsetChecker implements Observer {
                                 && latestOfferIds.getOrDefault(last.agents()[row], 0L)
                                     == last.ids()[row]))
         .ifPresent(last -> checkRejection(run, last.agents()));
+  }
+
+  /** Returns {@code waiting}, and the other agents whose offsets were last polled with theirs. */
+  private int[] findWholeBatch(RunTruth run, int[] waiting) {
+    long batchIteration =
+        Arrays.stream(waiting)
+            .mapToLong(agent -> offsetIterations.getOrDefault(agent, -1L))
+            .min()
+            .orElse(-1);
+    return batchIteration < 0
+        ? waiting
+        : offsetIterations.keySet().stream()
+            .mapToInt(Integer::intValue)
+            .filter(
+                agent ->
+                    offsetIterations.get(agent) >= batchIteration
+                        && !listVersions(run, agent).isEmpty())
+            .toArray();
   }
 
   /** A home waits exactly if the committed round does not count the plan that it follows. */
@@ -149,13 +178,15 @@ final class OffsetChecker implements Observer {
                 .formatted(run.getId(), agent, status, selection.kind(), isAtLatestPlan));
   }
 
-  /** Released offsets may stay out only if adding them to the final round raises its cost. */
+  /**
+   * Released offsets may stay out only if adding them to the final round raises its cost, or the
+   * worst shortfall above that of round 0.
+   */
   private void checkRejection(RunTruth run, int[] agents) {
     RunGrid grid = run.getSpec().runGrid();
     Round round = run.getLatestRound();
     List<long[]> zoneTotals = new ArrayList<>();
-    (grid.grid().isEmpty() ? List.of(round.total()) : round.listZoneTotals())
-        .forEach(total -> zoneTotals.add(total.clone()));
+    LimitChecker.listZoneTotals(run, round).forEach(total -> zoneTotals.add(total.clone()));
 
     for (int agent : agents) {
       Aggregate.add(zoneTotals.get(grid.getZone(agent)), computeOffset(run, agent));
@@ -163,10 +194,11 @@ final class OffsetChecker implements Observer {
     Objective objective = run.getRequest().search().objective();
     require(
         grid.grid()
-                .computeCost(objective, Aggregate.sum(zoneTotals), zoneTotals)
-                .compareTo(
-                    grid.grid().computeCost(objective, round.total(), round.listZoneTotals()))
-            >= 0,
+                    .computeCost(objective, Aggregate.sum(zoneTotals), zoneTotals)
+                    .compareTo(
+                        grid.grid().computeCost(objective, round.total(), round.listZoneTotals()))
+                >= 0
+            || LimitChecker.raisesWorstShortfall(run, zoneTotals),
         Invariant.LIVE,
         () ->
             "run %s leaves out the offsets of %s agents, which lower its cost"
@@ -177,17 +209,21 @@ final class OffsetChecker implements Observer {
    * Returns the latest default plan minus the anchor, in the unfrozen slots of the delivery day.
    */
   private long[] computeOffset(RunTruth run, int agent) {
-    int[] anchor = run.resolveToken(agent, run.getToken(agent).withoutShift()).countedWatts();
+    Selection anchor = run.resolveToken(agent, run.getToken(agent).withoutShift());
     PlanSet latest = getLatestPlans(run, agent);
     int[] defaultWatts = latest.getWatts(latest.getDefaultIndex());
-    long[] offset = new long[Aggregate.getWidth(anchor.length)];
+    long[] offset = new long[Aggregate.getWidth(anchor.countedWatts().length)];
     IntStream.range(run.getRequest().getFrozenSlotCount(), run.getRequest().getDaySlotCount())
-        .forEach(slot -> offset[slot] = (long) defaultWatts[slot] - anchor[slot]);
+        .forEach(slot -> offset[slot] = (long) defaultWatts[slot] - anchor.watts()[slot]);
     return offset;
   }
 
   private PlanSet getLatestPlans(RunTruth run, int agent) {
-    return getHost(agent).getDisk().getVersions(agent, run.getRequest().date()).get(0);
+    return listVersions(run, agent).get(0);
+  }
+
+  private List<PlanSet> listVersions(RunTruth run, int agent) {
+    return getHost(agent).getDisk().getVersions(agent, run.getRequest().date());
   }
 
   private SimulatedHost getHost(int agent) {

@@ -4,14 +4,17 @@ import static org.treeplan.testkit.simulation.EventQueue.MILLISECOND;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.testkit.simulation.AgentFaultTable;
 import org.treeplan.testkit.simulation.SimulatedNetwork;
 import org.treeplan.testkit.simulation.Simulation;
 
-/** Draws the faults of one run of {@code date}. The temporary ones end by {@code healNanos}. */
+/**
+ * Draws the faults of one run of {@code date}. The temporary ones end by {@code healNanos}. Noise
+ * and the faults of moves end later by the delay of the search, up to {@code maxExtensionNanos}, so
+ * that a search cannot avoid them by waiting.
+ */
 final class RandomFaults {
   private static final List<Fault> FAULTS = List.of(Fault.values());
 
@@ -28,15 +31,29 @@ final class RandomFaults {
   private final RandomGenerator random;
   private final String date;
   private final long healNanos;
+  private final long maxExtensionNanos;
+  private final SearchDelayObserver searchDelay;
   private final int agentCount;
   private final StepObserver steps = new StepObserver();
 
   RandomFaults(Simulation simulation, RandomGenerator random, String date, long healNanos) {
+    this(simulation, random, date, healNanos, 0);
+  }
+
+  RandomFaults(
+      Simulation simulation,
+      RandomGenerator random,
+      String date,
+      long healNanos,
+      long maxExtensionNanos) {
     this.simulation = simulation;
     this.random = random;
     this.date = date;
     this.healNanos = healNanos;
     agentCount = simulation.getShape().agentCount();
+    this.maxExtensionNanos = maxExtensionNanos;
+    searchDelay = new SearchDelayObserver(simulation.getEvents());
+    simulation.addObserver(searchDelay);
     simulation.addObserver(steps);
   }
 
@@ -61,14 +78,20 @@ final class RandomFaults {
                 drawRate(0.2),
                 drawRate(0.2),
                 drawLogUniform(random, MILLISECOND, SECOND)));
-    simulation
-        .getEvents()
-        .scheduleAt(
-            healNanos,
-            () -> {
-              simulation.getLog().setAnomalyRate(0);
-              simulation.getNetwork().setNoise(SimulatedNetwork.Noise.NONE);
-            });
+    simulation.getEvents().scheduleAt(healNanos, this::endNoise);
+  }
+
+  private void endNoise() {
+    if (simulation.getEvents().getNanos() < getExtendedHealNanos()) {
+      simulation.getEvents().scheduleAt(getExtendedHealNanos(), this::endNoise);
+    } else {
+      simulation.getLog().setAnomalyRate(0);
+      simulation.getNetwork().setNoise(SimulatedNetwork.Noise.NONE);
+    }
+  }
+
+  private long getExtendedHealNanos() {
+    return healNanos + Math.min(searchDelay.getDelayNanos(), maxExtensionNanos);
   }
 
   void addPermanentFaults() {
@@ -103,26 +126,44 @@ final class RandomFaults {
             step.type() == type
                 && step.poll().kind() == IterationKind.JOIN
                 && step.poll().hasRounds(),
-        step -> injectFault(fault, damagesDisk ? step.agent() : step.getRoot(), durationNanos));
+        step ->
+            injectFault(
+                fault, damagesDisk ? step.agent() : step.getRoot(), durationNanos, healNanos));
   }
 
-  private void injectFault(Fault fault, int agent, long maxDurationNanos) {
-    long durationNanos = Math.min(maxDurationNanos, healNanos - simulation.getEvents().getNanos());
+  private void injectFault(Fault fault, int agent, long maxDurationNanos, long endNanos) {
+    long durationNanos = Math.min(maxDurationNanos, endNanos - simulation.getEvents().getNanos());
     if (durationNanos > MILLISECOND) {
       fault.inject(simulation, date, agent, durationNanos);
+    }
+  }
+
+  /** A fault that occurs while the search waits is repeated equally long after its first move. */
+  private void injectTimedFault(Fault fault, int agent, long maxDurationNanos) {
+    injectFault(fault, agent, maxDurationNanos, healNanos);
+    if (maxExtensionNanos > 0 && searchDelay.isWaiting()) {
+      long delayNanos = searchDelay.getDelayNanos();
+      steps.addTrigger(
+          1,
+          step -> step.poll().kind() == IterationKind.MOVE,
+          step ->
+              simulation
+                  .getEvents()
+                  .schedule(
+                      delayNanos,
+                      () -> injectFault(fault, agent, maxDurationNanos, getExtendedHealNanos())));
     }
   }
 
   /** Adds a fault at a random time, or at the sender or receiver of a random protocol step. */
   void addFault(long maxDurationNanos) {
     Fault fault = FAULTS.get(random.nextInt(FAULTS.size()));
-    IntConsumer injector = agent -> injectFault(fault, agent, maxDurationNanos);
     if (random.nextInt(3) == 0) {
       simulation
           .getEvents()
           .schedule(
               random.nextLong(2 * RandomScenario.START_NANOS),
-              () -> injector.accept(random.nextInt(agentCount)));
+              () -> injectTimedFault(fault, random.nextInt(agentCount), maxDurationNanos));
       return;
     }
     Class<?> type = ProtocolStep.TYPES.get(random.nextInt(ProtocolStep.TYPES.size()));
@@ -132,7 +173,12 @@ final class RandomFaults {
         step ->
             step.type() == type
                 && step.poll().kind() == (duringJoin ? IterationKind.JOIN : IterationKind.MOVE),
-        step -> injector.accept(random.nextInt(3) < 2 ? step.agent() : step.getRoot()));
+        step ->
+            injectFault(
+                fault,
+                random.nextInt(3) < 2 ? step.agent() : step.getRoot(),
+                maxDurationNanos,
+                duringJoin ? healNanos : getExtendedHealNanos()));
   }
 
   private double drawRate(double maxRate) {

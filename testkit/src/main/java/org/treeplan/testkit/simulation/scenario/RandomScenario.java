@@ -95,7 +95,14 @@ final class RandomScenario {
         .schedule(
             random.nextLong(healNanos),
             () -> cluster.submitPlans(request, IntStream.range(0, lateCount), 0));
-    RandomFaults faults = new RandomFaults(simulation, random, request.date(), healNanos);
+    // A search waits for at most half of its window, which the period of a long fault exceeds.
+    RandomFaults faults =
+        new RandomFaults(
+            simulation,
+            random,
+            request.date(),
+            healNanos,
+            request.finalizeWhenConverged() || hasLongFault ? 0 : recoveryNanos / 2);
     if (random.nextInt(10) > 0) {
       faults.addNoise();
       faults.addPermanentFaults();
