@@ -143,7 +143,7 @@ final class OffsetChecker implements Observer {
             .mapToInt(Integer::intValue)
             .filter(
                 agent ->
-                    offsetIterations.get(agent) >= batchIteration
+                    offsetIterations.getOrDefault(agent, -1L) >= batchIteration
                         && !listVersions(run, agent).isEmpty())
             .toArray();
   }
