@@ -9,6 +9,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -85,7 +86,7 @@ class EnrollmentRoutesTest {
     assertThat(replica.sendRequest("GET", "/v1/runs/2027-01-12-1/agents.csv", "").body())
         .contains("\nhome,");
 
-    replica.advanceClock("2027-02-18T09:00:00+01:00");
+    advanceClockPastRetention();
     assertThat(new String(replica.captureSnapshot(), StandardCharsets.ISO_8859_1))
         .contains("host-0-0", "feeder")
         .doesNotContain("home");
@@ -99,9 +100,17 @@ class EnrollmentRoutesTest {
     enrollAndRemoveHome();
     readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
 
-    replica.advanceClock("2027-02-18T09:00:00+01:00");
+    advanceClockPastRetention();
 
     assertThat(replica.getJson("/v1/grid").at("/nodes/0/home_count").asInt()).isOne();
+  }
+
+  /** The last three days pass hour by hour, because a single replica distrusts a clock step. */
+  private void advanceClockPastRetention() {
+    OffsetDateTime end = OffsetDateTime.parse("2027-02-18T09:00:00+01:00");
+    for (int hourCount = 72; hourCount >= 0; hourCount--) {
+      replica.advanceClock(end.minusHours(hourCount).toInstant().toString());
+    }
   }
 
   /** Leaves a removed home that is in the grid and in the final run for 2027-01-12. */

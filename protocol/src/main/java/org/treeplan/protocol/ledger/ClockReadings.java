@@ -1,19 +1,34 @@
 package org.treeplan.protocol.ledger;
 
+import java.time.Duration;
 import java.util.Arrays;
 import org.treeplan.protocol.message.Command;
 
 /**
  * The latest time that each replica has reported, or 0. Data is deleted by these, so that a
- * minority of fast clocks, the leader's included, deletes nothing.
+ * minority of fast clocks, the leader's included, deletes nothing. A single replica has no second
+ * clock, so a step of its clock counts only once it has lasted.
+ *
+ * @param ignoredReportCount the consecutive reports of a single replica since such a step
  */
-record ClockReadings(long[] millisByReplica) {
-  static final ClockReadings NONE = new ClockReadings(new long[0]);
+record ClockReadings(long[] millisByReplica, int ignoredReportCount) {
+  static final ClockReadings NONE = new ClockReadings(new long[0], 0);
+
+  private static final long MAX_STEP_MILLIS = Duration.ofDays(1).toMillis();
+
+  /** This many hourly reports outlast tomorrow's result and its lookahead. */
+  private static final int MAX_IGNORED_REPORT_COUNT = 72;
 
   ClockReadings addReport(Command.ReportClock report) {
     long[] millis = Arrays.copyOf(millisByReplica, report.replicaCount());
+    if (report.replicaCount() == 1
+        && millis[0] != 0
+        && report.millis() - millis[0] > MAX_STEP_MILLIS
+        && ignoredReportCount < MAX_IGNORED_REPORT_COUNT) {
+      return new ClockReadings(millis, ignoredReportCount + 1);
+    }
     millis[report.replica()] = report.millis();
-    return new ClockReadings(millis);
+    return new ClockReadings(millis, 0);
   }
 
   /** Caps {@code leaderMillis} at the time that a majority has reported, once any replica has. */

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
@@ -34,9 +33,6 @@ class RetentionClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a single replica has no second clock",
-      withExceptions = AssertionError.class)
   void keepsSelectionsAfterAClockStepAtTheOnlyReplica() {
     reportClocks(1, 0);
     ledger.advanceClock(Duration.ofDays(40));
@@ -44,6 +40,31 @@ class RetentionClockTest {
     ledger.openRun(ledger.createRequest("2027-02-21"));
 
     assertThat(ledger.getRun(id).hasSelections()).isTrue();
+  }
+
+  @Test
+  void acceptsAClockStepAtTheOnlyReplicaOnceItHasLasted() {
+    reportClocks(1, 0);
+    ledger.advanceClock(Duration.ofDays(40));
+
+    assertThat(hasSelectionsAfterHours(72)).isTrue();
+    assertThat(hasSelectionsAfterHours(1)).isFalse();
+  }
+
+  @Test
+  void addsUpNoClockStepsThatWereCorrected() {
+    for (int step = 0; step < 4; step++) {
+      reportClocks(1, 0);
+      ledger.advanceClock(Duration.ofDays(40));
+      assertThat(hasSelectionsAfterHours(20)).isTrue();
+      ledger.advanceClock(Duration.ofDays(-40));
+    }
+  }
+
+  @Test
+  void deletesOnTimeByTheSteadyClockOfTheOnlyReplica() {
+    assertThat(hasSelectionsAfterHours(35 * 24 + 35)).isTrue();
+    assertThat(hasSelectionsAfterHours(1)).isFalse();
   }
 
   @Test
@@ -81,6 +102,15 @@ class RetentionClockTest {
     List<Invitation> pending =
         ledger.state.readRegistry(registry -> registry.getInvitations().listPending("first"));
     assertThat(pending).hasSize(1);
+  }
+
+  private boolean hasSelectionsAfterHours(int hourCount) {
+    for (int hour = 0; hour < hourCount; hour++) {
+      ledger.advanceClock(Duration.ofHours(1));
+      reportClocks(1, 0);
+    }
+    ledger.execute(new Command.EraseRemovedAgents());
+    return ledger.getRun(id).hasSelections();
   }
 
   private void inviteHome(String id) {
