@@ -13,6 +13,7 @@ import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.ZoneTotals;
@@ -72,15 +73,16 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
     return selectTokens(base, base.getTokens(), spec.roster().streamAgents().toArray()).copy();
   }
 
-  /** Returns the zone in {@code spec} of each zone of {@code base} that still has agents. */
-  static Map<Integer, Integer> mapZones(RunSpec base, RunSpec spec) {
+  /**
+   * Returns the zone in {@code grid} of each zone of {@code base} with agents in {@code roster}.
+   */
+  static Map<Integer, Integer> mapZones(RunSpec base, Roster roster, RunGrid grid) {
     Map<Integer, Integer> zonesByBaseZone = new HashMap<>();
-    int[] baseIndexes =
-        spec.roster().streamAgents().map(base.createRosterIndex()::findIndex).toArray();
+    int[] baseIndexes = roster.streamAgents().map(base.createRosterIndex()::findIndex).toArray();
     IntStream.range(0, baseIndexes.length)
         .filter(index -> baseIndexes[index] >= 0)
         .forEach(
-            index -> zonesByBaseZone.put(base.getZone(baseIndexes[index]), spec.getZone(index)));
+            index -> zonesByBaseZone.put(base.getZone(baseIndexes[index]), grid.getZone(index)));
     return zonesByBaseZone;
   }
 

@@ -1,8 +1,10 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.treeplan.protocol.privacy.PublicationGuard;
@@ -33,6 +35,45 @@ record RevealedSketches(long[] words) {
             }
           });
       return sums;
+    }
+
+    /**
+     * Returns {@code guard} with all sums of one sketch per merged zone, which include every
+     * revealed total. Returns empty if the sums would leave less than half of a zone's capacity for
+     * new totals.
+     */
+    Optional<PublicationGuard> combineSketches(PublicationGuard guard) {
+      if (guard.zones().size() != baseZoneCount) {
+        return Optional.of(guard);
+      }
+      int maxSumCount = Math.max(1, PublicationGuard.MAX_SKETCH_COUNT / zoneCount / 2);
+      List<PublicationGuard.Zone> zones = new ArrayList<>();
+      for (int zone = 0; zone < zoneCount; zone++) {
+        List<Integer> baseZones = listBaseZones(zone);
+        if (baseZones.size() == 1) {
+          zones.add(guard.zones().get(baseZones.get(0)));
+          continue;
+        }
+        List<long[]> sums = List.of(new long[SelectionSketch.WIDTH]);
+        for (int baseZone : baseZones) {
+          List<long[]> sketches = guard.listKnownSketches(baseZone);
+          if (sums.size() * sketches.size() > maxSumCount) {
+            return Optional.empty();
+          }
+          sums =
+              sums.stream()
+                  .flatMap(sum -> sketches.stream().map(sketch -> addSketches(sum, sketch)))
+                  .toList();
+        }
+        zones.add(new PublicationGuard.Zone(sums.stream().flatMapToLong(Arrays::stream).toArray()));
+      }
+      return Optional.of(new PublicationGuard(List.copyOf(zones)));
+    }
+
+    private static long[] addSketches(long[] first, long[] second) {
+      return IntStream.range(0, first.length)
+          .mapToLong(word -> first[word] + second[word])
+          .toArray();
     }
 
     private List<Integer> listBaseZones(int zone) {

@@ -156,6 +156,9 @@ record RunLifecycle(
         slotCount,
         remedy);
     if (request.amendment().isEmpty() || (usesFormat6() && request.dropsShifts())) {
+      if (usesFormat6()) {
+        requireChangeableSlots(base, request);
+      }
       RunGrid current = planGrid(request, spec.roster(), Optional.empty());
       RunGrid inherited = planGrid(request, spec.roster(), Optional.of(spec));
       boolean keepsZones =
@@ -168,6 +171,43 @@ record RunLifecycle(
           keepsZones ? "their sum is not stored" : "the zones have changed",
           spec.id());
     }
+    if (lacksRevealedSketches(base) && opensPlansOnce(request)) {
+      Roster roster = createRoster(request);
+      CONFLICT.require(
+          base.combineSketches(roster, planGrid(request, roster, Optional.of(spec))).isPresent(),
+          "the grid merges zones for which an earlier release has published totals of %s, so a merged total could isolate a home; keep the enforced nodes of run %s to amend it",
+          request.date(),
+          spec.id());
+    }
+  }
+
+  /** Ledger format 5 has stored the sketches of each zone, but not which ones form a total. */
+  private boolean lacksRevealedSketches(RunRecord base) {
+    long firstRun = base.getRequest().getFirstRun(base.getSpec().key());
+    return usesFormat6() && !runs.getByKey(firstRun).getSpec().wasOpenedInFormat6();
+  }
+
+  /** A token names a whole plan, so a fresh run drops the shifts of {@code base} in every slot. */
+  private void requireChangeableSlots(RunRecord base, RunRequest request) {
+    RunRequest result = base.getRequest();
+    boolean isInForce = nowMillis < base.getEndMillis();
+    String message =
+        "a fresh run cannot replace run %s, because it would change the enrolled homes' %s"
+            + (isInForce ? "; amend it instead" : "");
+    String id = base.getSpec().id();
+    CONFLICT.require(
+        !isInForce || request.cutoffMillis() <= result.dayStartMillis(),
+        message,
+        id,
+        "slots that begin before its cutoff");
+    CONFLICT.require(Inheritance.countOutdatedSlots(runs, base) == 0, message, id, "frozen slots");
+    CONFLICT.require(
+        !(isInForce
+            && result.includesLookahead()
+            && NextDayGuard.freezesNextDay(runs, request, true, true)),
+        message,
+        id,
+        "load after midnight, which the next day's result counts");
   }
 
   /**
@@ -240,6 +280,9 @@ record RunLifecycle(
             .orElse(AttendanceTable.EMPTY);
     RunRecord run = runs.createRun(spec, attendance, registry);
     base.ifPresent(result -> run.inheritResult(result, usesFormat6()));
+    base.filter(this::lacksRevealedSketches)
+        .flatMap(result -> result.combineSketches(roster, spec.runGrid()))
+        .ifPresent(run::replaceGuard);
     replacedAnchors.ifPresent(run::inheritReleases);
     replaced.ifPresent(RunRecord::abandonRun);
     runs.addOpenedRun(run);

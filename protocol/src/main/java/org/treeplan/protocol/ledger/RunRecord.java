@@ -24,6 +24,7 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.root.RootCheckpoint;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
@@ -35,6 +36,7 @@ import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
+import org.treeplan.protocol.topology.Roster;
 
 /**
  * The replicated state of one run. A method that throws {@link RefusedException} changes nothing.
@@ -163,12 +165,26 @@ final class RunRecord {
     }
   }
 
+  private RevealedSketches.ZoneMapping mapZones(Roster nextRoster, RunGrid nextGrid) {
+    return new RevealedSketches.ZoneMapping(
+        Inheritance.mapZones(spec, nextRoster, nextGrid),
+        spec.getGrid().getZoneCount(),
+        nextGrid.grid().getZoneCount());
+  }
+
+  /**
+   * Returns {@link RevealedSketches.ZoneMapping#combineSketches} for a run that continues this one.
+   */
+  Optional<PublicationGuard> combineSketches(Roster nextRoster, RunGrid nextGrid) {
+    return mapZones(nextRoster, nextGrid).combineSketches(guard);
+  }
+
+  void replaceGuard(PublicationGuard next) {
+    guard = next;
+  }
+
   private void inheritSketches(RunRecord base) {
-    var mapping =
-        new RevealedSketches.ZoneMapping(
-            Inheritance.mapZones(base.spec, spec),
-            base.spec.getGrid().getZoneCount(),
-            spec.getGrid().getZoneCount());
+    RevealedSketches.ZoneMapping mapping = base.mapZones(spec.roster(), spec.runGrid());
     guard = base.revealedSketches.mapGuard(base.guard, mapping);
     revealedSketches = base.revealedSketches.mapZones(mapping);
     checkpoint =
@@ -188,7 +204,7 @@ final class RunRecord {
     for (int zone = 0; zone < plans.size(); zone++) {
       System.arraycopy(baseTotals.get(zone), 0, plans.get(zone), 0, keptSlotCount);
     }
-    Inheritance.mapZones(base.spec, spec)
+    Inheritance.mapZones(base.spec, spec.roster(), spec.runGrid())
         .forEach((baseZone, zone) -> Aggregate.add(totals.get(zone), plans.get(baseZone)));
     return totals;
   }
@@ -603,10 +619,13 @@ final class RunRecord {
    * later.
    */
   long getExpiryMillis() {
+    return Math.max(finalizedAtMillis, getEndMillis());
+  }
+
+  /** Returns the end of the last slot, which may be in the lookahead. */
+  long getEndMillis() {
     RunRequest request = spec.request();
-    return Math.max(
-        finalizedAtMillis,
-        request.dayStartMillis() + 1000L * request.slotSeconds() * request.getSlotCount());
+    return request.dayStartMillis() + 1000L * request.slotSeconds() * request.getSlotCount();
   }
 
   long estimateBytes() {

@@ -58,8 +58,8 @@ public record PublicationGuard(List<Zone> zones) {
     return listKnownSketches(zone).stream().anyMatch(other -> Arrays.equals(other, sketch));
   }
 
-  /** The total without shifts is round 0. */
-  private List<long[]> listKnownSketches(int zone) {
+  /** Returns the sketches of {@code zone}, and that of round 0, the total without shifts. */
+  public List<long[]> listKnownSketches(int zone) {
     return Stream.concat(streamSketches(zone), Stream.of(new long[SelectionSketch.WIDTH])).toList();
   }
 

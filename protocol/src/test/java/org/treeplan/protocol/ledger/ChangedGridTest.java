@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.grid.Grid;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.message.Command;
@@ -37,6 +38,14 @@ class ChangedGridTest {
 
     assertThat(countAgents(grid)).isEqualTo(Map.of("north", 16, "first", 8, "second", 8));
     assertThat(grid.omittedNodeIds()).containsExactly("first", "second");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the feeders' new totals would reveal the plan of the home that has moved",
+      withExceptions = AssertionError.class)
+  void checksTheLimitsOfTheNodesBetweenWhichAHomeHasMoved() {
+    assertThat(amendWithGrid(createGrid(NORTH, 9)).omittedNodeIds()).isEmpty();
   }
 
   @Test

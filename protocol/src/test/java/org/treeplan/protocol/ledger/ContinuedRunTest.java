@@ -134,8 +134,12 @@ class ContinuedRunTest {
     ledger.finalizeRun(run);
 
     assertThat(amendResult(1).getRequest().getFrozenSlotCount()).isEqualTo(isRevision ? 3 : 1);
-    assertThat(ledger.openRun(ledger.createFreshRequest(DATE, 2)).getRequest().getFrozenSlotCount())
-        .isEqualTo(isRevision ? 3 : 0);
+    RunRequest fresh = ledger.createFreshRequest(DATE, 2);
+    if (isRevision) {
+      ledger.assertRefused(new Command.OpenRun(fresh), "frozen slots");
+    } else {
+      assertThat(ledger.openRun(fresh).getRequest().getFrozenSlotCount()).isZero();
+    }
   }
 
   @Test

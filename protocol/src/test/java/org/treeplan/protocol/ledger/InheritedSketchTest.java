@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
@@ -48,9 +47,6 @@ class InheritedSketchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ledger format 5 did not record which zones' sketches were revealed together",
-      withExceptions = AssertionError.class)
   void addsTheSketchesOfMergedZonesOfLedgerFormat5() {
     ledger.formatVersion = 5;
     ledger.setFeeders(0, 1);
@@ -59,6 +55,24 @@ class InheritedSketchTest {
     ledger.setFeeders();
 
     assertThat(openAmendment().guard().zones().get(0).sketches()).contains(11, 12, 32);
+  }
+
+  @Test
+  void refusesToMergeZonesOfLedgerFormat5WithTooManyCombinations() {
+    ledger.formatVersion = 5;
+    ledger.setFeeders(0, 1);
+    completeRun(
+        LongStream.rangeClosed(1, 30)
+            .mapToObj(round -> createSketches(round, 100 * round))
+            .toArray(long[][]::new));
+    ledger.formatVersion = LedgerFormat.VERSION;
+    ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE)));
+
+    ledger.setFeeders();
+    ledger.assertRefused(new Command.OpenRun(ledger.createRequest(DATE)), "merges zones");
+
+    ledger.setFeeders(1, 0);
+    assertThat(openAmendment().guard().zones().get(1).sketches()).contains(1, 30);
   }
 
   @Test
