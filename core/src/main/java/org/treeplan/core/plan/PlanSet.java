@@ -70,21 +70,6 @@ public final class PlanSet {
     return beta.filter(own -> own >= 1).isPresent();
   }
 
-  /**
-   * Returns whether this set has only plans of {@code earlier}, and another of them as its default.
-   */
-  public boolean reordersPlansOf(PlanSet earlier) {
-    return !Arrays.equals(getWatts(getDefaultIndex()), earlier.getWatts(earlier.getDefaultIndex()))
-        && IntStream.range(0, getPlanCount())
-            .allMatch(index -> earlier.streamEqualPlans(getWatts(index)).findAny().isPresent());
-  }
-
-  /** Returns the indexes of the plans whose power is {@code planWatts}. */
-  public IntStream streamEqualPlans(int[] planWatts) {
-    return IntStream.range(0, getPlanCount())
-        .filter(index -> Arrays.equals(getWatts(index), planWatts));
-  }
-
   public int getPlanCount() {
     return watts.length;
   }
@@ -133,7 +118,14 @@ public final class PlanSet {
    * Adds {@code sign} (1 or -1) times a plan to the {@link Aggregate} at the start of {@code sum}.
    */
   public void addTo(long[] sum, int planIndex, int sign) {
-    int[] plan = watts[planIndex];
+    addTo(sum, planIndex, watts[planIndex], sign);
+  }
+
+  /**
+   * Like {@link #addTo(long[], int, int)}, with the watts of {@code plan} instead of the stored
+   * ones.
+   */
+  public void addTo(long[] sum, int planIndex, int[] plan, int sign) {
     for (int slot = 0; slot < plan.length; slot++) {
       sum[slot] += (long) sign * plan[slot];
     }

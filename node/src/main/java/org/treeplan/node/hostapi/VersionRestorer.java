@@ -1,11 +1,13 @@
 package org.treeplan.node.hostapi;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.FollowedPlan;
@@ -23,8 +25,13 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
   /** Returns whether a known round counts the agent by {@code version}. */
   boolean isCounted(PlanVersion version) {
     AgentIdentity identity = agent.toIdentity();
+    List<PlanSet> versions =
+        schedule
+            .createFinder(agent, day)
+            .source()
+            .getVersions(identity.getNumber(), day.date().toString());
     return schedule.rounds().getRounds(day.date().toString()).rounds().stream()
-        .anyMatch(round -> round.countsPlans(identity, version.getPlans()));
+        .anyMatch(round -> round.countsPlans(identity, version.getPlans(), versions));
   }
 
   /** {@code carryOver} is that of a new submission. */

@@ -76,7 +76,8 @@ final class RunViews {
         (double) Aggregate.getLocalCost(total)
             / Aggregate.LOCAL_COST_SCALE
             / Math.max(1, planCount),
-        Aggregate.getMovedCount(total),
+        // After a fresh run, an anchor that excludes a shift counts -1 until its home has moved.
+        Math.max(0, Aggregate.getMovedCount(total)),
         run.request().search().objective().limits().findViolations(total),
         nodes);
   }

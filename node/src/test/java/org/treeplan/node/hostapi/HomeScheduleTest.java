@@ -382,7 +382,10 @@ class HomeScheduleTest {
       }
       day.submitted = null;
       day.isOptedOut = store.hasPersistentOptOut(0, day.date);
-      storeRound(day, day.ledger.createRound(now, List.of(day.ledger.restorePlan(store))));
+      KnownRound result = day.ledger.createRound(now, List.of(day.ledger.restorePlan(store)));
+      // An old disk can have a run that the ledger has lost since, and no longer lists.
+      rounds.updateRounds(day.date, known -> known.withLostRuns(Set.of(result.run() + 1)));
+      storeRound(day, result);
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.agent.LedgerClient;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -77,15 +76,17 @@ record AdmissionService(
   private Admission classifyPlans(Reply.Join join, int agent, String date, PlanSet submitted) {
     AgentIdentity identity = Objects.requireNonNull(identities.get(agent));
     List<PlanSet> versions = plans.getVersions(agent, date);
-    Predicate<PlanSet> isCounted =
-        set -> join.digest().equals(Optional.of(identity.computeDigest(join.firstRun(), set)));
     Optional<HostedRun> run = Optional.ofNullable(runs.get(join.run()));
     // A revision is a delta from the counted plan, so it needs that plan.
     boolean canRevise =
         join.isOpen()
-            && (join.digest().isEmpty() || versions.stream().anyMatch(isCounted))
+            && join.digest().stream()
+                .allMatch(
+                    digest -> identity.findPlans(join.firstRun(), digest, versions).isPresent())
             && run.filter(hosted -> hosted.isRefusedBy(identity, submitted)).isEmpty();
-    if (isCounted.test(submitted)) {
+    if (join.digest()
+        .filter(digest -> identity.namesPlans(join.firstRun(), digest, submitted, versions))
+        .isPresent()) {
       // An uncommitted reply can name any other stored version.
       return canRevise && !versions.stream().allMatch(submitted::hasSameContent)
           ? Admission.IF_COST_ALLOWS

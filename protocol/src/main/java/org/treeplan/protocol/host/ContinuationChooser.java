@@ -35,24 +35,11 @@ record ContinuationChooser(
 
   /**
    * Returns the candidate whose shift from the default plan is nearest to that of {@code
-   * committed}. A backup has no default plan, so its load is compared instead. Reordered plans keep
-   * the committed load.
+   * committed}. A backup has no default plan, so its load is compared instead.
    */
   int chooseNearest(Selection committed) {
-    return committed
-        .plans()
-        .filter(plans::reordersPlansOf)
-        .filter(unused -> committed.kind() == Selection.Kind.PLAN)
-        .stream()
-        .flatMapToInt(counted -> plans.streamEqualPlans(counted.getWatts(committed.planIndex())))
-        .map(this::choosePlan)
-        .findFirst()
-        .orElseGet(
-            () ->
-                chooseNearest(
-                    committed.watts(),
-                    getDefaultWatts(committed.plans().orElse(plans)),
-                    committed.planIndex()));
+    return chooseNearest(
+        committed.watts(), getDefaultWatts(committed.plans().orElse(plans)), committed.planIndex());
   }
 
   private int chooseNearest(int[] watts, int[] defaultWatts, int preferredIndex) {

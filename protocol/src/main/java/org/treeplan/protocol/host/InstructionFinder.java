@@ -1,7 +1,9 @@
 package org.treeplan.protocol.host;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.FixedLoad;
@@ -217,7 +219,15 @@ public record InstructionFinder(
   }
 
   private Instruction followSelection(KnownRound round, PlanSet plans, Selection committed) {
-    int index = createChooser(round, plans, true).chooseNearest(committed);
+    ContinuationChooser chooser = createChooser(round, plans, true);
+    int nearestIndex = chooser.chooseNearest(committed);
+    // A candidate with the counted load keeps the total exact, whichever plan is the default now.
+    int index =
+        IntStream.concat(IntStream.of(nearestIndex), IntStream.range(0, plans.getPlanCount()))
+            .filter(other -> hasCountedLoad(round.request(), plans.getWatts(other), committed))
+            .filter(other -> other == nearestIndex || chooser.choosePlan(other) == other)
+            .findFirst()
+            .orElse(nearestIndex);
     // An opt-out gives the default plan another index.
     boolean isCommitted =
         (index == committed.planIndex() || index == plans.getDefaultIndex())
@@ -226,6 +236,12 @@ public record InstructionFinder(
     Source other = plans.getPlanCount() == 1 ? Source.DEFAULT : Source.NEAREST;
     return createInstruction(
         isCommitted ? Source.SELECTION : other, plans, index, committed.kind());
+  }
+
+  private static boolean hasCountedLoad(RunRequest request, int[] watts, Selection committed) {
+    int end = Math.min(watts.length, committed.countedWatts().length);
+    int start = request.getFrozenSlotCount();
+    return start < end && Arrays.equals(watts, start, end, committed.countedWatts(), start, end);
   }
 
   private Instruction recommendPlan(KnownRound round, PlanSet plans, Selection.Kind countedAs) {

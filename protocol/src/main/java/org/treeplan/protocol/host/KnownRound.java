@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.AgentIdentity;
@@ -97,11 +98,10 @@ public record KnownRound(
   /**
    * Returns whether the token of {@code identity} has its shift or its anchor from {@code plans}.
    */
-  public boolean countsPlans(AgentIdentity identity, PlanSet plans) {
-    long digest = identity.computeDigest(request.getFirstRun(run), plans);
-    return findToken(identity.getNumber())
-        .filter(token -> token.digest() == digest || token.getAnchorDigest() == digest)
-        .isPresent();
+  public boolean countsPlans(AgentIdentity identity, PlanSet plans, List<PlanSet> versions) {
+    return findToken(identity.getNumber()).stream()
+        .flatMapToLong(token -> LongStream.of(token.digest(), token.getAnchorDigest()).distinct())
+        .anyMatch(digest -> identity.namesPlans(request.getFirstRun(run), digest, plans, versions));
   }
 
   /** Drops the {@code followedRows} whose token one of the {@code stored} rounds has. */

@@ -3,8 +3,10 @@ package org.treeplan.protocol.member;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Cryptography;
 import org.treeplan.protocol.crypto.Keys;
@@ -95,7 +97,22 @@ public final class AgentIdentity {
    * {@code plans}.
    */
   public long computeDigest(long run, PlanSet plans) {
-    return new SelectionKey(this, run, List.of()).computeDigest(plans);
+    return new PlanDigests(this, run).computeDigest(plans);
+  }
+
+  /**
+   * Returns whether {@code digest} refers to {@code plans} in {@code run} and its amendments. It
+   * can also depend on the agent's other {@code versions} of that date.
+   */
+  public boolean namesPlans(long run, long digest, PlanSet plans, List<PlanSet> versions) {
+    return findPlans(run, digest, Stream.concat(Stream.of(plans), versions.stream()).toList())
+        .filter(named -> computeDigest(run, named) == computeDigest(run, plans))
+        .isPresent();
+  }
+
+  /** Returns the one of {@code versions} that {@code digest} refers to; see {@link #namesPlans}. */
+  public Optional<PlanSet> findPlans(long run, long digest, List<PlanSet> versions) {
+    return new PlanDigests(this, run).findChain(versions, digest).map(PlanChain::plans);
   }
 
   /** Returns a secret seed that keeps this agent's recommendation in {@code run} stable. */

@@ -13,13 +13,21 @@ import org.treeplan.protocol.run.RunRequest;
 /** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
 public final class HorizonPlans {
 
+  private final PlanChain chain;
   private final PlanSet stored;
+  private final int[] referenceWatts;
   private final RunRequest request;
   private final int[] daySlots;
   private final boolean exceedsHorizon;
 
   public HorizonPlans(PlanSet stored, RunRequest request) {
-    this.stored = stored;
+    this(PlanChain.of(stored), request);
+  }
+
+  HorizonPlans(PlanChain chain, RunRequest request) {
+    this.chain = chain;
+    stored = chain.plans();
+    referenceWatts = chain.computeReferenceWatts();
     this.request = request;
     exceedsHorizon = stored.getSlotCount() > request.getSlotCount();
     daySlots =
@@ -41,7 +49,7 @@ public final class HorizonPlans {
 
   /**
    * Returns a plan for each slot of the run. A shorter plan continues with its own morning. Under
-   * prices it takes the default plan's, or load that it moves to the morning would be paid twice.
+   * prices it takes the reference's, or load that it moves to the morning would be paid twice.
    */
   int[] getCountedWatts(int index) {
     if (daySlots.length == 0) {
@@ -68,6 +76,29 @@ public final class HorizonPlans {
                     defaultWatts, request.getDaySlotCount(), request.slotSeconds())
         ? index
         : stored.getDefaultIndex();
+  }
+
+  /** Adds {@code sign} (1 or -1) times the counted plan {@code index} to an aggregate. */
+  void addPlan(long[] aggregate, int index, int sign) {
+    stored.addTo(aggregate, index, getCountedWatts(index), sign);
+  }
+
+  /** Like {@link #addPlan}, for the reference of the {@link PlanChain}. */
+  void addReference(long[] aggregate, int sign) {
+    if (chain.parent().isPresent()) {
+      HorizonPlans parent = new HorizonPlans(chain.parent().get(), request);
+      parent.addReference(aggregate, sign);
+      if (chain.parentIndex() == PlanChain.SAME_REFERENCE) {
+        return;
+      }
+      parent.addPlan(aggregate, chain.parentIndex(), -sign);
+    }
+    addPlan(aggregate, stored.getDefaultIndex(), sign);
+  }
+
+  /** Returns whether the stored default plan equals {@code watts} in the unfrozen slots. */
+  boolean hasDefaultWatts(int[] watts) {
+    return agreeInUnfrozenSlots(request, stored.getWatts(stored.getDefaultIndex()), watts);
   }
 
   /** Returns the plans to choose from. The default plan takes the index of each ineligible one. */
@@ -169,30 +200,31 @@ public final class HorizonPlans {
         index -> Arrays.copyOf(stored.getWatts(index), request.getDaySlotCount()));
   }
 
-  /** Returns a hash of the stored default plan and its cost, which does not depend on the run. */
+  /** Returns a hash of the reference and its cost, which does not depend on the run. */
   int hashDefaultPlan() {
-    int index = stored.getDefaultIndex();
-    return 31 * Arrays.hashCode(stored.getWatts(index)) + Long.hashCode(stored.getLocalCost(index));
+    return 31 * Arrays.hashCode(referenceWatts) + Long.hashCode(chain.computeReferenceCost());
   }
 
   /** Like {@link #hashDefaultPlan}, for the energy of the delivery day. */
   int hashDefaultEnergy() {
-    return Arrays.stream(stored.getWatts(stored.getDefaultIndex()), 0, request.getDaySlotCount())
-        .sum();
+    return Arrays.stream(referenceWatts, 0, request.getDaySlotCount()).sum();
   }
 
   /** Like {@link #hashDefaultPlan}, for the load after midnight minus the morning. */
   int hashDefaultLookahead() {
-    int[] watts = stored.getWatts(stored.getDefaultIndex());
     int daySlotCount = request.getDaySlotCount();
     return Arrays.hashCode(
-        IntStream.range(daySlotCount, watts.length)
-            .map(slot -> watts[slot] - watts[slot - daySlotCount])
+        IntStream.range(daySlotCount, referenceWatts.length)
+            .map(slot -> referenceWatts[slot] - referenceWatts[slot - daySlotCount])
             .toArray());
   }
 
   private int[] getExtensionSource(int index) {
-    return stored.getWatts(request.countsUnderPrices() ? stored.getDefaultIndex() : index);
+    return request.countsUnderPrices() ? referenceWatts : stored.getWatts(index);
+  }
+
+  PlanChain getChain() {
+    return chain;
   }
 
   PlanSet getStored() {

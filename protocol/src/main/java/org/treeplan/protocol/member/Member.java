@@ -2,7 +2,6 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
@@ -75,7 +74,7 @@ public final class Member {
     // reused.
     boolean mayBeRepeated = lastIteration == 0 || lastIteration == iteration;
     lastIteration = iteration;
-    MemberStatus status = plans.loadPlans(poll.request(), token);
+    MemberStatus status = plans.loadPlans(poll, token);
     if (status == MemberStatus.REFUSING) {
       return Optional.of(reportStatus(poll, status));
     }
@@ -87,38 +86,21 @@ public final class Member {
     IterationKind kind = poll.poll().kind();
     boolean namesLatest = kind == IterationKind.JOIN || poll.poll().hasRounds();
     if (canReply && namesLatest && status.canMove() && !plans.pinLatest(token)) {
-      status = plans.loadPlans(poll.request(), token);
+      status = plans.loadPlans(poll, token);
     }
     if (status.canMove()) {
       announceRevision(poll);
     }
-    ShiftOverlap overlap =
-        status == MemberStatus.REVISED
-            ? ShiftOverlap.classifyPlans(plans, plans.getShift(), poll.request().getDaySlotCount())
-            : ShiftOverlap.NONE;
-    boolean keepsShift = overlap != ShiftOverlap.NONE;
-    Optional<Offer> offer = Optional.empty();
-    if (overlap == ShiftOverlap.ONLY_CANDIDATE) {
-      status = MemberStatus.ACTIVE;
-    } else if (status.canMove() && plans.findReorderedIndex().isPresent()) {
-      status = MemberStatus.ACTIVE;
-      keepsShift = false;
-    } else if (status.canMove()) {
-      offer = offset.findOffer(poll, token);
-    }
-    if (offer.isPresent()) {
-      overlap = keepsShift ? overlap : classifyCommittedShift(poll);
-      offer = Optional.of(overlap.restrictOffer(offer.get(), poll.request().tree().minMovers()));
-    }
+    Optional<Offer> offer = status.canMove() ? offset.findOffer(poll, token) : Optional.empty();
     Optional<MaskedReply> reply = Optional.empty();
     if (canReply && kind == IterationKind.DRY_RUN) {
       reply = Optional.of(createDryRun(poll, token, status));
     } else if (canReply && namesLatest && status.canMove()) {
       if (offer.isPresent() && offset.claimReply(poll, token)) {
-        reply = Optional.of(offset.createReply(poll, token, offer.get(), overlap));
+        reply = Optional.of(offset.createReply(poll, token, offer.get()));
         offer = offer.map(Offer::toReplied);
       } else if (kind == IterationKind.MOVE && poll.signal().isPresent()) {
-        reply = Optional.of(createMove(poll, token, status, keepsShift));
+        reply = Optional.of(createMove(poll, token, status));
       }
     }
     return Optional.of(
@@ -148,24 +130,9 @@ public final class Member {
         Optional.empty());
   }
 
-  /** A batch may be committed with the shifts of the last round instead of the working ones. */
-  private ShiftOverlap classifyCommittedShift(MemberPoll poll) {
-    return plans
-        .findAnchor()
-        .flatMap(
-            anchor ->
-                poll.findCommittedToken(context.getIndex())
-                    .filter(committed -> committed.digest() == anchor.digest())
-                    .map(
-                        committed ->
-                            new Shift(anchor, key.decryptPlanIndex(committed, anchor.plans()))))
-        .map(shift -> ShiftOverlap.classifyPlans(plans, shift, poll.request().getDaySlotCount()))
-        .orElse(ShiftOverlap.NONE);
-  }
-
   /** Added candidates change neither the offset nor the shift, but they void the root's proofs. */
   private void announceRevision(MemberPoll poll) {
-    long digest = plans.getLatest().digest();
+    long digest = plans.getLatest().storedDigest();
     if (digest != answeredDigest && answeredDigest != 0 && poll.poll().hasRounds()) {
       announcement =
           new Message.Announcement(
@@ -186,27 +153,18 @@ public final class Member {
     return plans.getLatest().source().getStored().getSlotCount() > request.getDaySlotCount();
   }
 
-  private MaskedReply createMove(
-      MemberPoll poll, Token base, MemberStatus status, boolean keepsShift) {
+  private MaskedReply createMove(MemberPoll poll, Token base, MemberStatus status) {
     SelectionKey.Randomness randomness = key.deriveRandomness(lastIteration);
     LoadedPlans latest = plans.getLatest();
     Shift current = plans.getShift();
-    OptionalInt reorderedIndex = plans.findReorderedIndex();
-    Shift nearest = reorderedIndex.isPresent() ? current : plans.findNearestShift();
+    Shift nearest = plans.findNearestShift();
     long[] statistics = new long[PlanChooser.STATISTIC_COUNT];
     int index =
         plans
             .getCandidates()
             .chooseMove(
-                poll.signal().orElseThrow(),
-                reorderedIndex.orElse(nearest.index()),
-                randomness.seed(),
-                statistics);
-    // A shift that the offset repeats stays until that offset is added.
-    Shift next = keepsShift ? current : new Shift(latest, latest.source().toEligibleIndex(index));
-    if (reorderedIndex.isPresent() && !keepsShift) {
-      next = index == reorderedIndex.getAsInt() ? current : plans.findCountedShift(next.index());
-    }
+                poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
+    Shift next = new Shift(latest, latest.source().toEligibleIndex(index));
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
     if (movesLookahead

@@ -13,7 +13,8 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.token.Token;
 
 /**
- * States and masks a member's offset: its latest default plan minus its anchor. Not thread-safe.
+ * States and masks a member's offset: the reference of its latest plans minus its anchor. Not
+ * thread-safe.
  */
 final class MemberOffset {
   /** The anchor, the latest plans and the poll, for which {@code offer} has been derived. */
@@ -159,17 +160,15 @@ final class MemberOffset {
                 .source()
                 .changesLookahead(computeOffset(poll, latest, latest.getDefaultIndex()), true)
         ? LoadedPlans.load(
-            latest.source().cropToDay(), SelectionKey.toDayDigest(latest.digest()), poll.request())
+            latest.source().cropToDay(), PlanDigests.toDayDigest(latest.digest()), poll.request())
         : latest;
   }
 
   /** The coordinator subtracts the standard profile, whose shape a member does not know. */
   private long[] computeOffset(MemberPoll poll, LoadedPlans nextAnchor, int index) {
     long[] words = Member.createWords(poll);
-    nextAnchor.plans().addTo(words, index, 1);
-    plans
-        .findAnchor()
-        .ifPresent(anchor -> anchor.plans().addTo(words, anchor.getDefaultIndex(), -1));
+    nextAnchor.addAnchor(words, index, 1);
+    plans.findAnchor().ifPresent(anchor -> anchor.addAnchor(words, anchor.getDefaultIndex(), -1));
     Arrays.fill(words, 0, getFirstOffsetSlot(poll), 0);
     return words;
   }
@@ -198,8 +197,7 @@ final class MemberOffset {
     return hasReplacedMove;
   }
 
-  /** The statistic tells the root how many members of a batch have an {@code overlap}. */
-  MaskedReply createReply(MemberPoll poll, Token base, Offer offer, ShiftOverlap overlap) {
+  MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {
     if (isHidden(offer.traits())) {
       log.recordOffset(describeOffset());
     }
@@ -217,17 +215,17 @@ final class MemberOffset {
     int firstSlot = getFirstOffsetSlot(poll);
     LoadedPlans nextAnchor = selectNextAnchor(poll);
     long checksumChange =
-        nextAnchor.computeChecksum(index, firstSlot)
+        nextAnchor.computeAnchorChecksum(index, firstSlot)
             - plans
                 .findAnchor()
-                .map(anchor -> anchor.computeChecksum(anchor.getDefaultIndex(), firstSlot))
+                .map(anchor -> anchor.computeAnchorChecksum(anchor.getDefaultIndex(), firstSlot))
                 .orElse(0L);
     long[] words = computeOffset(poll, nextAnchor, index);
     long blindingChange = context.getRandom().nextLong();
     ReplyLayout.complete(
         words,
         blindingChange,
-        new long[] {overlap == ShiftOverlap.NONE ? 0 : 1},
+        new long[0],
         offer.hasTrait(Offer.CHANGES_ENERGY),
         // Holders need not hide an offset without a load. BatchRule hides its cost.
         offer.hasTrait(Offer.IS_EXPOSED) || offer.hasTrait(Offer.CHANGES_ONLY_COST));
@@ -236,7 +234,7 @@ final class MemberOffset {
     return masker.maskReply(
         sentBasis,
         words,
-        new Token(poll.poll().iteration(), ciphertext, latest.digest(), 0)
+        new Token(poll.poll().iteration(), ciphertext, latest.storedDigest(), 0)
             .withAnchor(nextAnchor.digest(), checksumChange + blindingChange),
         offer.hasTrait(Offer.CHANGES_LOOKAHEAD));
   }

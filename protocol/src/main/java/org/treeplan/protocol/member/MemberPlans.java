@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,15 @@ final class MemberPlans {
 
   private boolean isLatestCurrent;
   private boolean withholdsLatest;
+
+  /** The latest plans with their default plan as the reference, and with the one that is in use. */
+  private @Nullable LoadedPlans submitted;
+
   private @Nullable LoadedPlans latest;
+
+  /** The input from which {@link #latest} has been chosen, while no token names those plans. */
+  private @Nullable ReferenceChooser referenceChooser;
+
   private @Nullable Candidates candidates;
   private @Nullable Shift shift;
   private @Nullable LoadedPlans anchor;
@@ -58,31 +66,41 @@ final class MemberPlans {
   }
 
   /** Loads what {@code token} names. The getters below require a status that can move. */
-  MemberStatus loadPlans(RunRequest polled, Token token) {
-    if (!isLoadedFor(polled)) {
-      request = polled;
+  MemberStatus loadPlans(MemberPoll poll, Token token) {
+    boolean reloads = !isLoadedFor(poll.request());
+    if (reloads) {
+      request = poll.request();
       shift = null;
       anchor = null;
       loadLatest();
-      // Counted plans that were submitted again after a loss are not pinned yet.
-      if (latest != null
-          && token.isJoined()
-          && (latest.digest() == token.digest() || latest.digest() == token.getAnchorDigest())) {
-        source.pinVersion(identity.getNumber(), request.date(), latest.source().getStored());
-      }
     }
     if (!identity.accepts(context.getRosterPolicy()) || withholdsLatest) {
       return MemberStatus.REFUSING;
     }
     LoadedPlans shiftSet =
-        token.isJoined() ? findSet(token.digest(), shift == null ? null : shift.set()) : latest;
+        token.isJoined() ? findSet(token.digest(), shift == null ? null : shift.set()) : submitted;
     if (shiftSet == null) {
       return token.isJoined() ? MemberStatus.UNRESOLVED : MemberStatus.NO_PLANS;
+    }
+    if (token.iteration() == 0 && shiftSet.digest() != shiftSet.storedDigest()) {
+      // A fresh run has dropped the shift that this default plan includes.
+      shiftSet = loadStored(shiftSet.source().getStored());
     }
     shift = new Shift(shiftSet, key.decryptPlanIndex(token, shiftSet.plans()));
     anchor = token.isAnchored() ? findSet(token.getAnchorDigest(), anchor) : null;
     if (token.isAnchored() && anchor == null) {
       return MemberStatus.UNRESOLVED;
+    }
+    Optional<LoadedPlans> named = findNamedLatest();
+    if (named.isPresent()) {
+      latest = named.get();
+      referenceChooser = null;
+      if (reloads && token.isJoined()) {
+        // Counted plans that were submitted again after a loss are not pinned yet.
+        pinSubmitted();
+      }
+    } else {
+      chooseReference(poll, token);
     }
     Shift nearest = findNearestShift();
     return nearest.equals(shift) || nearest.computeDistance(shift) == 0
@@ -108,38 +126,48 @@ final class MemberPlans {
     return Optional.ofNullable(anchor);
   }
 
-  /**
-   * Returns the latest candidate that has the counted load, if the latest plans only reorder the
-   * counted set. The member then goes on within that set, and needs no offset.
-   */
-  OptionalInt findReorderedIndex() {
-    Shift counted = getShift();
-    PlanSet countedPlans = counted.set().source().getStored();
-    PlanSet latestPlans = getLatest().source().getStored();
-    return anchor != null
-            && anchor.digest() == counted.set().digest()
-            && anchor.digest() != getLatest().digest()
-            && latestPlans.reordersPlansOf(countedPlans)
-        ? latestPlans
-            .streamEqualPlans(countedPlans.getWatts(counted.index()))
-            .filter(getCandidates()::hasIndex)
-            .findFirst()
-        : OptionalInt.empty();
+  /** Plans that a token names keep their reference, preferably that of the anchor. */
+  private Optional<LoadedPlans> findNamedLatest() {
+    LoadedPlans named =
+        anchor != null && anchor.storedDigest() == getSubmitted().digest()
+            ? anchor
+            : getShift().set();
+    return named.storedDigest() == getSubmitted().digest() ? Optional.of(named) : Optional.empty();
   }
 
-  /**
-   * Returns the counted set's shift for {@code latestIndex}. Requires a {@link
-   * #findReorderedIndex}.
-   */
-  Shift findCountedShift(int latestIndex) {
-    HorizonPlans counted = getShift().set().source();
-    return counted
-        .getStored()
-        .streamEqualPlans(getLatest().source().getStored().getWatts(latestIndex))
-        .filter(index -> counted.toEligibleIndex(index) == index)
-        .mapToObj(index -> new Shift(getShift().set(), index))
-        .findFirst()
-        .orElse(getShift());
+  private void chooseReference(MemberPoll poll, Token token) {
+    var chooser =
+        new ReferenceChooser(
+            getSubmitted(),
+            getCandidates(),
+            findAnchor(),
+            Stream.concat(Stream.of(getShift()), findCommittedShift(poll, token).stream())
+                .toList());
+    if (!chooser.equals(referenceChooser)) {
+      referenceChooser = chooser;
+      // Loading the chain by its digest proves that a token with that digest can be resolved.
+      latest =
+          chooser
+              .chooseChain()
+              .map(chain -> loadSet(key.getDigests().computeDigest(chain)))
+              .orElse(submitted);
+    }
+  }
+
+  /** A batch may be committed with the shifts of the last round instead of the working ones. */
+  private Optional<Shift> findCommittedShift(MemberPoll poll, Token working) {
+    return poll.findCommittedToken(context.getIndex())
+        .filter(committed -> committed.iteration() != 0 && !committed.equals(working))
+        .flatMap(
+            committed ->
+                Stream.concat(Stream.of(getShift().set()), findAnchor().stream())
+                    .filter(set -> set.digest() == committed.digest())
+                    .findFirst()
+                    .map(set -> new Shift(set, key.decryptPlanIndex(committed, set.plans()))));
+  }
+
+  private LoadedPlans getSubmitted() {
+    return Objects.requireNonNull(submitted);
   }
 
   /** Returns the shift of the latest candidates that is nearest to the counted one. */
@@ -163,13 +191,20 @@ final class MemberPlans {
    * replaced or exceed the storage budget; the member then goes on with its counted plans.
    */
   boolean pinLatest(Token token) {
-    if (token.digest() == getLatest().digest()
-        || source.pinVersion(
-            identity.getNumber(), request.date(), getLatest().source().getStored())) {
+    if (token.digest() == getLatest().digest() || pinSubmitted()) {
       return true;
     }
     selectLatest(token.isJoined() ? getShift().set() : null);
     return false;
+  }
+
+  private boolean pinSubmitted() {
+    return source.pinVersion(
+        identity.getNumber(), request.date(), getSubmitted().source().getStored());
+  }
+
+  private LoadedPlans loadStored(PlanSet stored) {
+    return LoadedPlans.load(stored, key.getDigests().computeDigest(stored), request);
   }
 
   private void loadLatest() {
@@ -191,16 +226,16 @@ final class MemberPlans {
           request.date(),
           AgentIdentity.MAX_HIDDEN_RMS_WATTS);
     }
-    selectLatest(
-        stored
-            .filter(plans -> !withholdsLatest)
-            .map(plans -> LoadedPlans.load(plans, key.computeDigest(plans), request))
-            .orElse(null));
+    selectLatest(stored.filter(plans -> !withholdsLatest).map(this::loadStored).orElse(null));
   }
 
   /** Limits the candidates to those that agree with what the home does in the frozen slots. */
   private void selectLatest(@Nullable LoadedPlans set) {
-    latest = set;
+    submitted =
+        set == null || set.digest() == set.storedDigest()
+            ? set
+            : loadStored(set.source().getStored());
+    latest = submitted;
     if (set != null) {
       PlanSet stored = set.source().getStored();
       int followedIndex =
@@ -245,19 +280,27 @@ final class MemberPlans {
   }
 
   private @Nullable LoadedPlans findSet(long digest, @Nullable LoadedPlans cached) {
-    if (latest != null && latest.digest() == digest) {
-      return latest;
+    if (submitted != null && submitted.digest() == digest) {
+      return submitted;
     }
     LoadedPlans set = cached != null && cached.digest() == digest ? cached : loadSet(digest);
-    if (latest == null && set != null) {
+    if (submitted == null && set != null) {
       selectLatest(set);
     }
     return set;
   }
 
   private @Nullable LoadedPlans loadSet(long digest) {
-    return key.findPlans(source.getVersions(identity.getNumber(), request.date()), digest, request)
-        .map(plans -> LoadedPlans.load(plans, digest, request))
+    PlanDigests digests = key.getDigests();
+    return digests
+        .findChain(source.getVersions(identity.getNumber(), request.date()), digest, request)
+        .map(
+            chain ->
+                LoadedPlans.load(
+                    chain,
+                    digest,
+                    chain.parent().isEmpty() ? digest : digests.computeDigest(chain.plans()),
+                    request))
         .orElse(null);
   }
 }

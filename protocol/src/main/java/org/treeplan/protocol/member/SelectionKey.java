@@ -18,7 +18,6 @@ import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.Amendment;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -95,38 +94,8 @@ final class SelectionKey {
     return tokenKey;
   }
 
-  long computeDigest(PlanSet plans) {
-    ByteBuffer content =
-        ByteBuffer.allocate(
-            2 * Integer.BYTES
-                + plans.getPlanCount() * (Long.BYTES + plans.getSlotCount() * Integer.BYTES));
-    content.putInt(plans.getPlanCount()).putInt(plans.getDefaultIndex());
-    for (int plan = 0; plan < plans.getPlanCount(); plan++) {
-      content.putLong(plans.getLocalCost(plan));
-      content.asIntBuffer().put(plans.getWatts(plan));
-      content.position(content.position() + plans.getSlotCount() * Integer.BYTES);
-    }
-    return ByteBuffer.wrap(
-            Keys.computeHmac(identity.deriveKey("digest", firstRun), content.array()))
-        .getLong();
-  }
-
-  /** Returns the digest that names only the delivery day of the plan set with {@code digest}. */
-  static long toDayDigest(long digest) {
-    return digest ^ 1;
-  }
-
-  /** Returns one of {@code versions}, or its delivery day in {@code request}. */
-  Optional<PlanSet> findPlans(List<PlanSet> versions, long digest, RunRequest request) {
-    for (PlanSet plans : versions) {
-      long ownDigest = computeDigest(plans);
-      if (ownDigest == digest) {
-        return Optional.of(plans);
-      } else if (toDayDigest(ownDigest) == digest) {
-        return Optional.of(new HorizonPlans(plans, request).cropToDay());
-      }
-    }
-    return Optional.empty();
+  PlanDigests getDigests() {
+    return new PlanDigests(identity, firstRun);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.EarlierTokens;
@@ -24,7 +25,7 @@ public final class SelectionReader {
   private final SelectionKey key;
   private final PlanSource source;
   private final RunRequest request;
-  private final Map<Long, PlanSet> plansByDigest = new HashMap<>(2);
+  private final Map<Long, PlanChain> plansByDigest = new HashMap<>(2);
 
   public SelectionReader(AgentIdentity identity, PlanSource source, long run, RunRequest request) {
     this.agent = identity.getNumber();
@@ -111,37 +112,37 @@ public final class SelectionReader {
 
   /**
    * A shift and an anchor of different sets can add up to a plan of either; the shift's set wins.
-   * That plan must also have the counted local cost, and be the default plan only if the shift's
-   * is, or the selections would not add up to the round.
+   * That plan must also have the counted local cost and moved count, or the selections would not
+   * add up to the round.
    */
   private Selection createSelection(Token token, int[] counted) {
-    PlanSet named = findPlans(token.digest()).orElseThrow();
+    PlanChain namedChain = findPlans(token.digest()).orElseThrow();
+    PlanSet named = namedChain.plans();
     int namedIndex = key.decryptPlanIndex(token, named);
-    if (token.getAnchorDigest() == token.digest()) {
+    if (token.getAnchorDigest() == token.digest()
+        && (token.iteration() != 0 || namedChain.parent().isEmpty())) {
       return selectPlan(named, namedIndex, counted);
     }
-    if (token.isAnchored() && token.getAnchorDigest() != SelectionKey.toDayDigest(token.digest())) {
-      PlanSet anchor = findPlans(token.getAnchorDigest()).orElseThrow();
-      boolean isDefault = namedIndex == named.getDefaultIndex();
-      long localCost =
-          anchor.getLocalCost(anchor.getDefaultIndex())
-              + named.getLocalCost(namedIndex)
-              - named.getLocalCost(named.getDefaultIndex());
-
+    if (token.isAnchored() && token.getAnchorDigest() != PlanDigests.toDayDigest(token.digest())) {
+      long[] aggregate = computeAggregate(token).orElseThrow();
       int firstSlot = request.getFrozenSlotCount();
-      for (PlanSet plans : List.of(named, anchor)) {
+      for (PlanChain chain :
+          List.of(namedChain, findPlans(token.getAnchorDigest()).orElseThrow())) {
+        PlanSet plans = chain.plans();
+        HorizonPlans horizonPlans = new HorizonPlans(chain, request);
         // The nearest match wins, so the index stays when a later amendment freezes more slots.
         FixedLoad load = new FixedLoad(counted, counted.length, Optional.empty());
         Optional<Integer> match =
             IntStream.range(0, plans.getPlanCount())
                 .filter(
                     index ->
-                        isDefault == (index == plans.getDefaultIndex())
-                            && plans.getLocalCost(index) == localCost)
+                        Aggregate.getMovedCount(aggregate)
+                                == (index == plans.getDefaultIndex() ? 0 : 1)
+                            && plans.getLocalCost(index) == Aggregate.getLocalCost(aggregate))
                 .filter(
                     index ->
                         Arrays.equals(
-                            getCountedWatts(plans, index),
+                            horizonPlans.getCountedWatts(index),
                             firstSlot,
                             counted.length,
                             counted,
@@ -150,7 +151,7 @@ public final class SelectionReader {
                 .boxed()
                 .min(
                     Comparator.<Integer>comparingLong(
-                            index -> load.computeDistanceWatts(getCountedWatts(plans, index)))
+                            index -> load.computeDistanceWatts(horizonPlans.getCountedWatts(index)))
                         .thenComparing(index -> index != namedIndex));
         if (match.isPresent()) {
           return selectPlan(plans, match.get(), counted);
@@ -177,38 +178,49 @@ public final class SelectionReader {
     if (!token.isJoined()) {
       return Optional.of(profile.get());
     }
-    Optional<int[]> anchor =
-        token.isAnchored()
-            ? findPlans(token.getAnchorDigest())
-                .map(plans -> getCountedWatts(plans, plans.getDefaultIndex()))
-            : Optional.of(profile.get());
-    return anchor.flatMap(
-        anchorWatts ->
-            findPlans(token.digest())
-                .map(
-                    plans -> {
-                      int[] candidate = getCountedWatts(plans, key.decryptPlanIndex(token, plans));
-                      int[] defaultWatts = getCountedWatts(plans, plans.getDefaultIndex());
-                      int[] watts = new int[anchorWatts.length];
-                      Arrays.setAll(
-                          watts, slot -> anchorWatts[slot] + candidate[slot] - defaultWatts[slot]);
-                      return watts;
-                    }));
+    return computeAggregate(token)
+        .map(
+            aggregate -> {
+              int[] watts =
+                  token.isAnchored()
+                      ? new int[Aggregate.getSlotCount(aggregate)]
+                      : profile.get().clone();
+              Arrays.setAll(watts, slot -> watts[slot] + (int) aggregate[slot]);
+              return watts;
+            });
   }
 
-  private int[] getCountedWatts(PlanSet plans, int index) {
-    return new HorizonPlans(plans, request).getCountedWatts(index);
+  /**
+   * Returns the {@link Aggregate} of a joined {@code token}, without a standard profile and as if
+   * no slot had been frozen. It is empty if a plan set is lost.
+   */
+  public Optional<long[]> computeAggregate(Token token) {
+    Optional<PlanChain> named = findPlans(token.digest());
+    Optional<PlanChain> anchor =
+        token.isAnchored() ? findPlans(token.getAnchorDigest()) : Optional.empty();
+    if (named.isEmpty() || (token.isAnchored() && anchor.isEmpty())) {
+      return Optional.empty();
+    }
+    HorizonPlans plans = new HorizonPlans(named.get(), request);
+    long[] aggregate = new long[Aggregate.getWidth(plans.getCountedWatts(0).length)];
+    anchor.ifPresent(chain -> new HorizonPlans(chain, request).addReference(aggregate, 1));
+    if (token.iteration() != 0) {
+
+      plans.addPlan(aggregate, key.decryptPlanIndex(token, named.get().plans()), 1);
+      plans.addReference(aggregate, -1);
+    }
+    return Optional.of(aggregate);
   }
 
-  private Optional<PlanSet> findPlans(long digest) {
+  private Optional<PlanChain> findPlans(long digest) {
     List<PlanSet> versions = source.getVersions(agent, request.date());
     return Optional.ofNullable(
         plansByDigest.compute(
             digest,
             (unused, known) ->
-                known != null && versions.contains(known)
+                known != null && versions.contains(known.plans())
                     ? known
-                    : key.findPlans(versions, digest, request).orElse(null)));
+                    : key.getDigests().findChain(versions, digest, request).orElse(null)));
   }
 
   /** Encrypts the agent's selection in the last round; never call it for another round. */

@@ -1,13 +1,12 @@
 package org.treeplan.protocol.member;
 
-/** The candidate {@code index} of {@code set}, minus the default plan of that set. */
+/** The candidate {@code index} of {@code set}, minus the reference of that set. */
 record Shift(LoadedPlans set, int index) {
   /** Returns the squared distance to {@code other} in the slots that are not frozen. */
   double computeDistance(Shift other) {
     double sum = 0;
     for (int slot = set.frozenSlotCount(); slot < set.plans().getSlotCount(); slot++) {
-      double difference =
-          (double) set.getShiftWatts(index, slot) - other.set.getShiftWatts(other.index, slot);
+      double difference = (double) (getWatts(slot) - other.getWatts(slot));
       sum += difference * difference;
     }
     return sum;
@@ -16,7 +15,11 @@ record Shift(LoadedPlans set, int index) {
   /** Adds {@code sign} (1 or -1) times this shift to the {@link Aggregate} in {@code words}. */
   void addTo(long[] words, int sign) {
     set.plans().addTo(words, index, sign);
-    set.plans().addTo(words, set.getDefaultIndex(), -sign);
+    set.addAnchor(words, set.getDefaultIndex(), -sign);
+  }
+
+  long getWatts(int slot) {
+    return set.getShiftWatts(index, slot);
   }
 
   long getChecksum() {

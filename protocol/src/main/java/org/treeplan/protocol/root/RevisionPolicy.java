@@ -22,11 +22,8 @@ final class RevisionPolicy {
     pendingCount = homeCount;
   }
 
-  /**
-   * Records a batch in which the default plans of {@code homeCount} homes hold their old shifts.
-   */
-  void recordBatch(int homeCount) {
-    pendingCount = homeCount;
+  /** The homes of a new batch get all attempts again. */
+  void recordBatch() {
     attemptCount = 0;
   }
 

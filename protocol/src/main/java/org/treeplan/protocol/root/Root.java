@@ -12,7 +12,6 @@ import org.treeplan.protocol.admission.BatchPolicy;
 import org.treeplan.protocol.admission.ReservePolicy;
 import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Order;
-import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
@@ -204,11 +203,7 @@ public final class Root {
         batches.recordAttempt(!approved.isEmpty());
         search.addBatch(approved);
         if (!approved.isEmpty()) {
-          revisions.recordBatch(
-              (int) ReplyLayout.getStatistics(outcome.orElseThrow().report().statistics())[0]);
-          if (revisions.isDue()) {
-            search.requireWorkingShifts();
-          }
+          revisions.recordBatch();
         }
       }
       case REVISING -> {

@@ -176,11 +176,6 @@ final class Search {
     }
   }
 
-  /** Keeps the new batches from being committed with the shifts of the last round. */
-  void requireWorkingShifts() {
-    rounds.recordRevisedShifts();
-  }
-
   /** Returns signals under which only revised homes move, each to its nearest shift. */
   List<ZoneSignal> createRevisionSignals() {
     // Under a separable cost they take their cheapest plans at once, since later they may be too

@@ -10,6 +10,7 @@ import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.Selection;
 
 /**
  * Revisions whose shifts or offsets raise the cost are counted once, at the latest by an amendment.
@@ -31,6 +34,9 @@ class RevisedShiftTest {
   private static final Objective PRICES =
       Objective.of(
           "price", LongStream.range(0, SLOT_COUNT).map(slot -> slot >= 68 ? 30 : 10).toArray());
+
+  private static final Objective REVERSED_PRICES =
+      Objective.of("price", Arrays.stream(PRICES.curve()).map(price -> 40 - price).toArray());
 
   @Test
   void anAmendmentCountsOptOuts() {
@@ -156,17 +162,14 @@ class RevisedShiftTest {
     assertThat(date.getPeakWatts()).isLessThanOrEqualTo(limitWatts);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "a batch adds the offsets of fewer than min_movers resubmitted selections, whose moves cannot be opened",
-      withExceptions = AssertionError.class)
-  void aFewResubmittedSelectionsInABatchAreCountedOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 3000, -3000})
+  void aFewResubmittedSelectionsInABatchAreCountedOnce(int addedWatts) {
     SimulatedDate date = createPricedDate();
     date.executeRun(PRICES);
 
     date.submitPlans(IntStream.range(0, 20), agent -> createPlans(date.getCountedWatts(agent)));
-    date.raisePlans(IntStream.range(0, 60), 5);
+    date.raisePlans(IntStream.range(0, 60), addedWatts);
     date.executeRun(PRICES);
 
     assertThat(date.streamEstimatedAgents()).isEmpty();
@@ -219,10 +222,6 @@ class RevisedShiftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a home that resubmits its selection beside a new candidate cannot move without a batch of other homes",
-      withExceptions = AssertionError.class)
   void homesThatMakeTheirSelectionTheDefaultMoveToANewCandidate() {
     assertResubmittingHomesMove(1);
   }
@@ -237,24 +236,77 @@ class RevisedShiftTest {
             createPlans(
                 date.getCountedWatts(agent),
                 addLoad(date.getPlans(agent).getWatts(0), 0, 1, addedWatts)));
-    date.executeRun(
-        Objective.of("price", Arrays.stream(PRICES.curve()).map(price -> 40 - price).toArray()));
-    date.simulation.getEvents().runFor(5 * SECOND);
+    date.executeRun(REVERSED_PRICES);
 
+    assertExactSelections(date, 1);
+  }
+
+  /** More steps than a chain of references has elements. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void homesThatResubmitAfterEveryMoveStayExact(int addedWatts) {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    for (int step = 1; step <= 6; step++) {
+      int firstSlot = 50 + 4 * step;
+      int baseWatts = 200 + step * addedWatts;
+      date.submitPlans(
+          streamRevising(),
+          agent ->
+              createPlans(
+                  addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, addedWatts),
+                  addLoad(
+                      addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, baseWatts + agent),
+                      firstSlot,
+                      4,
+                      1000)));
+      date.executeRun(
+          Objective.of(
+              "price",
+              LongStream.range(0, SLOT_COUNT)
+                  .map(slot -> slot >= firstSlot && slot < firstSlot + 4 ? 1 : 10)
+                  .toArray()));
+
+      assertExactSelections(date, 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aFreshRunCountsResubmittedSelections(int addedWatts) {
+    SimulatedDate date = SimulatedDate.createEnrolled(createPricedHomes());
+    date.executeRun(PRICES);
+    resubmitSelections(date, addedWatts);
+    date.executeRun(PRICES);
+    assertExactSelections(date, 0);
+    date.executeRun(date.createFreshRequest(PRICES, 300, true));
+
+    assertExactSelections(date, 0);
+  }
+
+  @Test
+  void anOptOutAfterAResubmissionIsCountedAtTheNewDefault() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    date.submitPlans(
+        streamRevising(),
+        agent -> createPlans(date.getCountedWatts(agent), date.getPlans(agent).getWatts(0)));
+    date.executeRun(REVERSED_PRICES);
+    date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
+    date.executeRun(REVERSED_PRICES);
+
+    assertExactSelections(date, 0);
+  }
+
+  /** Requires that each revising home is counted at plan {@code planIndex}, and follows it. */
+  private static void assertExactSelections(SimulatedDate date, int planIndex) {
+    date.simulation.getEvents().runFor(5 * SECOND);
     for (int agent = 0; agent < REVISING_COUNT; agent++) {
-      int[] instructedWatts =
-          date.simulation
-              .getHosts()
-              .get(date.simulation.getShape().getHost(agent))
-              .findInstruction(
-                  date.simulation.getPopulation().getIdentity(agent),
-                  date.getStatus().request().date())
-              .orElseThrow()
-              .plan()
-              .watts();
-      assertThat(date.getPlans(agent).getWatts(1))
+      assertThat(date.getPlans(agent).getWatts(planIndex))
           .isEqualTo(date.getCountedWatts(agent))
-          .isEqualTo(instructedWatts);
+          .isEqualTo(date.getInstructedWatts(agent));
+      assertThat(date.cluster.getLatestRun().getLatestSelection(agent).kind())
+          .isEqualTo(Selection.Kind.PLAN);
     }
   }
 
@@ -271,18 +323,20 @@ class RevisedShiftTest {
         agent -> createPlans(addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, addedWatts)));
   }
 
-  /** Each home can replace an hour of 900 W in the evening by a cheaper one of 1,000 W. */
   private static SimulatedDate createPricedDate() {
-    return new SimulatedDate(
-        IntStream.range(0, AGENT_COUNT)
-            .mapToObj(
-                agent -> {
-                  int[] baseWatts = addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 200 + agent);
-                  return createPlans(
-                      addLoad(baseWatts, 72, 4, 900), addLoad(baseWatts, agent % 50, 4, 1000));
-                })
-            .toList(),
-        0);
+    return new SimulatedDate(createPricedHomes(), 0);
+  }
+
+  /** Each home can replace an hour of 900 W in the evening by a cheaper one of 1,000 W. */
+  private static List<PlanSet> createPricedHomes() {
+    return IntStream.range(0, AGENT_COUNT)
+        .mapToObj(
+            agent -> {
+              int[] baseWatts = addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 200 + agent);
+              return createPlans(
+                  addLoad(baseWatts, 72, 4, 900), addLoad(baseWatts, agent % 50, 4, 1000));
+            })
+        .toList();
   }
 
   private static IntStream streamRevising() {

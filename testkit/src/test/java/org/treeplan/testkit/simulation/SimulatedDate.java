@@ -184,6 +184,16 @@ final class SimulatedDate {
     return cluster.getLatestRun().getWatts(getLatestRound().number(), agent);
   }
 
+  int[] getInstructedWatts(int agent) {
+    return simulation
+        .getHosts()
+        .get(simulation.getShape().getHost(agent))
+        .findInstruction(simulation.getPopulation().getIdentity(agent), date)
+        .orElseThrow()
+        .plan()
+        .watts();
+  }
+
   /** Returns the agents that the latest round counts at none of their latest plans. */
   IntStream streamEstimatedAgents() {
     return IntStream.range(0, plans.size())

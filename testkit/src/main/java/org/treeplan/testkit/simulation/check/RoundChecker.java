@@ -211,6 +211,9 @@ public final class RoundChecker implements Observer {
     RunRequest request = run.getRequest();
     long[] sum = new long[Aggregate.getWidth(request.getSlotCount())];
     Token token = run.getToken(agent);
+    if (run.hasRevisedReference(agent, token)) {
+      return run.computeAggregate(agent, token);
+    }
     Selection anchor = run.resolveToken(agent, token.withoutShift());
     anchor
         .plans()

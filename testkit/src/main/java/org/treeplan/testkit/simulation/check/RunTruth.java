@@ -95,6 +95,21 @@ public final class RunTruth {
     return readers[agent].resolve(token, getDailyWattHours(agent));
   }
 
+  /** Returns whether {@code token} names plans whose reference is not their default plan. */
+  boolean hasRevisedReference(int agent, Token token) {
+    return token.isJoined()
+        && Stream.of(token.withoutShift(), new Token(0, (byte) 0, token.digest(), 0))
+            .anyMatch(anchor -> resolveToken(agent, anchor).kind() == Selection.Kind.ESTIMATE);
+  }
+
+  /** Returns the aggregate that the agent itself reads from a joined {@code token}. */
+  long[] computeAggregate(int agent, Token token) {
+    int[] watts = resolveToken(agent, token).countedWatts();
+    long[] aggregate = readers[agent].computeAggregate(token).orElseThrow();
+    Arrays.setAll(aggregate, word -> word < watts.length ? watts[word] : aggregate[word]);
+    return aggregate;
+  }
+
   /** Returns the load at which {@code agent} is counted in round {@code roundNumber}. */
   public int[] getWatts(int roundNumber, int agent) {
     return rounds.get(roundNumber).watts()[agent];

@@ -1,0 +1,74 @@
+package org.treeplan.protocol.member;
+
+import java.util.Optional;
+import org.treeplan.core.plan.PlanSet;
+
+/**
+ * A plan set and its <em>reference</em>: the load that is its anchor, and from which its shifts are
+ * measured. Without a {@code parent}, that is the default plan. Otherwise the default plan already
+ * includes a shift of that earlier set, and the reference excludes it.
+ *
+ * @param parentIndex the parent's candidate whose shift the default plan includes, or {@link
+ *     #SAME_REFERENCE}
+ */
+record PlanChain(PlanSet plans, Optional<PlanChain> parent, int parentIndex) {
+  static final int SAME_REFERENCE = -1;
+
+  /** The plan sets that one digest can identify; see {@link PlanDigests}. */
+  static final int MAX_LENGTH = 4;
+
+  static PlanChain of(PlanSet plans) {
+    return new PlanChain(plans, Optional.empty(), SAME_REFERENCE);
+  }
+
+  int getLength() {
+    return 1 + parent.map(PlanChain::getLength).orElse(0);
+  }
+
+  /** Returns {@code revised} with the reference of this set. */
+  PlanChain keepReference(PlanSet revised) {
+    boolean isRedundant = parent.isPresent() && parentIndex == SAME_REFERENCE;
+    return new PlanChain(revised, isRedundant ? parent : Optional.of(this), SAME_REFERENCE);
+  }
+
+  /**
+   * Returns {@code revised} with a default plan that has the shift of candidate {@code index}. The
+   * last element of a chain is reserved for {@link #keepReference}, which is used instead.
+   */
+  PlanChain includeShift(PlanSet revised, int index) {
+    if (parentIndex != SAME_REFERENCE && index == plans.getDefaultIndex()) {
+      return new PlanChain(revised, parent, parentIndex);
+    }
+    return getLength() + 1 < MAX_LENGTH
+        ? new PlanChain(revised, Optional.of(this), index)
+        : keepReference(revised);
+  }
+
+  /** Returns the reference in the slots of the stored plans. The caller must not modify it. */
+  int[] computeReferenceWatts() {
+    int[] defaultWatts = plans.getWatts(plans.getDefaultIndex());
+    if (parent.isEmpty()) {
+      return defaultWatts;
+    }
+    int[] parentWatts = parent.get().computeReferenceWatts();
+    int[] includedWatts =
+        parentIndex == SAME_REFERENCE ? defaultWatts : parent.get().plans.getWatts(parentIndex);
+    int[] watts = defaultWatts.clone();
+    for (int slot = 0; slot < Math.min(watts.length, parentWatts.length); slot++) {
+      watts[slot] += parentWatts[slot] - includedWatts[slot];
+    }
+    return watts;
+  }
+
+  long computeReferenceCost() {
+    long defaultCost = plans.getLocalCost(plans.getDefaultIndex());
+    return parent
+        .map(
+            earlier ->
+                earlier.computeReferenceCost()
+                    + (parentIndex == SAME_REFERENCE
+                        ? 0
+                        : defaultCost - earlier.plans.getLocalCost(parentIndex)))
+        .orElse(defaultCost);
+  }
+}
