@@ -61,6 +61,11 @@ public final class AgentCsv {
     if (agents.isEmpty()) {
       throw new IllegalArgumentException(file + " has no rows below its header");
     }
+    if (agents.size() > 1 && agents.keySet().stream().allMatch(id -> id.matches("\\d+[.,]00?"))) {
+      throw new IllegalArgumentException(
+          "%s: every agent_id was saved as a decimal number, such as '%s'; save that column as text"
+              .formatted(file, agents.keySet().iterator().next()));
+    }
     return List.copyOf(agents.values());
   }
 

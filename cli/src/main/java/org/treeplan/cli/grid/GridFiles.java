@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -116,7 +117,7 @@ public final class GridFiles {
                   parseLimit(table, row, importColumn, separator),
                   parseLimit(table, row, exportColumn, separator),
                   new ArrayList<>());
-          if (nodes.put(node.nodeId(), node) != null) {
+          if (nodes.put(normalizeId(node.nodeId()), node) != null) {
             throw InputErrors.createError("node_id '" + node.nodeId() + "' occurs twice");
           }
         });
@@ -139,7 +140,7 @@ public final class GridFiles {
         row -> {
           String agentId = parseId("agent_id", row.getCell(agentColumn));
           String nodeId = parseId("node_id", row.getCell(nodeColumn));
-          GridBody.Node node = nodes.get(nodeId);
+          GridBody.Node node = nodes.get(normalizeId(nodeId));
           if (node == null) {
             throw InputErrors.createError("node_id '" + nodeId + "' is not in grid.csv");
           }
@@ -149,6 +150,11 @@ public final class GridFiles {
           node.agentIds().add(agentId);
         });
     return table.listOtherColumns(agentColumn, nodeColumn);
+  }
+
+  /** The two files may come from programs that encode an accent differently. */
+  private static String normalizeId(String id) {
+    return Normalizer.normalize(id, Normalizer.Form.NFC);
   }
 
   private static String parseId(String name, String cell) {

@@ -87,6 +87,13 @@ class AgentCsvTest {
   }
 
   @Test
+  void refusesIdsThatWereAllSavedAsDecimals() throws IOException {
+    assertThatThrownBy(() -> readAgents("agent_id,daily_kwh\n1017.0,9\n1018.0,8", null))
+        .hasMessageContainingAll("1017.0", "as text");
+    assertThat(readAgents("agent_id,daily_kwh\n1.0,9\n1.1,8", null)).hasSize(2);
+  }
+
+  @Test
   void appliesExplicitDecimalSeparator() throws IOException {
     assertThat(readAgents("agent_id;annual_kwh\na;3.650", DecimalSeparator.COMMA))
         .containsExactly(new Invitee("a", 10_000L));

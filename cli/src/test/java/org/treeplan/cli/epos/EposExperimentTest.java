@@ -32,6 +32,14 @@ class EposExperimentTest {
     writeFile("linear goal.target", "1,2,3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"9;8\n1;3", "9\t8\n1\t3", "\"9\",\"8\"\n\"1\",\"3\"", "9,8,\n1,3,\n,,"})
+  void readsLimitsThatASpreadsheetSaved(String text) throws IOException {
+    writeFile("hard-constraints-plans.csv", text);
+    assertThat(readExperiment("constraint=HARD_PLANS").createSettings(0).upperLimitWatts)
+        .containsExactly(90_000_000, 80_000_000);
+  }
+
   @Test
   void translatesSettingsPlansBetasAndLimits() throws IOException {
     writeFile("behaviours.csv", "0,0.1,0.7\n");

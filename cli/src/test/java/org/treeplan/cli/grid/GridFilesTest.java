@@ -91,6 +91,13 @@ class GridFilesTest {
     assertThatThrownBy(() -> readGrid(null)).hasMessageContaining(expected);
   }
 
+  @Test
+  void findsANodeWhoseAccentIsDecomposedInOneFile() throws IOException {
+    writeFiles(GRID_HEADER + "Süd,,1,1", HOMES_HEADER + "0,Su\u0308d");
+
+    assertThat(readGrid(null).nodes().get(0).agentIds()).containsExactly("0");
+  }
+
   private GridBody readGrid(DecimalSeparator decimal) throws IOException {
     return GridFiles.readGrid(directory, decimal, new PrintWriter(errorOutput));
   }

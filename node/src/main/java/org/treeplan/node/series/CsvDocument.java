@@ -39,7 +39,8 @@ public record CsvDocument(char delimiter, int columnCount, List<CsvRow> rows) {
   }
 
   /** Returns empty if no row matches {@code isKeyRow} before the end or a syntax error. */
-  static Optional<CsvDocument> parseRows(String text, char delimiter, Predicate<CsvRow> isKeyRow) {
+  public static Optional<CsvDocument> parseRows(
+      String text, char delimiter, Predicate<CsvRow> isKeyRow) {
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
