@@ -20,6 +20,9 @@ import org.treeplan.protocol.runtime.RefusedException;
 public final class Timeline {
   private static final int SECONDS_PER_HOUR = 3600;
 
+  /** Keeps every step within the range of {@link Instant}. */
+  private static final long MAX_YEAR_COUNT = 100;
+
   /** Supplies a row's value. It is called only for rows that overlap the requested period. */
   public interface ValueReader {
     double readValue(int rowIndex, double stepSeconds);
@@ -44,6 +47,10 @@ public final class Timeline {
 
   /** Divides {@code duration} from {@code start} into {@code rowCount} equal steps. */
   public static Timeline divideEvenly(Instant start, Duration duration, int rowCount) {
+    if (Math.abs(duration.toDays()) > MAX_YEAR_COUNT * 366) {
+      throw InputErrors.createError(
+          "duration is %s, expected at most %s years".formatted(duration, MAX_YEAR_COUNT));
+    }
     Duration length = duration.dividedBy(rowCount);
     return new Timeline(
         IntStream.range(0, rowCount)
