@@ -19,10 +19,16 @@ function getRunPath(id) {
   return `runs/${encodeURIComponent(id)}`;
 }
 
+/** After a restore, a new run can have the id of a lost one. */
+function isDisplayedRun(run) {
+  const displayed = session.overview?.run;
+  return run?.id === displayed?.id && run?.started_at === displayed?.started_at;
+}
+
 /** Fetches only the rounds that are not cached, and drops those that are newer than `run`. */
 async function fetchRounds(run) {
   if (!run || run.latest_round === null) return [];
-  const known = session.overview?.rounds.filter((round) => round.run === run.id) ?? [];
+  const known = isDisplayedRun(run) ? session.overview.rounds : [];
   const from = (known.at(-1)?.round ?? -1) + 1;
   const path = `${getRunPath(run.id)}/rounds?from=${from}`;
   const added = from > run.latest_round ? [] : (await fetchJson(path)).rounds;
@@ -115,6 +121,7 @@ async function pollLedger() {
   const isIdle = overview && !["joining", "optimizing"].includes(overview.run?.state);
   pollTimer = setTimeout(pollLedger, isIdle ? IDLE_POLL_MILLIS : ACTIVE_POLL_MILLIS);
   if (overview) {
+    if (!isDisplayedRun(overview.run)) destroyCharts();
     session.overview = overview;
     renderOverview(overview);
   }

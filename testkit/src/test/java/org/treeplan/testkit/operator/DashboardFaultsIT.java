@@ -3,8 +3,10 @@ package org.treeplan.testkit.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +45,7 @@ class DashboardFaultsIT {
       page.navigate(replicas.get(0).url());
       browser.signIn(cluster.manifest.operatorToken());
       verifyUnmetLimitsAndCostAxis();
+      verifyRoundsOfALostRunAreDropped();
       verifyEmptyRunOnALongDay();
       verifySavingsOfTwoDays();
       verifyKilledHostIsListed();
@@ -95,6 +98,26 @@ class DashboardFaultsIT {
     assertThat(page.evaluate("charts.get('convergence-chart').plot.axes[1]._splits.length > 1"))
         .isEqualTo(true);
     browser.saveScreenshot("limits");
+  }
+
+  /** The page first gets a run with the same id and other costs, as it may before a restore. */
+  private void verifyRoundsOfALostRunAreDropped() throws Exception {
+    String path = "/v1/runs/" + FIRST_RUN;
+    var lostRun = (ObjectNode) cluster.ledger.getJson(path);
+    lostRun.put("started_at", "2020-01-01T00:00:00Z");
+    JsonNode lostRounds = cluster.ledger.getJson(path + "/rounds");
+    lostRounds.get("rounds").forEach(round -> ((ObjectNode) round).put("global_cost", 123.456));
+    page.route(
+        "**" + path + "/rounds?*",
+        route -> route.fulfill(new Route.FulfillOptions().setBody(lostRounds.toString())));
+    page.route(
+        "**/v1/runs?*",
+        route -> route.fulfill(new Route.FulfillOptions().setBody("{\"runs\":[" + lostRun + "]}")));
+    page.reload();
+    browser.assertText("#tiles", "123.456");
+
+    page.unrouteAll();
+    PlaywrightAssertions.assertThat(page.locator("#tiles")).not().containsText("123.456");
   }
 
   private void verifyEmptyRunOnALongDay() {
