@@ -53,7 +53,8 @@ async function fetchOverview() {
   ]);
   const slots = [...schedule.slots, ...listOvernightSlots(day, nextSchedule)]
     .map((slot) => ({ ...slot, start: Date.parse(slot.start), end: Date.parse(slot.end) }));
-  const isOptedOut = (day ?? await fetchJson(getOptOutPath({ agentId, date }))).opted_out;
+  // After a lost disk, a day has the instruction from the ledger's backup but no plans.
+  const isOptedOut = (day?.plans.length > 0 ? day : await fetchJson(getOptOutPath({ agentId, date }))).opted_out;
   // The history reads every stored date from disk, so it is not polled.
   const historyKey = JSON.stringify([agentId, today, date, status.connected, day?.instruction.confirmed_at]);
   const history = session.overview?.historyKey === historyKey

@@ -72,6 +72,7 @@ function describeNextStep(overview) {
   const deadline = findDeadline(overview);
   const limit = deadline ? `before planning starts ${formatMoment(deadline, status)}` : "before planning starts";
   const hasStarted = !deadline && (planning.final || planning.open_run || day?.instruction.run);
+  if (isOptedOut && day?.plans.length === 0) return "Have your energy manager send its plans again. Until then, follow the plan above.";
   if (isOptedOut) return keepsMovedPlan(overview) ? FOLLOW_STEP : "Nothing. Use power as usual.";
   if (!day) {
     if (planning.final) return "Use power as usual, and check why your energy manager sent no plans.";
@@ -86,6 +87,9 @@ function describeNextStep(overview) {
 
 function describeOptOut(overview) {
   const { planning, day, status, isOptedOut } = overview;
+  if (day?.plans.length === 0) {
+    return `${isOptedOut ? "Your opt-out is saved, but" : "An opt-out"} has no effect yet: your host no longer has your default plan for this day.`;
+  }
   if (!isOptedOut) {
     return day?.instruction.default === false
       ? "If you opt out, you return to your default plan, unless a moved part of this plan has already run or the next day's result counts on it."

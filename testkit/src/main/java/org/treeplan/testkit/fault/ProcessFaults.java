@@ -49,7 +49,7 @@ public final class ProcessFaults implements Closeable {
   }
 
   /** Restarts {@code host} without importing its plan files, and waits until it serves requests. */
-  void restartWithoutPlans(ProcessEntry host) throws IOException, InterruptedException {
+  public void restartWithoutPlans(ProcessEntry host) throws IOException, InterruptedException {
     restartProcess(host, host.command().subList(0, host.command().indexOf("--plans")));
     waitUntilHealthy(List.of(host));
   }

@@ -26,6 +26,7 @@ import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.OpenRunBody;
+import org.treeplan.node.storage.DurableFiles;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.fault.Polling;
 import org.treeplan.testkit.fault.ProcessFaults;
@@ -174,7 +175,7 @@ final class HouseholdCluster {
 
   /**
    * Completes a price run in which only the three hours from {@code startHour} cost nothing, and
-   * returns its id.
+   * returns its id. It has no rest days, which an amendment would otherwise inherit.
    */
   String runWithFreeHours(LocalDate date, int startHour) throws Exception {
     double[] prices = new double[96];
@@ -183,7 +184,8 @@ final class HouseholdCluster {
     String id =
         openRun(
             date,
-            Json.MAPPER.convertValue(Map.of("cost", "price", "prices", prices), OpenRunBody.class));
+            Json.MAPPER.convertValue(
+                Map.of("cost", "price", "prices", prices, "burden_weight", 0), OpenRunBody.class));
     waitUntilFinal(id);
     return id;
   }
@@ -204,6 +206,13 @@ final class HouseholdCluster {
             watts,
             "payload",
             Map.of("P_deferrable0", watts)));
+  }
+
+  /** Restarts the host with an empty data directory and without its plan files. */
+  void replaceHostDisk() throws Exception {
+    faults.killProcesses(List.of(host));
+    DurableFiles.deleteRecursively(Path.of(host.dataDirectory()));
+    faults.restartWithoutPlans(host);
   }
 
   /** Opens a run with the options in {@code request}, and returns its id. */

@@ -12,7 +12,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
@@ -24,6 +27,7 @@ import org.treeplan.testkit.operator.TestBrowser;
  * Compares the sentences of the household's page with its instruction. Each test has its own dates.
  */
 @Timeout(600)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HouseholdWordingIT {
   @TempDir private static Path directory;
   @AutoClose private static TestBrowser browser;
@@ -172,16 +176,35 @@ class HouseholdWordingIT {
     browser.page.unrouteAll();
   }
 
+  /** Runs last, because it deletes the plans of every date. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void optOutAfterALostDiskIsShownAsAwaitingThePlans() throws Exception {
+    LocalDate date = cluster.today;
+    String id = cluster.sendRequest("GET", "instruction/" + date, null).get("run").asText();
+    cluster.replaceHostDisk();
+    waitUntilInstructed(date, id);
+    openPage(date);
+    browser.page.click("#opt-out");
+    browser.assertText("#state", "opted out");
+
+    assertThat(getText("#opt-out-note")).contains("has no effect yet").doesNotContain("is counted");
+    assertThat(getText("#next-step")).contains("send its plans");
+  }
+
   /** Completes a price run, and shows its result. */
   private static void runAndOpenPage(LocalDate date, int freeStartHour) throws Exception {
-    String id = cluster.runWithFreeHours(date, freeStartHour);
+    waitUntilInstructed(date, cluster.runWithFreeHours(date, freeStartHour));
+    openPage(date);
+  }
+
+  private static void waitUntilInstructed(LocalDate date, String id) throws Exception {
     Polling.waitUntil(
         "the host has the final result",
         () -> {
           var instruction = cluster.sendRequest("GET", "instruction/" + date, null);
           return instruction.get("final").asBoolean() && instruction.get("run").asText().equals(id);
         });
-    openPage(date);
   }
 
   private static void openPage(LocalDate date) {
