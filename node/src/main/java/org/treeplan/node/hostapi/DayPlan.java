@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.CarriedLoads;
 import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Setpoints;
@@ -64,11 +65,17 @@ record DayPlan(
         round,
         version,
         continued,
-        setpoints.addDeferrableLoads(
-            previous.setpoints,
-            previous.day.getSlotCount(),
-            previous.getWattsAfterMidnight(),
-            continued));
+        new CarriedLoads(
+                previous.setpoints.dropSlots(previous.day.getSlotCount()),
+                previous.getWattsAfterMidnight(),
+                setpoints,
+                continued)
+            .mergeSetpoints(
+                version
+                    .map(
+                        stored ->
+                            stored.findCarryOver().filter(CarryOver::mayRemoveLoads).isPresent())
+                    .orElse(true)));
   }
 
   /** Returns this plan with the power and the setpoints of {@code served} in its elapsed slots. */
@@ -140,14 +147,15 @@ record DayPlan(
   }
 
   /** Returns the carry-over of plans for the next day that include this instruction. */
-  CarryOver createCarryOver(int powerLimitWatts) {
+  CarryOver createCarryOver(int powerLimitWatts, boolean mayRemoveLoads) {
     int[] deviceWatts =
         instruction
             .plan()
             .plans()
             .map(plans -> estimateDeviceWatts(plans, day.getSlotCount()))
             .orElse(new int[0]);
-    return new CarryOver(getWattsAfterMidnight(), new int[0], powerLimitWatts, true, deviceWatts);
+    return new CarryOver(
+        getWattsAfterMidnight(), new int[0], powerLimitWatts, true, deviceWatts, mayRemoveLoads);
   }
 
   /** Returns the next day's {@code next} with this instruction's load after midnight. */

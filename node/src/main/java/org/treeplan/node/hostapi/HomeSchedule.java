@@ -239,11 +239,18 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns the carry-over of plans that include the previous day's current instruction. */
   CarryOver createCarryOver(AgentConfig agent, DeliveryDay day) {
+    boolean mayRemoveLoads = isFinal(day.date()) || !getNow().isBefore(day.getStart());
     return findPreviousPlan(agent, day)
-        .map(previous -> previous.createCarryOver(agent.powerLimitWatts()))
+        .map(previous -> previous.createCarryOver(agent.powerLimitWatts(), mayRemoveLoads))
         .orElseGet(
             () ->
-                new CarryOver(new int[0], new int[0], agent.powerLimitWatts(), false, new int[0]));
+                new CarryOver(
+                    new int[0],
+                    new int[0],
+                    agent.powerLimitWatts(),
+                    false,
+                    new int[0],
+                    mayRemoveLoads));
   }
 
   DeliveryDay createDay(LocalDate date) {

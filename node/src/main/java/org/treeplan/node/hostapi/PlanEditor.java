@@ -13,6 +13,7 @@ import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Setpoints;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -195,11 +196,23 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(received, carryOver, followed)
         .orElseGet(
-            () ->
-                (followed.watts().length == 0
-                        ? PlanVersion.of(received)
-                        : PlanVersion.createAligned(received, followed))
-                    .withCarryOver(carryOver));
+            () -> {
+              if (followed.watts().length == 0) {
+                return PlanVersion.of(received).withCarryOver(carryOver);
+              }
+              PlanVersion aligned = PlanVersion.createAligned(received, followed, carryOver);
+              if (followed.freezesNextDay()) {
+                Optional<DayPlan> next =
+                    schedule
+                        .findPlan(agent, schedule.createDay(day.date().plusDays(1)))
+                        .filter(DayPlan::hasCalendarSlots);
+                followed.checkAddedLoad(
+                    received,
+                    next.map(DayPlan::watts).orElse(new int[0]),
+                    next.map(DayPlan::setpoints).orElse(Setpoints.NONE));
+              }
+              return aligned;
+            });
   }
 
   private PlanVersion repeatVersion(AgentConfig agent, DeliveryDay day, PlanVersion known) {
@@ -214,7 +227,8 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       followed.checkNearestPlan(
           new Submission(
               carried.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
-              known.getSubmitted().annotations()));
+              known.getSubmitted().annotations()),
+          schedule.createCarryOver(agent, day));
     }
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(known.getSubmitted(), schedule.createCarryOver(agent, day), followed)

@@ -11,13 +11,16 @@ import java.util.function.IntPredicate;
  * @param addedWatts what each plan lacks; empty while that instruction is unchanged
  * @param hasInstruction whether that instruction existed, even if it ended at midnight
  * @param includedDeviceWatts the part of {@code includedWatts} that is no base load
+ * @param mayRemoveLoads whether the day was final or had begun at the submission, so that its plans
+ *     are where the home moves or cancels such a load
  */
 public record CarryOver(
     int[] includedWatts,
     int[] addedWatts,
     int powerLimitWatts,
     boolean hasInstruction,
-    int[] includedDeviceWatts) {
+    int[] includedDeviceWatts,
+    boolean mayRemoveLoads) {
   /**
    * Returns the change to {@code instructedWatts}. Where no instruction existed at the submission,
    * the plans are taken to include the first {@code defaultWatts}. In slots that only one of the
@@ -34,7 +37,7 @@ public record CarryOver(
       int[] devices = new int[included.length];
       Arrays.setAll(
           devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
-      return new CarryOver(included, addedWatts, powerLimitWatts, true, devices)
+      return new CarryOver(included, addedWatts, powerLimitWatts, true, devices, mayRemoveLoads)
           .withInstruction(instructedWatts, defaultWatts, deviceWatts, includesDevices);
     }
     int[] added =
@@ -65,12 +68,13 @@ public record CarryOver(
             Arrays.copyOf(added, length),
             powerLimitWatts,
             hasInstruction,
-            includedDeviceWatts);
+            includedDeviceWatts,
+            mayRemoveLoads);
   }
 
   /**
-   * Returns the carry-over of plans that lack {@code missingWatts} of the instruction in {@link
-   * #includedWatts}.
+   * Returns the carry-over of plans from before their day's result that lack {@code missingWatts}
+   * of the instruction in {@link #includedWatts}.
    */
   public CarryOver withMissingWatts(int[] missingWatts) {
     int[] included = new int[includedWatts.length];
@@ -78,7 +82,14 @@ public record CarryOver(
     Arrays.setAll(included, slot -> includedWatts[slot] - missing[slot]);
     int[] devices = new int[includedDeviceWatts.length];
     Arrays.setAll(devices, slot -> Math.max(0, includedDeviceWatts[slot] - missing[slot]));
-    return new CarryOver(included, missingWatts, powerLimitWatts, hasInstruction, devices);
+    return new CarryOver(included, missingWatts, powerLimitWatts, hasInstruction, devices, false);
+  }
+
+  /** Returns whether the previous day's instruction runs a device in {@code slot}. */
+  boolean hasLoad(int slot) {
+    return (slot < includedDeviceWatts.length ? includedDeviceWatts[slot] : 0)
+            + (slot < addedWatts.length ? addedWatts[slot] : 0)
+        > 0;
   }
 
   /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */

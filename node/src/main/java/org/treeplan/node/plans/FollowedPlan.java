@@ -1,5 +1,6 @@
 package org.treeplan.node.plans;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.protocol.host.MovedEnergy;
+import org.treeplan.protocol.member.LoadChanges;
 
 /**
  * The instruction that new plans replace, and the slots in which they cannot change it.
@@ -56,26 +58,68 @@ public record FollowedPlan(
   }
 
   /** Refuses a candidate that moves energy into or out of the fixed slots. */
-  void checkPlans(Submission submission) {
+  void checkPlans(Submission submission, CarryOver carryOver) {
     int reference = findReference(submission);
     for (int index = 0; index < submission.plans().getPlanCount(); index++) {
       refuseConflict(submission, index, findConflict(submission, index, reference));
     }
-    checkNearestPlan(submission);
+    checkNearestPlan(submission, carryOver);
   }
 
   /** Refuses {@code submission} if even its nearest candidate cannot continue the instruction. */
-  public void checkNearestPlan(Submission submission) {
+  public void checkNearestPlan(Submission submission, CarryOver carryOver) {
     int reference = findReference(submission);
     int[] plan = submission.plans().getWatts(reference);
+    LoadChanges loads = compareLoads(submission, reference, carryOver::hasLoad);
     var moved = new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
     refuseConflict(
         submission,
         reference,
         describeConflict(
-            moved.computeElapsedWattHours(plan),
-            moved.computeNextDayWattHours(plan),
+            moved.computeElapsedWattHours(plan, loads),
+            moved.computeNextDayWattHours(plan, loads),
             "the current instruction"));
+  }
+
+  /**
+   * Refuses a load in a final next day that neither this instruction nor that day's has, since it
+   * would run on neither day.
+   *
+   * @param nextWatts the next day's instruction; empty without one
+   */
+  public void checkAddedLoad(Submission submission, int[] nextWatts, Setpoints nextSetpoints) {
+
+    int daySlotCount = day.getSlotCount();
+    var nextDay =
+        new FollowedPlan(
+            day,
+            IntStream.concat(Arrays.stream(watts).limit(daySlotCount), Arrays.stream(nextWatts))
+                .toArray(),
+            nextSetpoints.prependSlots(daySlotCount).formatSeries(),
+            elapsedSlotCount,
+            true);
+    int reference = findReference(submission);
+    double wattHours =
+        Math.min(
+            computeAddedWattHours(submission, reference),
+            (nextWatts.length == 0 ? this : nextDay).computeAddedWattHours(submission, reference));
+    refuseConflict(
+        submission,
+        reference,
+        describeConflict(0, wattHours, "the current instruction")
+            .map(cause -> cause + " (add the load to that day's plans first)"));
+  }
+
+  private double computeAddedWattHours(Submission submission, int index) {
+    return new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds())
+        .computeAddedWattHours(
+            submission.plans().getWatts(index), compareLoads(submission, index, slot -> false));
+  }
+
+  private LoadChanges compareLoads(Submission submission, int index, IntPredicate isCarried) {
+    return submission
+        .parseSetpoints(index, day.getSlotCount())
+        .compareLoads(submission.plans().getWatts(index), parseSetpoints(), watts, isCarried);
   }
 
   private static void refuseConflict(Submission submission, int index, Optional<String> conflict) {

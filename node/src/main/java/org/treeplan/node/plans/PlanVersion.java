@@ -46,9 +46,10 @@ public final class PlanVersion {
    * Returns the version that gives each plan the fixed values of {@code followed}. Refuses a plan
    * that cannot continue it.
    */
-  public static PlanVersion createAligned(Submission submitted, FollowedPlan followed) {
-    followed.checkPlans(submitted);
-    return alignPlans(submitted, followed);
+  public static PlanVersion createAligned(
+      Submission submitted, FollowedPlan followed, CarryOver carryOver) {
+    followed.checkPlans(submitted, carryOver);
+    return alignPlans(submitted, followed).withCarryOver(carryOver);
   }
 
   /** Like {@link #createAligned}, without the check. */

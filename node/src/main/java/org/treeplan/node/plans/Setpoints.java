@@ -7,22 +7,22 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.node.http.Json;
+import org.treeplan.protocol.member.LoadChanges;
 
 /**
  * A plan's payload, and those of its members that have one number per slot.
@@ -41,6 +41,8 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
 
   /** Positive while the battery discharges. */
   private static final String BATTERY = "P_batt";
+
+  private static final String CURTAILMENT = "P_PV_curtailment";
 
   /** Stands for a slot without a setpoint, which is {@code null} in JSON. */
   private static final Number GAP = Double.NaN;
@@ -154,62 +156,78 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return withSeries(merged);
   }
 
-  /**
-   * Adds the deferrable loads of {@code previous} from its {@code firstSlot} on, wherever this plan
-   * leaves the device off. A lower forecast also lowers the power, so a load is omitted only if the
-   * power falls by just that load, or can no longer contain it while this plan runs the device at
-   * another time.
-   *
-   * @param previousWatts the power of {@code previous} from {@code firstSlot} on
-   */
-  public Setpoints addDeferrableLoads(
-      Setpoints previous, int firstSlot, int[] previousWatts, int[] ownWatts) {
+  /** Takes the values of {@code other} for the loads {@code names} where {@code isAdded} holds. */
+  Setpoints addLoads(Setpoints other, List<String> names, BiPredicate<String, Integer> isAdded) {
     var merged = new TreeMap<>(seriesByName);
-    // A load is not missing if the battery supplies it instead of the grid.
-    double[] missing = new double[Math.min(previousWatts.length, ownWatts.length)];
-    Arrays.setAll(
-        missing,
-        slot ->
-            previousWatts[slot]
-                - ownWatts[slot]
-                - Math.max(
-                    0, getValue(BATTERY, slot) - previous.getValue(BATTERY, firstSlot + slot)));
-    ToDoubleFunction<String> sumCarried =
-        name -> previous.sumValues(name, slot -> slot >= firstSlot);
-    for (String name :
-        previous
-            .streamDeferrableLoads()
-            .sorted(Comparator.comparingDouble(sumCarried).reversed())
-            .toList()) {
-      List<Number> carried =
-          Objects.requireNonNull(previous.seriesByName.get(name)).stream().skip(firstSlot).toList();
-      int[] slots =
-          IntStream.range(0, Math.min(carried.size(), missing.length))
-              .filter(slot -> isOn(carried.get(slot)))
-              .toArray();
-      IntToDoubleFunction getLoad = slot -> carried.get(slot).doubleValue();
-      boolean isCancelled =
-          Arrays.stream(slots)
-              .allMatch(slot -> Math.abs(missing[slot] / getLoad.applyAsDouble(slot) - 1) < 0.05);
-      boolean isMoved =
-          sumValues(name, slot -> true) != 0
-              && Arrays.stream(slots)
-                  .allMatch(
-                      slot ->
-                          missing[slot] > getLoad.applyAsDouble(slot) / 2
-                              && ownWatts[slot] >= 0
-                              && ownWatts[slot] < getLoad.applyAsDouble(slot));
-      if (isCancelled || isMoved) {
-        Arrays.stream(slots).forEach(slot -> missing[slot] -= carried.get(slot).doubleValue());
-      } else {
-        List<Number> own =
-            merged.getOrDefault(
-                name,
-                Collections.nCopies(seriesByName.isEmpty() ? carried.size() : getSlotCount(), 0));
-        merged.put(name, replaceValues(own, carried, slot -> !isOn(own.get(slot))));
-      }
+    for (String name : names) {
+      List<Number> added = Objects.requireNonNull(other.seriesByName.get(name));
+      List<Number> own =
+          merged.getOrDefault(
+              name, Collections.nCopies(seriesByName.isEmpty() ? added.size() : getSlotCount(), 0));
+      merged.put(name, replaceValues(own, added, slot -> isAdded.test(name, slot)));
     }
     return withSeries(merged);
+  }
+
+  /**
+   * Returns the power {@code watts} without the deferrable loads, the battery and the curtailment.
+   * If this plan has no setpoint for one of the latter two, that of {@code other} applies.
+   */
+  double[] subtractDevices(int[] watts, Setpoints other) {
+    int[] loads = sumDeferrableLoads(0, watts.length).orElse(new int[watts.length]);
+    return IntStream.range(0, watts.length)
+        .mapToDouble(
+            slot ->
+                (double) watts[slot]
+                    - loads[slot]
+                    + (hasValue(BATTERY, slot) ? this : other).getValue(BATTERY, slot)
+                    - (hasValue(CURTAILMENT, slot) ? this : other).getValue(CURTAILMENT, slot))
+        .toArray();
+  }
+
+  /**
+   * Compares these setpoints, of a plan with the power {@code watts}, with those of an instruction.
+   *
+   * @param isCarried the slots in which a plan includes a load of the previous day without its
+   *     setpoint
+   */
+  LoadChanges compareLoads(
+      int[] watts, Setpoints followed, int[] followedWatts, IntPredicate isCarried) {
+    if (streamDeferrableLoads().findAny().isEmpty()
+        || followed.streamDeferrableLoads().findAny().isEmpty()) {
+      return LoadChanges.UNKNOWN;
+    }
+    int slotCount = Math.max(getSlotCount(), followed.getSlotCount());
+    // A plan that starts later is stored with the instruction's power, but without its setpoints.
+    IntPredicate isFilled =
+        slot ->
+            slot < Math.min(watts.length, followedWatts.length)
+                && watts[slot] == followedWatts[slot]
+                && seriesByName.keySet().stream().allMatch(name -> getValue(name, slot) == 0);
+    int[] comparedSlots = IntStream.range(0, slotCount).filter(isFilled.negate()).toArray();
+    var wattsByDevice = new ArrayList<int[]>();
+    var otherSlots = new BitSet();
+    for (String name : streamNames(followed).toList()) {
+      boolean isLoad = DEFERRABLE_LOAD.matcher(name).matches();
+      int[] changes = new int[slotCount];
+      for (int slot : comparedSlots) {
+        double change = getValue(name, slot) - followed.getValue(name, slot);
+        if (isLoad && !(isCarried.test(slot) && getValue(name, slot) == 0)) {
+          changes[slot] = (int) change;
+        } else if (change != 0) {
+          otherSlots.set(slot);
+        }
+      }
+      if (isLoad) {
+        wattsByDevice.add(changes);
+      }
+    }
+    return new LoadChanges(wattsByDevice, otherSlots);
+  }
+
+  private Stream<String> streamNames(Setpoints other) {
+    return Stream.concat(seriesByName.keySet().stream(), other.seriesByName.keySet().stream())
+        .distinct();
   }
 
   /**
@@ -233,6 +251,15 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return new Setpoints(Optional.empty(), rest);
   }
 
+  /** Returns the series after {@code slotCount} slots without a value. */
+  Setpoints prependSlots(int slotCount) {
+    var longer = new TreeMap<>(seriesByName);
+    longer.replaceAll(
+        (name, series) ->
+            Stream.concat(Collections.nCopies(slotCount, GAP).stream(), series.stream()).toList());
+    return new Setpoints(Optional.empty(), longer);
+  }
+
   Stream<String> streamDeferrableLoads() {
     return seriesByName.keySet().stream().filter(DEFERRABLE_LOAD.asMatchPredicate());
   }
@@ -249,8 +276,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
    * isCompared}.
    */
   long countDifferences(Setpoints other, IntPredicate isCompared) {
-    return Stream.concat(seriesByName.keySet().stream(), other.seriesByName.keySet().stream())
-        .distinct()
+    return streamNames(other)
         .mapToLong(
             name ->
                 IntStream.range(0, Math.max(getSlotCount(), other.getSlotCount()))
@@ -260,7 +286,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
         .sum();
   }
 
-  private double getValue(String name, int slot) {
+  double getValue(String name, int slot) {
     return hasValue(name, slot)
         ? Objects.requireNonNull(seriesByName.get(name)).get(slot).doubleValue()
         : 0;
@@ -324,10 +350,6 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return IntStream.range(0, own.size())
         .mapToObj(slot -> (slot < other.size() && isReplaced.test(slot) ? other : own).get(slot))
         .toList();
-  }
-
-  private static boolean isOn(Number watts) {
-    return watts.doubleValue() != 0;
   }
 
   private static JsonNode readTree(Optional<String> payload) {

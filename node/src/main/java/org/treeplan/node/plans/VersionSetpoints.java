@@ -3,6 +3,7 @@ package org.treeplan.node.plans;
 import java.util.HashMap;
 import java.util.Map;
 import org.treeplan.core.plan.FixedLoad;
+import org.treeplan.protocol.member.LoadChanges;
 import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.ServedPlan;
 
@@ -37,6 +38,18 @@ final class VersionSetpoints implements PlanSetpoints {
             : FixedLoad.NONE;
     return getSetpoints(index)
         .countDifferences(other, slot -> slot < slotCount && !aligned.isFixed(slot));
+  }
+
+  @Override
+  public LoadChanges compareLoads(int index, ServedPlan served) {
+    return version
+        .readSetpoints(index, daySlotCount)
+        .compareLoads(
+            version.getPlans().getWatts(index),
+            Setpoints.parseSeries(served.setpoints()),
+            served.watts(),
+            slot ->
+                version.findCarryOver().filter(carryOver -> carryOver.hasLoad(slot)).isPresent());
   }
 
   private Setpoints getSetpoints(int index) {

@@ -474,9 +474,6 @@ class RevisedPlansTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new load after midnight is accepted and dropped once the next day is final",
-      withExceptions = AssertionError.class)
   void aNewLoadInAFinalNightIsRefused() throws IOException {
     submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18));
     storeRound(new TestRounds(AGENT, TOMORROW).openRun(now, false).createRound(now, List.of()));

@@ -9,20 +9,21 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
 
 /** A revision runs each load once, in the submitted slots, and keeps its payload's size bounded. */
 class RevisedSetpointsTest extends HomeRoutesFixture {
   private static final int MAX_PAYLOAD_BYTES = 12 * 1024;
+  private static final String DEVICE = "P_deferrable0";
 
   @Test
-  @ExpectedToFail(
-      value = "a load that solar power covers is ignored, so it moves out of elapsed slots",
-      withExceptions = AssertionError.class)
   void aRevisionDoesNotRepeatALoadThatSolarPowerCovered() throws IOException {
     assertThat(submitPlans(TODAY, "", createSolarPlan(10))).isEqualTo(200);
     commitPlan(0);
@@ -34,9 +35,6 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cancelled night load keeps its setpoint if the base load also changes",
-      withExceptions = AssertionError.class)
   void aNightChargeThatIsCancelledWithANewForecastIsOff() throws IOException {
     finalizeNightCharge();
     int[] watts = new int[96];
@@ -93,6 +91,160 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
     assertThat(Json.format(storedPayload).length())
         .as("length of the stored payload")
         .isLessThanOrEqualTo(MAX_PAYLOAD_BYTES);
+  }
+
+  @Test
+  void aRevisionDoesNotMoveALoadUnderElapsedSolarPower() throws IOException {
+    assertThat(submitPlans(TODAY, "", createSolarPlan(19))).isEqualTo(200);
+    setHour(13);
+
+    assertThat(submitPlans(TODAY, "", createSolarPlan(10))).isEqualTo(400);
+    assertThat(listActiveHours(TODAY, DEVICE)).containsExactly(19);
+  }
+
+  @Test
+  void anAmendmentSkipsReservedPlansThatRepeatALoadUnderSolarPower() throws IOException {
+    assertThat(submitPlans(TODAY, "", createSolarPlan(10))).isEqualTo(200);
+    commitPlan(0);
+    assertThat(submitPlans(TODAY, "?next_run=true", createSolarPlan(19))).isEqualTo(200);
+    setHour(13);
+
+    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
+
+    assertThat(listActiveHours(TODAY, DEVICE)).containsExactly(10);
+  }
+
+  @Test
+  void aForecastOfAnySizeIsNoMoveBesideNamedLoads() throws IOException {
+    assertThat(
+            submitPlans(TODAY, "", createForecastPlan(TODAY, 24, hour -> hour < 6 ? 2500 : 300, 2)))
+        .isEqualTo(200);
+    setHour(13);
+
+    assertThat(
+            submitPlans(
+                TODAY, "", createForecastPlan(TODAY, 24, hour -> hour > 18 ? 2500 : 300, 2)))
+        .isEqualTo(200);
+    assertThat(listActiveHours(TODAY, DEVICE)).containsExactly(2);
+  }
+
+  @Test
+  void aSecondRunIsNoMoveOfAnElapsedOneThatThePlanOmits() throws IOException {
+    putPlans(TODAY, -1, 2);
+    setHour(12);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 12, 24, 19))).isEqualTo(200);
+    assertChargingHours(2, 19);
+  }
+
+  @Test
+  void anElapsedLoadOfThePreviousDayNeedsNoSetpointButCannotMove() throws IOException {
+    finalizeNightCharge();
+    setHour(28);
+    int[] watts = Arrays.stream(createSeries(2, 19, 21)).map(load -> load + 50).toArray();
+
+    assertThat(submitPlans(TOMORROW, "", createForecastPlan(TOMORROW, 24, hour -> 50, 5, 19)))
+        .isEqualTo(400);
+    assertThat(
+            submitPlans(
+                TOMORROW, "", createPlan(TOMORROW, 0, 24, watts, DEVICE, createSeries(19, 21))))
+        .isEqualTo(200);
+    assertChargingHours(26, 43, 45);
+  }
+
+  /** The base load always has room for the car, which charges from 02:00 to 04:00. */
+  @ParameterizedTest
+  @CsvSource({"5300,5", "3000,5", "7000,5", "5000,3", "5300,1"})
+  void aNightChargeMovesWithAnyForecast(int baseWatts, int hour) throws IOException {
+    finalizeNextDay(createForecastPlan(TODAY, 36, unused -> 5000, 26, 27));
+
+    assertThat(
+            submitPlans(
+                TOMORROW,
+                "",
+                createForecastPlan(TOMORROW, 24, unused -> baseWatts, hour, hour + 1)))
+        .isEqualTo(200);
+    restartHost();
+
+    assertThat(listActiveHours(TOMORROW, DEVICE)).containsExactly(hour, hour + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000 - CAR_WATTS, -1500, -6000})
+  void aForecastThatFallsByANightChargeKeepsIt(int baseWatts) throws IOException {
+    finalizeNextDay(createForecastPlan(TODAY, 36, hour -> 5000, 26));
+
+    assertThat(
+            submitPlans(
+                TOMORROW,
+                "",
+                createForecastPlan(TOMORROW, 24, hour -> baseWatts + (hour == 2 ? CAR_WATTS : 0))))
+        .isEqualTo(200);
+
+    assertThat(listActiveHours(TOMORROW, DEVICE)).containsExactly(2);
+  }
+
+  @Test
+  void plansForADayWithoutAResultIncludeTheNightChargeIfTheyHaveRoom() throws IOException {
+    assertThat(
+            submitPlans(
+                TODAY, "", createForecastPlan(TODAY, 36, hour -> hour == 26 ? CAR_WATTS : 0, 26)))
+        .isEqualTo(200);
+
+    putPlans(TOMORROW, 2, 19);
+
+    assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aRunningNightChargeCanBeCancelled() throws IOException {
+    finalizeNextDay(createCarPlan(TODAY, 0, 36, 26, 27));
+    assertThat(
+            submitPlans(
+                TOMORROW,
+                "",
+                createPlan(TOMORROW, 0, 24, createSeries(2, 3), DEVICE, createSeries())))
+        .isEqualTo(200);
+    setHour(27);
+
+    assertThat(submitPlans(TOMORROW, "", createCarPlan(TOMORROW, 3, 24))).isEqualTo(200);
+
+    assertChargingHours(26);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DEVICE, "unnamed"})
+  void aNewLoadInAFinalNightIsAcceptedOnceThatDayHasIt(String name) throws IOException {
+    finalizeNextDay(createPlan(TODAY, 0, 36, createSeries(18), name, createSeries(18)));
+    var revision = createPlan(TODAY, 16, 36, createSeries(18, 26), name, createSeries(18, 26));
+    int[] higherWatts = Arrays.stream(createSeries(18)).map(load -> load + 700).toArray();
+
+    assertThat(submitPlans(TODAY, "", revision)).isEqualTo(400);
+    assertThat(
+            submitPlans(
+                TOMORROW, "", createPlan(TOMORROW, 0, 24, createSeries(2), name, createSeries(2))))
+        .isEqualTo(200);
+    assertThat(submitPlans(TODAY, "", revision)).isEqualTo(200);
+    assertThat(
+            submitPlans(TODAY, "", createPlan(TODAY, 16, 36, higherWatts, name, createSeries(18))))
+        .isEqualTo(200);
+  }
+
+  /** Follows {@code plan} until 16:00, when the next day is final without plans of this home. */
+  private void finalizeNextDay(Map<String, Object> plan) {
+    assertThat(submitPlans(TODAY, "", plan)).isEqualTo(200);
+    storeRound(new TestRounds(AGENT, TOMORROW).openRun(now, false).createRound(now, List.of()));
+    setHour(16);
+  }
+
+  private static Map<String, Object> createForecastPlan(
+      DeliveryDay day, int endHour, IntUnaryOperator baseWattsByHour, int... chargingHours) {
+    int[] load = createSeries(chargingHours);
+    int[] watts =
+        IntStream.range(0, load.length)
+            .map(slot -> load[slot] + baseWattsByHour.applyAsInt(slot / 4))
+            .toArray();
+    return createPlan(day, 0, endHour, watts, DEVICE, load);
   }
 
   /** Returns a plan with solar power of twice {@link #CAR_WATTS} from 09:00 to 17:00. */

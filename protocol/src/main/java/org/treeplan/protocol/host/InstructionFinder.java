@@ -141,7 +141,11 @@ public record InstructionFinder(
         .filter(
             plans ->
                 moved.permitsNearestPlan(
-                    plans, KnownRound.countElapsedSlots(request, openedAtMillis)))
+                    plans,
+                    index ->
+                        getSetpoints(plans, openedAtMillis, request.getDaySlotCount())
+                            .compareLoads(index, served),
+                    KnownRound.countElapsedSlots(request, openedAtMillis)))
         .findFirst()
         .or(() -> Optional.of(eligible.get(eligible.size() - 1)));
   }

@@ -1,90 +1,133 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.LoadChanges;
 
 /**
  * Detects a plan that moves energy into or out of the fixed slots of an instruction. Such a plan
  * would lose a load or run it twice once those slots are overwritten.
+ *
+ * <p>Each load that the setpoints name is compared by itself, and the rest of the power is a
+ * forecast. Plans that name none have only their imported power to compare.
  */
 public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds) {
   /**
    * Returns the watt-hours that {@code plan} moves into the elapsed slots, or 0 within the
    * tolerance.
    */
-  public double computeElapsedWattHours(int[] plan) {
-    return computeElapsedWattHours(plan, followed.elapsedSlotCount());
+  public double computeElapsedWattHours(int[] plan, LoadChanges loads) {
+    return computeElapsedWattHours(plan, loads, followed.elapsedSlotCount());
   }
 
-  private double computeElapsedWattHours(int[] plan, int elapsedSlotCount) {
-    return computeWattHours(
-        plan, Math.min(plan.length, followed.watts().length), slot -> slot < elapsedSlotCount);
+  private double computeElapsedWattHours(int[] plan, LoadChanges loads, int elapsedSlotCount) {
+    return computeMovedWattHours(
+        Arrays.copyOf(plan, Math.min(plan.length, followed.watts().length)),
+        loads,
+        slot -> slot < elapsedSlotCount);
   }
 
   /** Like {@link #computeElapsedWattHours}, for the slots of a next day that is final. */
-  public double computeNextDayWattHours(int[] plan) {
+  public double computeNextDayWattHours(int[] plan, LoadChanges loads) {
     return followed.nextDaySlot().isEmpty()
         ? 0
-        : computeWattHours(plan, plan.length, slot -> slot >= daySlotCount);
+        : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount && slot < plan.length);
+  }
+
+  /** Returns the watt-hours of a load that {@code plan} adds in a next day that is final, or 0. */
+  public double computeAddedWattHours(int[] plan, LoadChanges loads) {
+    if (followed.nextDaySlot().isEmpty() || followed.watts().length < daySlotCount) {
+      return 0;
+    }
+    int[] changes = computeImportChanges(plan);
+    int baseRiseWatts = Math.max(0, Arrays.stream(changes).skip(daySlotCount).min().orElse(0));
+    Arrays.setAll(changes, slot -> changes[slot] - baseRiseWatts);
+    return findSignificantWattHours(
+        loads.isKnown() ? loads.wattsByDevice().stream() : Stream.of(dropSmallChanges(changes)),
+        watts -> Math.max(0, sumWatts(watts, slot -> slot >= daySlotCount)));
   }
 
   /**
    * Returns whether the one of {@code plans} that is nearest in the fixed slots can take over at
    * any slot from {@code firstSlot} to the end of the elapsed ones.
    */
-  boolean permitsNearestPlan(PlanSet plans, int firstSlot) {
+  boolean permitsNearestPlan(PlanSet plans, IntFunction<LoadChanges> compareLoads, int firstSlot) {
     long minDistance =
         followed.computeDistanceWatts(
             plans.getWatts(plans.findNearestPlan(followed.watts(), followed::isFixed)));
-    int lastSlot = Math.min(followed.elapsedSlotCount(), followed.watts().length);
     return IntStream.range(0, plans.getPlanCount())
-        .mapToObj(plans::getWatts)
-        .filter(
-            plan ->
-                followed.computeDistanceWatts(plan) == minDistance
-                    && computeNextDayWattHours(plan) == 0)
+        .filter(index -> followed.computeDistanceWatts(plans.getWatts(index)) == minDistance)
         .anyMatch(
-            plan ->
-                IntStream.rangeClosed(Math.min(firstSlot, lastSlot), lastSlot)
-                    .allMatch(count -> computeElapsedWattHours(plan, count) == 0));
+            index -> permitsPlan(plans.getWatts(index), compareLoads.apply(index), firstSlot));
   }
 
-  /**
-   * A new forecast also differs on both sides of the boundary. So energy counts as moved only if
-   * the plan's total is unchanged, or in slots that change by more than the median power.
-   */
-  private double computeWattHours(int[] plan, int slotCount, IntPredicate isFixed) {
-    int[] watts = followed.watts();
-    if (watts.length < daySlotCount) {
+  private boolean permitsPlan(int[] plan, LoadChanges loads, int firstSlot) {
+    int lastSlot = Math.min(followed.elapsedSlotCount(), followed.watts().length);
+    return computeNextDayWattHours(plan, loads) == 0
+        && IntStream.rangeClosed(Math.min(firstSlot, lastSlot), lastSlot)
+            .allMatch(count -> computeElapsedWattHours(plan, loads, count) == 0);
+  }
+
+  /** A load has moved by as much as its fixed and its other slots change in opposite directions. */
+  private double computeMovedWattHours(int[] plan, LoadChanges loads, IntPredicate isFixed) {
+    if (followed.watts().length < daySlotCount) {
       return 0;
     }
-    int[] changes =
-        IntStream.range(0, slotCount).map(slot -> computeChangeWatts(plan, slot)).toArray();
-    int ignoredWatts =
-        Arrays.stream(changes).asLongStream().sum() == 0
-            ? 0
-            : Arrays.stream(watts).map(Math::abs).sorted().toArray()[watts.length / 2];
-    long fixedSum = 0;
-    long otherSum = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
-      int change = Math.abs(changes[slot]) > ignoredWatts ? changes[slot] : 0;
-      if (isFixed.test(slot)) {
-        fixedSum += change;
-      } else {
-        otherSum += change;
-      }
+    return findSignificantWattHours(
+        Stream.concat(
+            loads.wattsByDevice().stream(), Stream.of(computeUnnamedChanges(plan, loads, isFixed))),
+        watts -> {
+          long fixedSum = sumWatts(watts, isFixed);
+          int sign = Long.signum(fixedSum);
+          return sign
+              * Math.max(0, Math.min(sign * fixedSum, -sign * sumWatts(watts, isFixed.negate())));
+        });
+  }
+
+  /** Returns the changes of the imported power that do not count as a new forecast. */
+  private int[] computeUnnamedChanges(int[] plan, LoadChanges loads, IntPredicate isFixed) {
+    int[] changes = computeImportChanges(plan);
+    if (sumWatts(changes, slot -> true) == 0) {
+      return changes;
     }
-    int sign = Long.signum(fixedSum);
-    double wattHours =
-        EnergyTolerance.toWattHours(
-            (double) Math.min(sign * fixedSum, -sign * otherSum), slotSeconds);
-    return wattHours > EnergyTolerance.computeWattHours(watts, daySlotCount, slotSeconds)
-        ? sign * wattHours
-        : 0;
+    return loads.isKnown() && loads.otherSlots().stream().noneMatch(isFixed)
+        ? new int[0]
+        : dropSmallChanges(changes);
+  }
+
+  private int[] dropSmallChanges(int[] changes) {
+    int[] watts = followed.watts();
+    int medianWatts = Arrays.stream(watts).map(Math::abs).sorted().toArray()[watts.length / 2];
+    return Arrays.stream(changes)
+        .map(change -> Math.abs(change) > medianWatts ? change : 0)
+        .toArray();
+  }
+
+  /** Returns the first sum of {@code loads} whose energy exceeds the tolerance, or 0. */
+  private double findSignificantWattHours(Stream<int[]> loads, ToLongFunction<int[]> sumLoad) {
+    double tolerance =
+        EnergyTolerance.computeWattHours(followed.watts(), daySlotCount, slotSeconds);
+    return loads
+        .mapToLong(sumLoad)
+        .mapToDouble(sum -> EnergyTolerance.toWattHours((double) sum, slotSeconds))
+        .filter(wattHours -> Math.abs(wattHours) > tolerance)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static long sumWatts(int[] watts, IntPredicate isIncluded) {
+    return IntStream.range(0, watts.length).filter(isIncluded).mapToLong(slot -> watts[slot]).sum();
+  }
+
+  private int[] computeImportChanges(int[] plan) {
+    return IntStream.range(0, plan.length).map(slot -> computeChangeWatts(plan, slot)).toArray();
   }
 
   /**

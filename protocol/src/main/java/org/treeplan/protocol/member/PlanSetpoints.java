@@ -18,4 +18,9 @@ public interface PlanSetpoints {
   default long countDifferences(int index, ServedPlan served) {
     return 0;
   }
+
+  /** Compares the deferrable loads of candidate {@code index} with those of {@code served}. */
+  default LoadChanges compareLoads(int index, ServedPlan served) {
+    return LoadChanges.UNKNOWN;
+  }
 }

@@ -1,0 +1,155 @@
+package org.treeplan.node.plans;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Gives a plan the setpoints of the deferrable loads that the previous day's instruction runs after
+ * midnight. A plan includes such a load in its power and leaves its setpoint at 0, so only the
+ * power shows that the home has removed it. All slots count from that midnight.
+ */
+public final class CarriedLoads {
+  /** The share of a load that the power must lack. The rest allows for a new forecast. */
+  private static final double MIN_MISSING_SHARE = 0.75;
+
+  /**
+   * Consecutive slots in which only the previous day's instruction runs the device {@code name}.
+   *
+   * @param adjacentSlots the nearest slot without a carried load on each side that has one
+   */
+  private record Interval(String name, int startSlot, int endSlot, List<Integer> adjacentSlots) {
+    IntStream streamSlots() {
+      return IntStream.range(startSlot, endSlot);
+    }
+  }
+
+  private final Setpoints carried;
+  private final int[] carriedWatts;
+  private final Setpoints own;
+  private final int[] ownWatts;
+  private final int slotCount;
+
+  public CarriedLoads(Setpoints carried, int[] carriedWatts, Setpoints own, int[] ownWatts) {
+    this.carried = carried;
+    this.carriedWatts = carriedWatts;
+    this.own = own;
+    this.ownWatts = ownWatts;
+    slotCount = Math.min(carriedWatts.length, ownWatts.length);
+  }
+
+  /**
+   * Returns the plan's setpoints with each carried interval that its power has room for.
+   *
+   * @param mayRemoveLoads whether an interval is also omitted if the power has fallen by its load
+   */
+  public Setpoints mergeSetpoints(boolean mayRemoveLoads) {
+    List<Interval> intervals = listIntervals();
+    if (intervals.isEmpty()) {
+      return own;
+    }
+    var power = new UnnamedPower(intervals);
+    List<Interval> kept = new ArrayList<>(intervals);
+    for (int count = 0; count < intervals.size(); count++) {
+      // Of simultaneous loads, the one that best explains the missing power is removed first.
+      Optional<Interval> removed =
+          kept.stream()
+              .filter(load -> power.lacksRoom(load) || (mayRemoveLoads && power.hasFallen(load)))
+              .min(Comparator.comparingDouble(power::computeMismatchWatts));
+      if (removed.isEmpty()) {
+        break;
+      }
+      kept.remove(removed.get());
+      power.addExpectedLoad(removed.get(), -1);
+    }
+    return own.addLoads(
+        carried,
+        intervals.stream().map(Interval::name).distinct().toList(),
+        (name, slot) ->
+            kept.stream()
+                .anyMatch(
+                    load ->
+                        load.name.equals(name) && load.startSlot <= slot && slot < load.endSlot));
+  }
+
+  private List<Interval> listIntervals() {
+    var intervals = new ArrayList<Interval>();
+    int[] loadWatts = carried.sumDeferrableLoads(0, slotCount).orElse(new int[slotCount]);
+    for (String name : carried.streamDeferrableLoads().toList()) {
+      int start = 0;
+      for (int end = 0; end <= slotCount; end++) {
+        if (end == slotCount || carried.getValue(name, end) == 0 || own.getValue(name, end) != 0) {
+          if (start < end) {
+            intervals.add(new Interval(name, start, end, listAdjacentSlots(loadWatts, start, end)));
+          }
+          start = end + 1;
+        }
+      }
+    }
+    return intervals;
+  }
+
+  private static List<Integer> listAdjacentSlots(int[] loadWatts, int start, int end) {
+    return IntStream.concat(
+            IntStream.iterate(start - 1, slot -> slot >= 0, slot -> slot - 1)
+                .filter(slot -> loadWatts[slot] == 0)
+                .limit(1),
+            IntStream.range(end, loadWatts.length).filter(slot -> loadWatts[slot] == 0).limit(1))
+        .boxed()
+        .toList();
+  }
+
+  /** The power of both plans that their setpoints do not account for, by slot. */
+  private final class UnnamedPower {
+    private final double[] previousBase = carried.subtractDevices(carriedWatts, own);
+    private final double[] actual = own.subtractDevices(ownWatts, carried);
+    private final double[] expected = previousBase.clone();
+
+    UnnamedPower(List<Interval> loads) {
+      loads.forEach(load -> addExpectedLoad(load, 1));
+    }
+
+    void addExpectedLoad(Interval load, int sign) {
+      load.streamSlots()
+          .forEach(slot -> expected[slot] += sign * carried.getValue(load.name, slot));
+    }
+
+    /** Solar power can cover any load, so there is always room near a slot that generates. */
+    boolean lacksRoom(Interval load) {
+      return load.adjacentSlots.stream().allMatch(slot -> actual[slot] >= 0)
+          && load.streamSlots()
+              .allMatch(
+                  slot ->
+                      previousBase[slot] >= 0
+                          && actual[slot] >= 0
+                          && actual[slot] < MIN_MISSING_SHARE * carried.getValue(load.name, slot));
+    }
+
+    boolean hasFallen(Interval load) {
+      return load.streamSlots()
+          .allMatch(
+              slot ->
+                  computeMissingWatts(load, slot)
+                      >= MIN_MISSING_SHARE * Math.abs(carried.getValue(load.name, slot)));
+    }
+
+    double computeMismatchWatts(Interval load) {
+      return load.streamSlots()
+          .mapToDouble(
+              slot -> Math.abs(computeMissingWatts(load, slot) - carried.getValue(load.name, slot)))
+          .average()
+          .orElseThrow();
+    }
+
+    /** A new forecast also changes the adjacent slots, so their larger decrease is not missing. */
+    private double computeMissingWatts(Interval load, int slot) {
+      double forecastDecrease =
+          load.adjacentSlots.stream()
+              .mapToDouble(adjacent -> expected[adjacent] - actual[adjacent])
+              .reduce(load.adjacentSlots.size() < 2 ? 0 : Double.NEGATIVE_INFINITY, Math::max);
+      return expected[slot] - actual[slot] - forecastDecrease;
+    }
+  }
+}
