@@ -40,7 +40,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
   private static final Logger LOG = LoggerFactory.getLogger(HomeSchedule.class);
 
   Instant getNow() {
-    return Instant.ofEpochMilli(host.getLedgerTimeMillis().orElseGet(System::currentTimeMillis));
+    return Instant.ofEpochMilli(rounds.getClock().getMillis(host.getLedgerTimeMillis()));
   }
 
   /** Returns the instruction of {@code day}, with what the previous day's carries into it. */
@@ -378,7 +378,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
         : Math.max(count, recordedCount);
   }
 
-  private static int countElapsedSlots(DeliveryDay day, Instant time) {
+  static int countElapsedSlots(DeliveryDay day, Instant time) {
     long count = Duration.between(day.getStart(), time).toSeconds() / day.slotSeconds();
     return (int) Math.max(0, Math.min(count, PlanSet.MAX_SLOT_COUNT));
   }

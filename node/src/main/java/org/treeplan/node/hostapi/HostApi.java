@@ -41,6 +41,7 @@ public final class HostApi implements HttpApi {
   private final PlanningViews planning;
   private final List<AgentConfig> agents;
   private final PlanEditor editor;
+  private final ClockWatcher clock;
   private final PlanRoutes plans;
   private final OptOutRoutes optOuts;
   private final SelectionRoutes selections;
@@ -58,6 +59,7 @@ public final class HostApi implements HttpApi {
     var writes = new PlanWrites(host, store);
     agents = config.agents();
     editor = new PlanEditor(schedule, host, store);
+    clock = new ClockWatcher(editor, agents);
     plans = new PlanRoutes(schedule, editor, writes);
     optOuts = new OptOutRoutes(schedule, editor, writes);
     selections = new SelectionRoutes(config.agents(), host, store);
@@ -176,6 +178,11 @@ public final class HostApi implements HttpApi {
   @Override
   public void registerMetrics(MeterRegistry registry) {
     health.registerMetrics(registry);
+  }
+
+  /** Runs the {@link ClockWatcher}. May block on disk I/O; call it every second, on one thread. */
+  public void checkTime() {
+    clock.checkTime();
   }
 
   /** Unloads idle dates and deletes expired ones. Blocks on disk I/O; call it every few minutes. */

@@ -126,6 +126,83 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     }
   }
 
+  /**
+   * Applies each request again that a fast clock has kept out of slots that have yet to elapse.
+   * Returns false after a disk error.
+   */
+  boolean releaseFutureSlots(List<AgentConfig> agents) {
+    LocalDate today = LocalDate.ofInstant(schedule.getNow(), schedule.cluster().timeZone());
+    boolean hasSucceeded = true;
+    for (LocalDate date :
+        store.listDates().stream()
+            .map(LocalDate::parse)
+            .filter(stored -> !stored.isBefore(today.minusDays(1)))
+            .sorted()
+            .toList()) {
+      try {
+        for (AgentConfig agent : agents) {
+          releaseFutureSlots(agent, schedule.createDay(date));
+        }
+      } catch (IOException | RefusedException e) {
+        LOG.error(
+            "Cannot check the plans for {} against the ledger's time; check the data directory's disk: {}",
+            date,
+            e.toString());
+        hasSucceeded = false;
+      }
+    }
+    return hasSucceeded;
+  }
+
+  private void releaseFutureSlots(AgentConfig agent, DeliveryDay day) throws IOException {
+    String date = day.date().toString();
+    // The delay of the ledger's messages explains one slot.
+    int maxCount = HomeSchedule.countElapsedSlots(day, schedule.getNow()) + 1;
+    Predicate<PlanVersion> isAhead =
+        version -> version.getFixedLoad().elapsedSlotCount() > maxCount;
+    if (store.listLatest(agent.number(), date).stream().anyMatch(isAhead)
+        && host.hasEnrolledSecret(agent.number())
+        && !followsBackup(agent, day)) {
+      changePlans(
+          agent,
+          day,
+          () ->
+              store.revisePlans(
+                  agent.number(),
+                  date,
+                  latest -> isAhead.test(latest) ? realignVersion(agent, day, latest) : latest));
+    }
+  }
+
+  /** A version that can no longer continue the instruction stays, so that no load is lost. */
+  private PlanVersion realignVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    CarryOver carryOver = schedule.createCarryOver(agent, day);
+    if (version.getAlignedSlotCount() <= followed.elapsedSlotCount().orElse(0)) {
+      return version.clearFixedLoad().continueFrom(followed);
+    }
+    PlanVersion released = version.clearFixedLoad().clearAlignment();
+    try {
+      checkNearestPlan(followed, released, carryOver);
+      return released.continueFrom(followed);
+    } catch (RefusedException conflict) {
+      LOG.warn(
+          "The plans for {} were submitted under a fast clock, and it is too late to correct them: {}",
+          day.date(),
+          conflict.getMessage());
+      return version;
+    }
+  }
+
+  private static void checkNearestPlan(
+      FollowedPlan followed, PlanVersion version, CarryOver carryOver) {
+    followed.checkNearestPlan(
+        new Submission(
+            version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
+            version.getSubmitted().annotations()),
+        carryOver);
+  }
+
   /** Corrects the reservations that a disconnected host has made by a fast clock. */
   private void lowerReservations(AgentConfig agent, DeliveryDay day) throws IOException {
     if (host.getLedgerTimeMillis().isPresent()
@@ -224,11 +301,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     }
     PlanVersion carried = refreshVersion(agent, day, known);
     if (awaitsRun(agent, day, known)) {
-      followed.checkNearestPlan(
-          new Submission(
-              carried.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
-              known.getSubmitted().annotations()),
-          schedule.createCarryOver(agent, day));
+      checkNearestPlan(followed, carried, schedule.createCarryOver(agent, day));
     }
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(known.getSubmitted(), schedule.createCarryOver(agent, day), followed)

@@ -54,6 +54,22 @@ record Adjustments(
         carryOver, alignment, alignedPlans, fixedLoad, fixedPayload, keptIndex, millis);
   }
 
+  Adjustments clearFixedLoad(int defaultIndex) {
+    return new Adjustments(
+        carryOver,
+        alignment,
+        alignedPlans,
+        FixedLoad.NONE,
+        Optional.empty(),
+        defaultIndex,
+        requestMillis);
+  }
+
+  Adjustments clearAlignment() {
+    return new Adjustments(
+        carryOver, FixedLoad.NONE, new BitSet(), fixedLoad, fixedPayload, keptIndex, requestMillis);
+  }
+
   Adjustments releaseNextDay() {
     var load = new FixedLoad(fixedLoad.watts(), fixedLoad.elapsedSlotCount(), Optional.empty());
     return new Adjustments(

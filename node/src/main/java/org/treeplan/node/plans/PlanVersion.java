@@ -122,6 +122,18 @@ public final class PlanVersion {
     return freezesNextDay() ? withAdjustments(adjustments.releaseNextDay()) : this;
   }
 
+  /** Returns this version for an instruction that it need not continue. */
+  public PlanVersion clearFixedLoad() {
+    return withAdjustments(adjustments.clearFixedLoad(submitted.plans().getDefaultIndex()));
+  }
+
+  /**
+   * Returns this version with its own values in the slots that it has taken from an instruction.
+   */
+  public PlanVersion clearAlignment() {
+    return withAdjustments(adjustments.clearAlignment());
+  }
+
   public PlanVersion withRequestMillis(long millis) {
     return withAdjustments(adjustments.withRequestMillis(millis));
   }
@@ -198,6 +210,7 @@ public final class PlanVersion {
             .map(CarryOver::hasInstruction)
             .equals(newer.findCarryOver().map(CarryOver::hasInstruction))
         && (newer.freezesNextDay() || !freezesNextDay())
+        && getFixedLoad().elapsedSlotCount() <= newer.getFixedLoad().elapsedSlotCount()
         && hasPlans(newer.plans)
         && submitted.plans().hasSameContent(newer.submitted.plans())
         && submitted.annotations().equals(newer.submitted.annotations());

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private static final String KEY_FILE_NAME = "enrolled-keys";
 
   private static final String REVOCATION_FILE_NAME = "revoked";
+  private static final String TIME_FILE_NAME = "ledger-time";
   private static final int WRITER_COUNT = 64;
 
   /** Beyond this count, a missing file is not cached, so arbitrary dates take no memory. */
@@ -67,14 +69,21 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
   private final ServedFiles served;
+  private final HostClock clock;
   private final Map<String, List<UnaryOperator<KnownRounds>>> pendingUpdates =
       new ConcurrentHashMap<>();
   private volatile BiConsumer<String, Runnable> interceptor = (date, update) -> update.run();
 
   public RoundFiles(Path directory) throws IOException {
+    this(directory, InstantSource.system());
+  }
+
+  public RoundFiles(Path directory, InstantSource localClock) throws IOException {
     this.directory = directory;
     served = new ServedFiles(directory.resolve("served"));
     DurableFiles.createDirectories(directory);
+    Path timeFile = directory.resolve(TIME_FILE_NAME);
+    clock = new HostClock(timeFile, localClock, write -> enqueueWrite(timeFile, write));
   }
 
   /**
@@ -110,6 +119,10 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   @Override
   public ServedPlan getServedPlan(int agent, String date) {
     return served.getPlan(agent, date);
+  }
+
+  public HostClock getClock() {
+    return clock;
   }
 
   public ServedFiles getServed() {

@@ -79,6 +79,7 @@ public final class HostProcess {
             MAINTENANCE_INTERVAL_MINUTES,
             TimeUnit.MINUTES);
 
+    var unusedCheck = maintenance.scheduleWithFixedDelay(api::checkTime, 0, 1, TimeUnit.SECONDS);
     Endpoint address = settings.apiAddress().orElse(config.apiAddress());
     process.startHttpServer(
         address.toSocketAddress(),

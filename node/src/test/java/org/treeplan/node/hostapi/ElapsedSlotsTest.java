@@ -236,24 +236,6 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertChargingHours(26, 43);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "a host that restarts with a slow clock and no connection takes elapsed slots for future ones",
-      withExceptions = AssertionError.class)
-  void anOptOutUnderASlowClockRepeatsNoLoad() throws IOException {
-    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18), createCarPlan(TODAY, 0, 24, 2));
-    commitPlan(1);
-    setHour(10);
-    restartHost();
-
-    setHour(1);
-    fetchStatus("PUT", "opt-out/" + TODAY.date(), "");
-    setHour(10);
-
-    assertChargingHours(2);
-  }
-
   /**
    * Release 0a661ae gave a home that revised after the result a recommendation, here its default
    * plan.

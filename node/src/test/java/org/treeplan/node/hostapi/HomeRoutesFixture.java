@@ -63,7 +63,9 @@ abstract class HomeRoutesFixture {
     var cluster =
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 900);
     store = new PlanStore(directory.resolve("plans"));
-    rounds = new RoundFiles(directory.resolve("rounds"));
+    rounds =
+        new RoundFiles(
+            directory.resolve("rounds"), () -> Instant.now().plus(host.ledgerClockOffset));
     api =
         new HostApi(
             new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT)),

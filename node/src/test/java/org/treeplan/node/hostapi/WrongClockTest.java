@@ -1,0 +1,100 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A request to a host that has started offline with a wrong clock repeats and loses no load. */
+class WrongClockTest extends HomeRoutesFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {1, -5, -100_000})
+  void anOptOutUnderASlowClockRepeatsNoLoad(int wrongHour) throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    connectHost(10);
+    restartOffline(wrongHour);
+    restartOffline(wrongHour);
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    assertChargingHours(2);
+    connectHost(10);
+    assertChargingHours(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a host without a connection cannot know the slots that elapsed while it was off",
+      withExceptions = AssertionError.class)
+  void anOptOutUnderAStoppedClockRepeatsNoLoadOfTheDowntime() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    connectHost(1);
+    restartOffline(1);
+
+    fetchStatus("PUT", "opt-out/" + TODAY.date(), "");
+
+    connectHost(10);
+    assertChargingHours(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, -5})
+  void theLedgersTimeCorrectsARevisionUnderAFastClock(int hour) throws IOException {
+    reviseUnderAFastClock();
+
+    connectHost(hour);
+
+    assertChargingHours(11);
+    restartHost();
+    assertChargingHours(11);
+  }
+
+  @Test
+  void aCorrectionThatComesTooLateLosesNoLoad() throws IOException {
+    reviseUnderAFastClock();
+
+    connectHost(13);
+
+    assertChargingHours(14);
+  }
+
+  @Test
+  void theLedgersTimeCorrectsAnOptOutUnderAFastClock() throws IOException {
+    putPlans(TODAY, -1, 18, 14);
+    commitPlan(1);
+    restartOffline(17);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    connectHost(10);
+
+    assertChargingHours(18);
+    assertThat(store.hasPersistentOptOut(0, TODAY.date().toString())).isTrue();
+  }
+
+  private void reviseUnderAFastClock() throws IOException {
+    putPlans(TODAY, -1, 14);
+    commitPlan(0);
+    restartOffline(17);
+    putPlans(TODAY, -1, 11);
+  }
+
+  private void connectHost(int hour) {
+    host.hasLedgerTime = true;
+    setHour(hour);
+    api.checkTime();
+    rounds.close();
+  }
+
+  private void restartOffline(int localHour) throws IOException {
+    host.hasLedgerTime = false;
+    setHour(localHour);
+    restartHost();
+    api.checkTime();
+    rounds.close();
+  }
+}
