@@ -53,29 +53,27 @@ record DayPlan(
    * for a moment, or for as long as the disk is full.
    */
   DayPlan continueFrom(DayPlan previous) {
+    Optional<PlanVersion> carried = version.map(previous::carryInto);
     int[] continued =
-        version
-            .map(previous::carryInto)
-            .map(carried -> carried.getPlans().getWatts(instruction.plan().planIndex()))
+        carried
+            .map(current -> current.getPlans().getWatts(instruction.plan().planIndex()))
             .orElse(watts);
-
+    Optional<CarryOver> carryOver = carried.flatMap(PlanVersion::findCarryOver);
+    Setpoints loads = previous.setpoints.dropSlots(previous.day.getSlotCount());
+    Setpoints own =
+        carryOver
+            .map(CarryOver::includedLoads)
+            .filter(Optional::isPresent)
+            .map(included -> setpoints.updateRepeatedLoads(Setpoints.parseSeries(included), loads))
+            .orElse(setpoints);
     return new DayPlan(
         day,
         instruction,
         round,
         version,
         continued,
-        new CarriedLoads(
-                previous.setpoints.dropSlots(previous.day.getSlotCount()),
-                previous.getWattsAfterMidnight(),
-                setpoints,
-                continued)
-            .mergeSetpoints(
-                version
-                    .map(
-                        stored ->
-                            stored.findCarryOver().filter(CarryOver::mayRemoveLoads).isPresent())
-                    .orElse(true)));
+        new CarriedLoads(loads, previous.getWattsAfterMidnight(), own, continued)
+            .mergeSetpoints(carryOver.map(CarryOver::mayRemoveLoads).orElse(version.isEmpty())));
   }
 
   /** Returns this plan with the power and the setpoints of {@code served} in its elapsed slots. */
@@ -155,7 +153,13 @@ record DayPlan(
             .map(plans -> estimateDeviceWatts(plans, day.getSlotCount()))
             .orElse(new int[0]);
     return new CarryOver(
-        getWattsAfterMidnight(), new int[0], powerLimitWatts, true, deviceWatts, mayRemoveLoads);
+        getWattsAfterMidnight(),
+        new int[0],
+        powerLimitWatts,
+        true,
+        deviceWatts,
+        setpoints.dropSlots(day.getSlotCount()).formatLoads(),
+        mayRemoveLoads);
   }
 
   /** Returns the next day's {@code next} with this instruction's load after midnight. */
@@ -169,6 +173,7 @@ record DayPlan(
                 stored.withInstruction(
                     getWattsAfterMidnight(),
                     dropDaySlots(defaultWatts),
+                    this::formatDefaultLoads,
                     deviceWatts,
                     slot -> includesDevices(next.getSubmitted().plans(), slot, deviceWatts[slot])))
         .map(next::withCarryOver)
@@ -210,6 +215,15 @@ record DayPlan(
                 index ->
                     watts[day.getSlotCount() + slot] - plans.getWatts(index)[slot]
                         <= deviceWatts / 2);
+  }
+
+  private Optional<String> formatDefaultLoads() {
+    return version.flatMap(
+        stored ->
+            stored
+                .readSetpoints(stored.getPlans().getDefaultIndex(), day.getSlotCount())
+                .dropSlots(day.getSlotCount())
+                .formatLoads());
   }
 
   int[] getWattsAfterMidnight() {

@@ -239,7 +239,10 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
 
   /** Returns the carry-over of plans that include the previous day's current instruction. */
   CarryOver createCarryOver(AgentConfig agent, DeliveryDay day) {
-    boolean mayRemoveLoads = isFinal(day.date()) || !getNow().isBefore(day.getStart());
+    boolean mayRemoveLoads =
+        store.findLatest(agent.number(), day.date().toString()).isPresent()
+            || isFinal(day.date())
+            || !getNow().isBefore(day.getStart());
     return findPreviousPlan(agent, day)
         .map(previous -> previous.createCarryOver(agent.powerLimitWatts(), mayRemoveLoads))
         .orElseGet(
@@ -250,6 +253,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                     agent.powerLimitWatts(),
                     false,
                     new int[0],
+                    Optional.empty(),
                     mayRemoveLoads));
   }
 

@@ -124,7 +124,8 @@ public final class CarriedLoads {
                   slot ->
                       previousBase[slot] >= 0
                           && actual[slot] >= 0
-                          && actual[slot] < MIN_MISSING_SHARE * carried.getValue(load.name, slot));
+                          && expected[slot] - previousBase[slot] - actual[slot]
+                              > (1 - MIN_MISSING_SHARE) * carried.getValue(load.name, slot));
     }
 
     boolean hasFallen(Interval load) {

@@ -1,7 +1,10 @@
 package org.treeplan.node.plans;
 
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * The change of the previous day's instruction after midnight since a day's plans were submitted.
@@ -11,8 +14,9 @@ import java.util.function.IntPredicate;
  * @param addedWatts what each plan lacks; empty while that instruction is unchanged
  * @param hasInstruction whether that instruction existed, even if it ended at midnight
  * @param includedDeviceWatts the part of {@code includedWatts} that is no base load
- * @param mayRemoveLoads whether the day was final or had begun at the submission, so that its plans
- *     are where the home moves or cancels such a load
+ * @param includedLoads the series of that instruction's deferrable loads, if any runs
+ * @param mayRemoveLoads false for first plans that precede the day and its result, which are taken
+ *     to include those loads
  */
 public record CarryOver(
     int[] includedWatts,
@@ -20,6 +24,7 @@ public record CarryOver(
     int powerLimitWatts,
     boolean hasInstruction,
     int[] includedDeviceWatts,
+    Optional<String> includedLoads,
     boolean mayRemoveLoads) {
   /**
    * Returns the change to {@code instructedWatts}. Where no instruction existed at the submission,
@@ -30,15 +35,27 @@ public record CarryOver(
    *     deviceWatts}
    */
   public CarryOver withInstruction(
-      int[] instructedWatts, int[] defaultWatts, int[] deviceWatts, IntPredicate includesDevices) {
+      int[] instructedWatts,
+      int[] defaultWatts,
+      Supplier<Optional<String>> formatDefaultLoads,
+      int[] deviceWatts,
+      IntPredicate includesDevices) {
     if (!hasInstruction && includedWatts.length == 0) {
       int[] included =
           Arrays.copyOf(defaultWatts, Math.min(defaultWatts.length, instructedWatts.length));
       int[] devices = new int[included.length];
       Arrays.setAll(
           devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
-      return new CarryOver(included, addedWatts, powerLimitWatts, true, devices, mayRemoveLoads)
-          .withInstruction(instructedWatts, defaultWatts, deviceWatts, includesDevices);
+      return new CarryOver(
+              included,
+              addedWatts,
+              powerLimitWatts,
+              true,
+              devices,
+              formatDefaultLoads.get(),
+              mayRemoveLoads)
+          .withInstruction(
+              instructedWatts, defaultWatts, formatDefaultLoads, deviceWatts, includesDevices);
     }
     int[] added =
         Arrays.copyOf(
@@ -69,6 +86,7 @@ public record CarryOver(
             powerLimitWatts,
             hasInstruction,
             includedDeviceWatts,
+            includedLoads,
             mayRemoveLoads);
   }
 
@@ -82,14 +100,15 @@ public record CarryOver(
     Arrays.setAll(included, slot -> includedWatts[slot] - missing[slot]);
     int[] devices = new int[includedDeviceWatts.length];
     Arrays.setAll(devices, slot -> Math.max(0, includedDeviceWatts[slot] - missing[slot]));
-    return new CarryOver(included, missingWatts, powerLimitWatts, hasInstruction, devices, false);
+    return new CarryOver(
+        included, missingWatts, powerLimitWatts, hasInstruction, devices, includedLoads, false);
   }
 
-  /** Returns whether the previous day's instruction runs a device in {@code slot}. */
-  boolean hasLoad(int slot) {
-    return (slot < includedDeviceWatts.length ? includedDeviceWatts[slot] : 0)
-            + (slot < addedWatts.length ? addedWatts[slot] : 0)
-        > 0;
+  /** Returns by device and slot whether a plan's power may have a load of the previous day. */
+  BiPredicate<String, Integer> createLoadFilter() {
+    Setpoints included = Setpoints.parseSeries(includedLoads);
+    return (name, slot) ->
+        included.getValue(name, slot) != 0 || (slot < addedWatts.length && addedWatts[slot] > 0);
   }
 
   /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -70,7 +71,7 @@ public record FollowedPlan(
   public void checkNearestPlan(Submission submission, CarryOver carryOver) {
     int reference = findReference(submission);
     int[] plan = submission.plans().getWatts(reference);
-    LoadChanges loads = compareLoads(submission, reference, carryOver::hasLoad);
+    LoadChanges loads = compareLoads(submission, reference, carryOver.createLoadFilter());
     var moved = new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
     refuseConflict(
         submission,
@@ -113,10 +114,12 @@ public record FollowedPlan(
   private double computeAddedWattHours(Submission submission, int index) {
     return new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds())
         .computeAddedWattHours(
-            submission.plans().getWatts(index), compareLoads(submission, index, slot -> false));
+            submission.plans().getWatts(index),
+            compareLoads(submission, index, (name, slot) -> false));
   }
 
-  private LoadChanges compareLoads(Submission submission, int index, IntPredicate isCarried) {
+  private LoadChanges compareLoads(
+      Submission submission, int index, BiPredicate<String, Integer> isCarried) {
     return submission
         .parseSetpoints(index, day.getSlotCount())
         .compareLoads(submission.plans().getWatts(index), parseSetpoints(), watts, isCarried);

@@ -156,6 +156,41 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return withSeries(merged);
   }
 
+  /** Like {@link #formatSeries}, for the deferrable loads that run. */
+  public Optional<String> formatLoads() {
+    var loads = new TreeMap<>(seriesByName);
+    loads
+        .keySet()
+        .retainAll(
+            streamDeferrableLoads().filter(name -> sumValues(name, slot -> true) != 0).toList());
+    return new Setpoints(Optional.empty(), loads).formatSeries();
+  }
+
+  /**
+   * Applies the change from {@code included} to {@code current} where this plan repeats a setpoint
+   * of {@code included}.
+   */
+  public Setpoints updateRepeatedLoads(Setpoints included, Setpoints current) {
+    if (current.streamDeferrableLoads().findAny().isEmpty()) {
+      return this;
+    }
+    var updated = new TreeMap<>(seriesByName);
+    updated.replaceAll(
+        (name, series) ->
+            IntStream.range(0, series.size())
+                .<Number>mapToObj(
+                    slot -> {
+                      double includedWatts = included.getValue(name, slot);
+                      double change = current.getValue(name, slot) - includedWatts;
+                      if (includedWatts == 0 || change == 0 || getValue(name, slot) == 0) {
+                        return series.get(slot);
+                      }
+                      return (int) Math.max(0, Math.round(getValue(name, slot) + change));
+                    })
+                .toList());
+    return withSeries(updated);
+  }
+
   /** Takes the values of {@code other} for the loads {@code names} where {@code isAdded} holds. */
   Setpoints addLoads(Setpoints other, List<String> names, BiPredicate<String, Integer> isAdded) {
     var merged = new TreeMap<>(seriesByName);
@@ -188,11 +223,14 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
   /**
    * Compares these setpoints, of a plan with the power {@code watts}, with those of an instruction.
    *
-   * @param isCarried the slots in which a plan includes a load of the previous day without its
-   *     setpoint
+   * @param isCarried the devices and slots in which a plan includes a load of the previous day
+   *     without its setpoint
    */
   LoadChanges compareLoads(
-      int[] watts, Setpoints followed, int[] followedWatts, IntPredicate isCarried) {
+      int[] watts,
+      Setpoints followed,
+      int[] followedWatts,
+      BiPredicate<String, Integer> isCarried) {
     if (streamDeferrableLoads().findAny().isEmpty()
         || followed.streamDeferrableLoads().findAny().isEmpty()) {
       return LoadChanges.UNKNOWN;
@@ -212,7 +250,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
       int[] changes = new int[slotCount];
       for (int slot : comparedSlots) {
         double change = getValue(name, slot) - followed.getValue(name, slot);
-        if (isLoad && !(isCarried.test(slot) && getValue(name, slot) == 0)) {
+        if (isLoad && !(isCarried.test(name, slot) && getValue(name, slot) == 0)) {
           changes[slot] = (int) change;
         } else if (change != 0) {
           otherSlots.set(slot);

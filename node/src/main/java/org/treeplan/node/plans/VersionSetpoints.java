@@ -48,8 +48,7 @@ final class VersionSetpoints implements PlanSetpoints {
             version.getPlans().getWatts(index),
             Setpoints.parseSeries(served.setpoints()),
             served.watts(),
-            slot ->
-                version.findCarryOver().filter(carryOver -> carryOver.hasLoad(slot)).isPresent());
+            version.findCarryOver().map(CarryOver::createLoadFilter).orElse((name, slot) -> false));
   }
 
   private Setpoints getSetpoints(int index) {

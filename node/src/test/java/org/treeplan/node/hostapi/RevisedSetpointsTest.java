@@ -185,7 +185,7 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
-  void plansForADayWithoutAResultIncludeTheNightChargeIfTheyHaveRoom() throws IOException {
+  void firstPlansForADayWithoutAResultIncludeTheNightChargeIfTheyHaveRoom() throws IOException {
     assertThat(
             submitPlans(
                 TODAY, "", createForecastPlan(TODAY, 36, hour -> hour == 26 ? CAR_WATTS : 0, 26)))
@@ -194,6 +194,45 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
     putPlans(TOMORROW, 2, 19);
 
     assertChargingHours(26, 43);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSetpointThatTheNextDayRepeatsMovesWithItsLoad(boolean isNextDayFirst) throws IOException {
+    if (!isNextDayFirst) {
+      putPlans(TODAY, -1, 26, 20);
+    }
+    assertThat(submitPlans(TOMORROW, "", createCarPlan(TOMORROW, 0, 24, 2, 19))).isEqualTo(200);
+    putPlans(TODAY, -1, 26, 20);
+    restartHost();
+
+    commitPlan(1);
+    assertChargingHours(20, 43);
+    commitPlan(0);
+    assertChargingHours(26, 43);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "4000,0", "0,3500", "4000,3500"})
+  void simultaneousNightLoadsAreCancelledSeparately(int carWatts, int boilerWatts)
+      throws IOException {
+    int[] boiler = Arrays.stream(createSeries(26)).map(load -> Math.min(load, 3500)).toArray();
+    var plan = new HashMap<>(createForecastPlan(TODAY, 36, hour -> boiler[4 * hour], 26));
+    plan.put("payload", Map.of(DEVICE, createSeries(26), "P_deferrable1", boiler));
+    finalizeNextDay(plan);
+
+    assertThat(
+            submitPlans(
+                TOMORROW,
+                "",
+                createForecastPlan(
+                    TOMORROW, 24, hour -> 300 + (hour == 2 ? carWatts + boilerWatts : 0))))
+        .isEqualTo(200);
+
+    JsonNode setpoints =
+        sendRequest("GET", "schedule?date=" + TOMORROW.date(), "").at("/slots/8/setpoints");
+    assertThat(setpoints.get(DEVICE).asInt()).isEqualTo(carWatts);
+    assertThat(setpoints.get("P_deferrable1").asInt()).isEqualTo(boilerWatts);
   }
 
   @Test

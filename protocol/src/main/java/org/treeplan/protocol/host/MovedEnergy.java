@@ -97,7 +97,10 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     if (sumWatts(changes, slot -> true) == 0) {
       return changes;
     }
-    return loads.isKnown() && loads.otherSlots().stream().noneMatch(isFixed)
+    // A device that gains energy may have run in slots for which the instruction has no setpoints.
+    return loads.isKnown()
+            && loads.otherSlots().stream().noneMatch(isFixed)
+            && loads.wattsByDevice().stream().allMatch(watts -> sumWatts(watts, slot -> true) == 0)
         ? new int[0]
         : dropSmallChanges(changes);
   }
