@@ -152,6 +152,14 @@ public final class PlanStore implements PlanSource {
   }
 
   @Override
+  public int[] getCarriedWatts(int agent, String date, PlanSet plans) {
+    return findVersion(agent, date, plans)
+        .flatMap(PlanVersion::findCarryOver)
+        .map(CarryOver::addedWatts)
+        .orElse(new int[0]);
+  }
+
+  @Override
   public boolean pinVersion(int agent, String date, PlanSet plans) {
     if (date.compareTo(latestJoinDate) > 0) {
       latestJoinDate = date;

@@ -3,6 +3,7 @@ package org.treeplan.protocol.admission;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.treeplan.protocol.privacy.OpeningPolicy;
@@ -14,6 +15,7 @@ import org.treeplan.protocol.privacy.SumSize;
  */
 public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   private static final int ENERGY = Offer.CHANGES_ENERGY;
+  private static final int MOVE = Offer.MOVES_LOAD;
   private static final int LOOKAHEAD = Offer.CHANGES_LOOKAHEAD;
 
   public boolean permitsBatch(OfferTable batch) {
@@ -34,11 +36,13 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   }
 
   private OfferTable selectPerGroup(OfferTable available) {
-    OfferTable batch =
-        released.splitGroups(available).stream()
-            .map(this::selectInside)
-            .reduce(OfferTable.EMPTY, OfferTable::appendRows);
-    return canOpen(batch) ? batch : OfferTable.EMPTY;
+    List<OfferTable> parts =
+        released.splitGroups(available).stream().map(this::selectInside).toList();
+    OfferTable batch = parts.stream().reduce(OfferTable.EMPTY, OfferTable::appendRows);
+    // Parts of different kinds, such as moved loads and exposed sites, are opened in turn.
+    return canOpen(batch)
+        ? batch
+        : parts.stream().max(Comparator.comparingInt(OfferTable::getSize)).orElse(OfferTable.EMPTY);
   }
 
   /**
@@ -90,13 +94,20 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
             row -> true,
             row -> inside.hasTrait(row, Offer.CHANGES_ONLY_COST),
             row -> !inside.hasTrait(row, LOOKAHEAD),
+            row -> inside.hasTrait(row, MOVE),
+            row -> inside.hasTrait(row, MOVE) && !inside.hasTrait(row, LOOKAHEAD),
             row -> inside.hasTrait(row, Offer.IS_EXPOSED),
             row -> inside.hasTrait(row, Offer.IS_EXPOSED) && !inside.hasTrait(row, LOOKAHEAD))
         .map(filter -> moveOutside(split, filter.negate()))
         .flatMap(
             kept ->
                 kept.isReleased()
-                    ? Stream.of(kept, fillOutside(kept, false), fillOutside(kept, true))
+                    ? Stream.of(
+                        kept,
+                        fillOutside(kept, ENERGY, false),
+                        fillOutside(kept, ENERGY, true),
+                        fillOutside(kept, MOVE, false),
+                        fillOutside(kept, MOVE, true))
                     : Stream.of(kept))
         .filter(this::permitsSplit)
         .map(ReleasedOffers.Split::inside)
@@ -105,17 +116,18 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
   }
 
   /**
-   * Leaves out more offers, until {@code minMovers} of those outside change their energy, and if
+   * Leaves out more offers, until {@code minMovers} of those outside have {@code loadTrait}, and if
    * {@code fillsLookahead}, as many change their lookahead. No other choice takes fewer offers, or
    * fewer with either trait.
    */
-  private ReleasedOffers.Split fillOutside(ReleasedOffers.Split split, boolean fillsLookahead) {
+  private ReleasedOffers.Split fillOutside(
+      ReleasedOffers.Split split, int loadTrait, boolean fillsLookahead) {
     if (!fillsLookahead) {
-      return fillTraits(split, ENERGY, ENERGY);
+      return fillTraits(split, loadTrait, loadTrait);
     }
-    ReleasedOffers.Split filled = fillTraits(split, ENERGY | LOOKAHEAD, ENERGY, LOOKAHEAD);
-    for (int trait : new int[] {LOOKAHEAD, ENERGY}) {
-      filled = fillTraits(fillTraits(filled, trait, trait), ENERGY | LOOKAHEAD, trait);
+    ReleasedOffers.Split filled = fillTraits(split, loadTrait | LOOKAHEAD, loadTrait, LOOKAHEAD);
+    for (int trait : new int[] {LOOKAHEAD, loadTrait}) {
+      filled = fillTraits(fillTraits(filled, trait, trait), loadTrait | LOOKAHEAD, trait);
     }
     return filled;
   }
@@ -132,7 +144,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
     BitSet rows = new BitSet();
     inside
         .streamRows()
-        .filter(row -> (inside.traits()[row] & (ENERGY | LOOKAHEAD)) == movedTraits)
+        .filter(row -> (inside.getTraits(row) & (ENERGY | MOVE | LOOKAHEAD)) == movedTraits)
         .limit(Math.max(0, policy.minMovers() - outsideCount))
         .forEach(rows::set);
     return moveOutside(split, rows::get);
@@ -157,6 +169,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
             offers.countTrait(Offer.CHANGES_ENERGY),
             offers.countTrait(Offer.IS_EXPOSED),
             offers.countTrait(Offer.CHANGES_LOOKAHEAD),
-            0));
+            0,
+            offers.countTrait(MOVE)));
   }
 }

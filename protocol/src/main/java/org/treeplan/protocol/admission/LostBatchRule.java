@@ -17,6 +17,7 @@ public record LostBatchRule(BatchRule rule) {
         ungrouped.filterRows(row -> !ungrouped.hasTrait(row, Offer.REPEATS_LOST_OFFSET));
     return isTooSmall(
             unrepeated.countTrait(Offer.CHANGES_ENERGY), ungrouped.countTrait(Offer.CHANGES_ENERGY))
+        || isTooSmall(unrepeated.countLoadChanges(), ungrouped.countLoadChanges())
         || isTooSmall(countLookaheads(unrepeated), countLookaheads(ungrouped));
   }
 

@@ -9,7 +9,7 @@ package org.treeplan.protocol.admission;
  * @param traits the bits below
  * @param isReplied whether the answer's masked reply is this offset, and not a move
  */
-public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) {
+public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** It changes the home's energy, and the operator cannot compute it. */
   public static final int CHANGES_ENERGY = 1;
 
@@ -22,7 +22,7 @@ public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) 
   /** It covers only the delivery day of a default plan that would change the lookahead. */
   public static final int OMITS_LOOKAHEAD = 8;
 
-  /** Its id has the two fields below. Offers of ledger format 5 lack them. */
+  /** Its id has the fields below. Offers of ledger format 5 lack them. */
   public static final int HAS_ID_FIELDS = 16;
 
   /** Its lookahead cancels against earlier offers. {@link OfferHistory} sets this. */
@@ -33,6 +33,18 @@ public record Offer(long id, long anchorDigest, byte traits, boolean isReplied) 
 
   /** The member has sent the same energy or lookahead in a run that a restore has lost. */
   public static final int REPEATS_LOST_OFFSET = 128;
+
+  /** It changes the home's load but not its energy, and the operator cannot compute it. */
+  public static final int MOVES_LOAD = 1 << 8;
+
+  /** It includes a change of the previous day's instruction after midnight. */
+  public static final int HAS_CARRY_OVER = 1 << 9;
+
+  /** It consists only of that change. */
+  public static final int IS_CARRY_OVER = 1 << 10;
+
+  /** The bits of an id that depend only on the load, and not on its cost. */
+  public static final long LOAD_ID_MASK = 0xFFFFL << 32;
 
   /** The bits of an id that depend only on the energy of the delivery day. */
   public static final long ENERGY_ID_MASK = 0xFFFFL;

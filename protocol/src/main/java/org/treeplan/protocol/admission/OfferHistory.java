@@ -53,21 +53,27 @@ final class OfferHistory {
 
   /** Returns the offers with the traits by which they can hide others. */
   OfferTable markRepetitions() {
-    byte[] traits = offers.traits().clone();
-    for (int row : differencesByRow.keySet()) {
+    OfferTable.Builder marked = new OfferTable.Builder();
+    for (int row = 0; row < offers.getSize(); row++) {
+      int traits = offers.getTraits(row);
       if (!findCancellingGroups(row, Offer.ENERGY_ID_MASK, 0).isEmpty()) {
-        traits[row] &= ~Offer.CHANGES_ENERGY;
+        traits &= ~Offer.CHANGES_ENERGY;
+      }
+      if (!findCancellingGroups(row, Offer.LOAD_ID_MASK, 0).isEmpty()) {
+        traits &= ~Offer.MOVES_LOAD;
       }
       if (!findCancellingGroups(row, Offer.LOOKAHEAD_ID_MASK, 0).isEmpty()) {
-        traits[row] |= Offer.REPEATS_LOOKAHEAD;
+        traits |= Offer.REPEATS_LOOKAHEAD;
       }
+      marked.add(offers.agents()[row], offers.ids()[row], traits);
     }
-    return new OfferTable(offers.agents(), offers.ids(), traits);
+    return marked.build();
   }
 
   /**
    * Returns one split per set of offers that undo the same committed groups, in their load, energy
-   * or lookahead. Outside are the homes in which the total then differs from the earlier one.
+   * or lookahead. Outside are the homes in which the total then differs from the earlier one. The
+   * sets are merged if that is a {@link JointReversal}.
    */
   List<ReleasedOffers.Split> splitReversals() {
     Map<List<BitSet>, OfferTable.Builder> offersByGroups = new LinkedHashMap<>();
@@ -75,21 +81,33 @@ final class OfferHistory {
       List<BitSet> key =
           List.of(
               findCancellingGroups(row, -1L, 0),
+              findCancellingGroups(row, Offer.LOAD_ID_MASK, Offer.MOVES_LOAD),
               findCancellingGroups(row, Offer.ENERGY_ID_MASK, Offer.CHANGES_ENERGY),
               findCancellingGroups(row, Offer.LOOKAHEAD_ID_MASK, Offer.CHANGES_LOOKAHEAD));
       offersByGroups.computeIfAbsent(key, unused -> new OfferTable.Builder()).addRow(offers, row);
     }
     List<ReleasedOffers.Split> splits = new ArrayList<>();
+    BitSet allUndone = new BitSet();
     offersByGroups.forEach(
         (key, builder) -> {
           BitSet undone = new BitSet();
           key.forEach(undone::or);
           if (!undone.isEmpty() && undone.length() <= committedCount) {
             OfferTable inside = builder.build();
+            allUndone.or(undone);
             splits.add(new ReleasedOffers.Split(inside, listRemainingOffers(undone, inside), true));
           }
         });
-    return splits;
+    return splits.size() < 2
+        ? splits
+        : new JointReversal(
+                splits.stream()
+                    .map(ReleasedOffers.Split::inside)
+                    .reduce(OfferTable.EMPTY, OfferTable::appendRows),
+                allUndone.stream().mapToObj(groups::get).toList())
+            .findSplit()
+            .map(List::of)
+            .orElse(splits);
   }
 
   /** Returns the other agents' latest offers, if those are in one of the {@code undone} groups. */

@@ -9,9 +9,15 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The {@link Offer}s of some agents, by column. */
-public record OfferTable(int[] agents, long[] ids, byte[] traits) {
-  public static final OfferTable EMPTY = new OfferTable(new int[0], new long[0], new byte[0]);
+/**
+ * The {@link Offer}s of some agents, by column.
+ *
+ * @param traits the low byte of each offer's traits
+ * @param highTraits their second byte, or empty if that is 0 for all
+ */
+public record OfferTable(int[] agents, long[] ids, byte[] traits, byte[] highTraits) {
+  public static final OfferTable EMPTY =
+      new OfferTable(new int[0], new long[0], new byte[0], new byte[0]);
 
   private static final int UNKNOWN_AGENT = -1;
 
@@ -23,24 +29,34 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
     private final IntStream.Builder agents = IntStream.builder();
     private final LongStream.Builder ids = LongStream.builder();
     private final ByteArrayOutputStream traits = new ByteArrayOutputStream();
+    private final ByteArrayOutputStream highTraits = new ByteArrayOutputStream();
+    private boolean hasHighTraits;
 
-    public void add(int agent, long id, byte traitBits) {
+    public void add(int agent, long id, int traitBits) {
       agents.add(agent);
       ids.add(id);
       traits.write(traitBits);
+      highTraits.write(traitBits >> Byte.SIZE);
+      hasHighTraits |= traitBits >> Byte.SIZE != 0;
     }
 
     public void addRow(OfferTable source, int row) {
-      add(source.agents[row], source.ids[row], source.traits[row]);
+      add(source.agents[row], source.ids[row], source.getTraits(row));
     }
 
     public OfferTable build() {
-      return new OfferTable(agents.build().toArray(), ids.build().toArray(), traits.toByteArray());
+      return new OfferTable(
+          agents.build().toArray(),
+          ids.build().toArray(),
+          traits.toByteArray(),
+          hasHighTraits ? highTraits.toByteArray() : new byte[0]);
     }
   }
 
   public OfferTable {
-    if (ids.length != agents.length || traits.length != agents.length) {
+    if (ids.length != agents.length
+        || traits.length != agents.length
+        || (highTraits.length != 0 && highTraits.length != agents.length)) {
       throw new IllegalArgumentException("offer columns differ in length");
     }
   }
@@ -53,9 +69,14 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
     return IntStream.range(0, getSize());
   }
 
+  public int getTraits(int row) {
+    return Byte.toUnsignedInt(traits[row])
+        | (highTraits.length == 0 ? 0 : Byte.toUnsignedInt(highTraits[row]) << Byte.SIZE);
+  }
+
   /** Returns whether the offer in {@code row} has every bit of {@code trait}. */
   public boolean hasTrait(int row, int trait) {
-    return (traits[row] & trait) == trait;
+    return (getTraits(row) & trait) == trait;
   }
 
   /**
@@ -66,7 +87,10 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
     int trait = countTrait(Offer.OMITS_LOOKAHEAD) > 0 ? Offer.OMITS_LOOKAHEAD : 0;
     return appendRows(
         new OfferTable(
-            new int[] {UNKNOWN_AGENT}, new long[] {agents[0]}, new byte[] {(byte) trait}));
+            new int[] {UNKNOWN_AGENT},
+            new long[] {agents[0]},
+            new byte[] {(byte) trait},
+            new byte[0]));
   }
 
   boolean hasUnknownOffer(int trait) {
@@ -75,6 +99,11 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
 
   public int countTrait(int trait) {
     return (int) streamRows().filter(row -> hasTrait(row, trait)).count();
+  }
+
+  /** Returns the number of offers that can hide another load. */
+  int countLoadChanges() {
+    return countTrait(Offer.CHANGES_ENERGY) + countTrait(Offer.MOVES_LOAD);
   }
 
   Key getKey(int row) {
@@ -86,14 +115,6 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
     Map<Key, Integer> rows = new LinkedHashMap<>();
     streamRows().forEach(row -> rows.put(getKey(row), row));
     return rows;
-  }
-
-  OfferTable clearTrait(int trait, IntPredicate agentFilter) {
-    byte[] next = traits.clone();
-    streamRows()
-        .filter(row -> agentFilter.test(agents[row]))
-        .forEach(row -> next[row] &= (byte) ~trait);
-    return new OfferTable(agents, ids, next);
   }
 
   public OfferTable selectRows(IntStream rows) {
@@ -114,6 +135,6 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits) {
   }
 
   public OfferTable mapAgents(IntUnaryOperator mapper) {
-    return new OfferTable(Arrays.stream(agents).map(mapper).toArray(), ids, traits);
+    return new OfferTable(Arrays.stream(agents).map(mapper).toArray(), ids, traits, highTraits);
   }
 }

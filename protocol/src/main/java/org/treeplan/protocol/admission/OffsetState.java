@@ -14,7 +14,7 @@ public final class OffsetState {
 
   private final BitSet offeringAgents = new BitSet();
   private final long[] ids;
-  private final byte[] traits;
+  private final int[] traits;
 
   /** The members that have missed a batch and have not answered since. */
   private final BitSet missingAgents = new BitSet();
@@ -34,7 +34,7 @@ public final class OffsetState {
 
   public OffsetState(int agentCount) {
     ids = new long[agentCount];
-    traits = new byte[agentCount];
+    traits = new int[agentCount];
     addedAnchors = new long[agentCount];
     currentSinceIterations = new long[agentCount];
   }
@@ -58,7 +58,7 @@ public final class OffsetState {
       boolean isReplaced = hasOffer(agent) && ids[agent] != offers.ids()[row];
       arrivalCount += isReplaced || !isEstimated(agent) ? 1 : 0;
       ids[agent] = offers.ids()[row];
-      traits[agent] = offers.traits()[row];
+      traits[agent] = offers.getTraits(row);
     }
     offeringAgents.andNot(answeredAgents);
     Arrays.stream(offers.agents()).forEach(offeringAgents::set);
@@ -119,6 +119,11 @@ public final class OffsetState {
   /** Returns the members whose offsets a relay may hold or get. */
   public IntStream streamAvailable() {
     return offeringAgents.stream().filter(this::isAvailable);
+  }
+
+  /** Returns the members whose offer has a carry-over, whether they are available or not. */
+  public IntStream streamCarryOvers() {
+    return offeringAgents.stream().filter(agent -> (traits[agent] & Offer.HAS_CARRY_OVER) != 0);
   }
 
   public OfferTable listOffers(IntStream agents) {

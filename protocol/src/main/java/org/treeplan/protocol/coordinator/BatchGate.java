@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.admission.BatchRule;
+import org.treeplan.protocol.admission.CarryOverRule;
 import org.treeplan.protocol.admission.LostBatchRule;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.timing.Timeouts;
@@ -128,7 +129,6 @@ final class BatchGate {
 
   /** Passes {@code onRecorded} the zones' {@code pools} that may be opened. */
   void requestRelease(List<Pool> pools, Consumer<List<Pool>> onRecorded) {
-    BatchRule rule = createRule();
     List<Pool> permitted = new ArrayList<>();
     List<OfferTable> batches = new ArrayList<>();
     boolean hasUnknownOffer = false;
@@ -136,7 +136,7 @@ final class BatchGate {
     for (Pool pool : pools) {
       pool.streamAgents().forEach(lackedAgents::clear);
       OfferTable batch = listOffers(pool.streamAgents());
-      if (rule.permitsBatch(batch)) {
+      if (createZoneRule(batch).permitsBatch(batch)) {
         permitted.add(pool);
         boolean isRepeat = needsUnknownOffer(batch);
         hasUnknownOffer |= isRepeat;
@@ -161,7 +161,7 @@ final class BatchGate {
 
   private List<OfferTable> selectBatches(IntPredicate filter) {
     return listOffersByZone(filter).values().stream()
-        .map(createRule()::selectBatch)
+        .map(offers -> createZoneRule(offers).selectBatch(offers))
         .filter(batch -> batch.getSize() > 0)
         .filter(new LostBatchRule(createRule())::permitsPartOf)
         .toList();
@@ -188,6 +188,23 @@ final class BatchGate {
 
   private boolean needsUnknownOffer(OfferTable batch) {
     return hasUnrecordedRelease || new LostBatchRule(createRule()).mayRepeatLostBatch(batch);
+  }
+
+  /** Returns the rule for the zone of {@code offers}. */
+  private CarryOverRule createZoneRule(OfferTable offers) {
+    int zone =
+        Arrays.stream(offers.agents())
+            .map(run.rosterPolicy.roster()::findIndex)
+            .map(run.zones::getZone)
+            .findFirst()
+            .orElse(0);
+    return new CarryOverRule(
+        createRule(),
+        (int)
+            run.offsets
+                .streamCarryOvers()
+                .filter(agent -> run.zones.getZone(agent) == zone)
+                .count());
   }
 
   private BatchRule createRule() {

@@ -96,9 +96,9 @@ public final class HorizonPlans {
     addPlan(aggregate, stored.getDefaultIndex(), sign);
   }
 
-  /** Returns whether the stored default plan equals {@code watts} in the unfrozen slots. */
-  boolean hasDefaultWatts(int[] watts) {
-    return agreeInUnfrozenSlots(request, stored.getWatts(stored.getDefaultIndex()), watts);
+  /** Returns whether the stored plan {@code index} equals {@code watts} in the unfrozen slots. */
+  boolean hasWatts(int index, int[] watts) {
+    return agreeInUnfrozenSlots(request, stored.getWatts(index), watts);
   }
 
   /** Returns the plans to choose from. The default plan takes the index of each ineligible one. */
@@ -202,7 +202,11 @@ public final class HorizonPlans {
 
   /** Returns a hash of the reference and its cost, which does not depend on the run. */
   int hashDefaultPlan() {
-    return 31 * Arrays.hashCode(referenceWatts) + Long.hashCode(chain.computeReferenceCost());
+    return 31 * hashDefaultLoad() + Long.hashCode(chain.computeReferenceCost());
+  }
+
+  int hashDefaultLoad() {
+    return Arrays.hashCode(referenceWatts);
   }
 
   /** Like {@link #hashDefaultPlan}, for the energy of the delivery day. */

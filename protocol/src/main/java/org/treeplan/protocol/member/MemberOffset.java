@@ -89,10 +89,12 @@ final class MemberOffset {
         !token.isAnchored()
             || poll.request().tree().minMovers() == 1
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
+    int traitWithoutEnergy =
+        Member.hasWatts(poll, words) ? Offer.MOVES_LOAD : Offer.CHANGES_ONLY_COST;
     int traits =
         Offer.HAS_ID_FIELDS
-            | (changesEnergy || Member.hasWatts(poll, words) ? 0 : Offer.CHANGES_ONLY_COST)
-            | (changesEnergy ? Offer.CHANGES_ENERGY : 0)
+            | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
+            | classifyCarryOver(poll, words)
             | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
             | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
             | (identity.isExposed(
@@ -104,22 +106,32 @@ final class MemberOffset {
         new Offer(
             hashDefaultPlan(nextAnchor) ^ plans.findAnchor().map(this::hashDefaultPlan).orElse(0L),
             token.getAnchorDigest(),
-            (byte)
-                (context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0),
+            context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0,
             false));
+  }
+
+  private int classifyCarryOver(MemberPoll poll, long[] offset) {
+    int start = getFirstOffsetSlot(poll);
+    int end = poll.request().getDaySlotCount();
+    long[] carried = plans.computeUncountedCarryOver();
+    if (Arrays.stream(carried, start, end).allMatch(watts -> watts == 0)) {
+      return 0;
+    }
+    return Offer.HAS_CARRY_OVER
+        | (Arrays.equals(offset, start, end, carried, start, end) ? Offer.IS_CARRY_OVER : 0);
   }
 
   private boolean repeatsLostOffset(int traits) {
     if (!isHidden(traits)) {
       return false;
     }
-    boolean changesEnergy = (traits & Offer.CHANGES_ENERGY) != 0;
+    boolean changesLoad = (traits & (Offer.CHANGES_ENERGY | Offer.MOVES_LOAD)) != 0;
     boolean hasLookahead = (traits & (Offer.CHANGES_LOOKAHEAD | Offer.OMITS_LOOKAHEAD)) != 0;
     SentOffset next = describeOffset();
     return log.listLostOffsets(next).stream()
         .anyMatch(
             lost ->
-                (changesEnergy && lost.energyHash() == next.energyHash())
+                (changesLoad && lost.energyHash() == next.energyHash())
                     || (hasLookahead && lost.lookaheadHash() == next.lookaheadHash()));
   }
 
@@ -141,7 +153,8 @@ final class MemberOffset {
   private long hashDefaultPlan(LoadedPlans set) {
     HorizonPlans source = set.source();
     return (key.hashLoad(source.hashDefaultPlan(), 1)
-            & ~(Offer.ENERGY_ID_MASK | Offer.LOOKAHEAD_ID_MASK))
+            & ~(Offer.LOAD_ID_MASK | Offer.ENERGY_ID_MASK | Offer.LOOKAHEAD_ID_MASK))
+        | (key.hashLoad(source.hashDefaultLoad(), 5) & Offer.LOAD_ID_MASK)
         | (key.hashLoad(source.hashDefaultEnergy(), 2) & Offer.ENERGY_ID_MASK)
         | (key.hashLoad(source.hashDefaultLookahead(), 3) & Offer.LOOKAHEAD_ID_MASK);
   }
@@ -228,7 +241,8 @@ final class MemberOffset {
         new long[0],
         offer.hasTrait(Offer.CHANGES_ENERGY),
         // Holders need not hide an offset without a load. BatchRule hides its cost.
-        offer.hasTrait(Offer.IS_EXPOSED) || offer.hasTrait(Offer.CHANGES_ONLY_COST));
+        offer.hasTrait(Offer.IS_EXPOSED) || offer.hasTrait(Offer.CHANGES_ONLY_COST),
+        offer.hasTrait(Offer.MOVES_LOAD));
     sentBasis = computeOffsetBasis(poll, base);
     byte ciphertext = (byte) (index ^ key.deriveRandomness(poll.poll().iteration()).pad());
     return masker.maskReply(

@@ -126,6 +126,23 @@ final class MemberPlans {
     return Optional.ofNullable(anchor);
   }
 
+  /** Returns the carry-over of the latest plans minus that of the anchor, in the delivery day. */
+  long[] computeUncountedCarryOver() {
+    long[] watts = new long[request.getDaySlotCount()];
+    if (anchor != null) {
+      int[] counted = getCarriedWatts(anchor);
+      int[] carried = getCarriedWatts(getLatest());
+      Arrays.setAll(watts, slot -> (long) carried[slot] - counted[slot]);
+    }
+    return watts;
+  }
+
+  private int[] getCarriedWatts(LoadedPlans set) {
+    return Arrays.copyOf(
+        source.getCarriedWatts(identity.getNumber(), request.date(), set.source().getStored()),
+        request.getDaySlotCount());
+  }
+
   /** Plans that a token names keep their reference, preferably that of the anchor. */
   private Optional<LoadedPlans> findNamedLatest() {
     LoadedPlans named =

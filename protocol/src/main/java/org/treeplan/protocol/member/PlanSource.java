@@ -46,6 +46,11 @@ public interface PlanSource {
     return FixedLoad.NONE;
   }
 
+  /** Returns what the host has added to the first slots of {@code plans} for the previous day. */
+  default int[] getCarriedWatts(int agent, String date, PlanSet plans) {
+    return new int[0];
+  }
+
   /**
    * Keeps {@code plans} stored after later submissions, because a run may count them from now on.
    * Returns false if they have already been replaced, or exceed the agent's storage budget.

@@ -23,10 +23,15 @@ record ReferenceChooser(
         Stream.concat(anchor.stream(), shifts.stream().map(Shift::set)).toList();
     for (LoadedPlans counted : countedSets) {
       PlanChain chain = counted.source().getChain();
-      if (revised.source().hasDefaultWatts(chain.computeReferenceWatts())) {
+      if (revised.source().hasWatts(stored.getDefaultIndex(), chain.computeReferenceWatts())) {
         return Optional.empty();
       } else if (streamIndexes(counted)
-          .anyMatch(index -> revised.source().hasDefaultWatts(chain.plans().getWatts(index)))) {
+              .anyMatch(
+                  index ->
+                      revised
+                          .source()
+                          .hasWatts(stored.getDefaultIndex(), chain.plans().getWatts(index)))
+          && !raisesCountedCost()) {
         return Optional.of(chain.keepReference(stored));
       }
     }
@@ -34,6 +39,20 @@ record ReferenceChooser(
         .flatMap(counted -> findIncludedShift(counted).stream())
         .findFirst()
         .map(included -> included.set().source().getChain().includeShift(stored, included.index()));
+  }
+
+  /** A total that kept the old cost of the counted plan would hide the gain of leaving it. */
+  private boolean raisesCountedCost() {
+    Shift counted = shifts.get(0);
+    PlanSet countedPlans = counted.set().source().getStored();
+    PlanSet stored = revised.source().getStored();
+    return candidates
+        .streamIndexes()
+        .filter(index -> index != stored.getDefaultIndex())
+        .anyMatch(
+            index ->
+                revised.source().hasWatts(index, countedPlans.getWatts(counted.index()))
+                    && stored.getLocalCost(index) > countedPlans.getLocalCost(counted.index()));
   }
 
   /**

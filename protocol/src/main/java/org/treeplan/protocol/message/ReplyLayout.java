@@ -20,11 +20,14 @@ import org.treeplan.protocol.token.Token;
  * spare:      | ignored |                                         its masks hide the lookahead counts
  * </pre>
  *
- * <p>The flags are bit 0 for a mover and bit 32 for an exposed site; see {@link SumSize}. The
- * blinding word is the change of the token's blinding, less the checksum of the sketch.
+ * <p>The flags are bit 0 for a mover, bit 21 for an offset that keeps its energy and bit 42 for an
+ * exposed site; see {@link SumSize}. The blinding word is the change of the token's blinding, less
+ * the checksum of the sketch.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
+
+  private static final int COUNT_BITS = 21;
 
   /** Odd, so that it has an inverse modulo 2^64, which maps a damaged count word out of range. */
   private static final long COUNT_FACTOR = 0x9E3779B97F4A7C15L;
@@ -60,11 +63,25 @@ public final class ReplyLayout {
   /** Sets every word that follows the sketch. */
   public static void complete(
       long[] words, long blindingChange, long[] statistics, boolean moved, boolean isExposed) {
+    complete(words, blindingChange, statistics, moved, isExposed, false);
+  }
+
+  /** Also sets the flag of an offset that keeps its energy. */
+  public static void complete(
+      long[] words,
+      long blindingChange,
+      long[] statistics,
+      boolean moved,
+      boolean isExposed,
+      boolean isNeutral) {
     int start = getStatisticsStart(words);
     int countIndex = words.length - 2;
     words[start - 1] += blindingChange;
     System.arraycopy(statistics, 0, words, start, statistics.length);
-    words[countIndex - 2] = (moved ? 1 : 0) + (isExposed ? 1L << Integer.SIZE : 0);
+    words[countIndex - 2] =
+        (moved ? 1 : 0)
+            + (isNeutral ? 1L << COUNT_BITS : 0)
+            + (isExposed ? 1L << (2 * COUNT_BITS) : 0);
     words[countIndex - 1] = -LinearChecksum.compute(words, start, countIndex - 1);
     words[countIndex] = COUNT_FACTOR * words[countIndex - 2];
   }
@@ -137,7 +154,7 @@ public final class ReplyLayout {
   }
 
   public static int getMoverCount(long[] statisticsSection) {
-    return (int) statisticsSection[PlanChooser.STATISTIC_COUNT];
+    return getLowCount(statisticsSection[PlanChooser.STATISTIC_COUNT]);
   }
 
   public static long getCountWord(long[] words) {
@@ -148,12 +165,16 @@ public final class ReplyLayout {
   public static Optional<SumSize> openMoverCounts(
       long maskedCount, long[] countMasks, int memberCount) {
     long counts = (maskedCount - Arrays.stream(countMasks).sum()) * COUNT_FACTOR_INVERSE;
-    int moverCount = (int) counts;
-    int exposedCount = (int) (counts >> Integer.SIZE);
-    return Integer.compareUnsigned(moverCount, memberCount) <= 0
-            && Integer.compareUnsigned(exposedCount, memberCount) <= 0
-        ? Optional.of(new SumSize(0, moverCount, exposedCount, 0, 0))
+    int moverCount = getLowCount(counts);
+    int neutralCount = getLowCount(counts >>> COUNT_BITS);
+    int exposedCount = (int) (counts >>> (2 * COUNT_BITS));
+    return moverCount + neutralCount <= memberCount && exposedCount <= memberCount
+        ? Optional.of(new SumSize(0, moverCount, exposedCount, 0, 0, neutralCount))
         : Optional.empty();
+  }
+
+  private static int getLowCount(long counts) {
+    return (int) counts & ((1 << COUNT_BITS) - 1);
   }
 
   private static int getStatisticsStart(long[] words) {

@@ -26,8 +26,11 @@ public record OpeningPolicy(int minMovers) {
     return canOpenStatistics(size) && hidesMovers(size);
   }
 
+  /** Offsets that keep their energy hide each other, but not the energy of any other one. */
   public boolean canOpenOffsets(SumSize size) {
     return hidesMovers(size)
+        || (size.neutralCount() >= Math.max(minMovers, size.memberCount())
+            && hidesLookahead(size.lookaheadMoverCount()))
         || (size.exposedCount() > 0 && size.exposedCount() == size.memberCount());
   }
 

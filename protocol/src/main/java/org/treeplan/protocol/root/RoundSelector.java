@@ -117,7 +117,10 @@ final class RoundSelector {
           .map(candidate -> selectRound(candidate, RoundNotice.Shifts.DEFERRED));
     } else if (isEligible) {
       return Optional.of(selectRound(latest, RoundNotice.Shifts.WORKING));
-    } else if (reserveShare == 0 && fitsLastRound(working)) {
+    } else if ((reserveShare == 0 && fitsLastRound(working))
+        || (mayRaiseCost && hasNewBatches(working))) {
+      // Shifts that cannot be revealed must not keep a batch out.
+      hasRevisedShifts = false;
       Candidate extended = new Candidate(last.totals().withBatchesOf(working), latest.state());
       return Optional.of(selectRound(extended, RoundNotice.Shifts.LAST_ROUND));
     } else if (reserveShare == 0

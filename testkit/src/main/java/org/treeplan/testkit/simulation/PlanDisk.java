@@ -18,6 +18,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
 
   private final Map<Key, List<PlanSet>> versions = new HashMap<>();
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
+  private final Map<PlanSet, int[]> carriedWattsByPlans = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private boolean damaged;
   private long requestMillis;
@@ -30,6 +31,16 @@ public final class PlanDisk implements PlanSource, RoundStore {
   @Override
   public long getRequestMillis(int agent, String date, long openedAtMillis) {
     return requestMillis;
+  }
+
+  @Override
+  public int[] getCarriedWatts(int agent, String date, PlanSet plans) {
+    return carriedWattsByPlans.getOrDefault(plans, new int[0]);
+  }
+
+  /** Declares that {@code plans} include a carry-over of {@code watts}. */
+  public void setCarriedWatts(PlanSet plans, int[] watts) {
+    carriedWattsByPlans.put(plans, watts);
   }
 
   /** Sets the time at which all stored plans were submitted, which is 0 by default. */

@@ -298,6 +298,38 @@ class RevisedShiftTest {
     assertExactSelections(date, 0);
   }
 
+  @Test
+  void anAmendmentCountsANewDefaultThatMakesTheOldOneCostlier() {
+    SimulatedDate date = createPricedDate();
+    Objective flat = Objective.of("price", new long[SLOT_COUNT]);
+    date.executeRun(flat);
+    date.submitPlans(
+        streamRevising(),
+        agent ->
+            new PlanSet(
+                new int[][] {date.getPlans(agent).getWatts(1), date.getPlans(agent).getWatts(0)},
+                new long[] {0, 1_000_000},
+                0));
+    date.executeRun(flat);
+
+    assertExactSelections(date, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an opt-out is a move, and fewer than min_movers moves cannot be opened",
+      withExceptions = AssertionError.class)
+  void aBatchCountsAFewOptOuts() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    date.submitPlans(
+        IntStream.range(0, 31), agent -> createPlans(date.getPlans(agent).getWatts(0)));
+    date.raisePlans(IntStream.range(50, AGENT_COUNT), 20);
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
   /** Requires that each revising home is counted at plan {@code planIndex}, and follows it. */
   private static void assertExactSelections(SimulatedDate date, int planIndex) {
     date.simulation.getEvents().runFor(5 * SECOND);

@@ -11,6 +11,9 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
@@ -111,20 +114,94 @@ class SubtractionTest {
         .isNotEqualTo(Arrays.stream(computeShift()).asLongStream().toArray());
   }
 
-  /** The revisions stand for carry-overs, whose sum the previous day's totals have published. */
-  @Test
-  @ExpectedToFail(
-      value = "revisions with a public sum count toward min_movers",
-      withExceptions = AssertionError.class)
-  void carryOversHideNoRevision() {
+  /** The previous day's totals have published the sum of the carry-overs. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "0, 123, 32", "1, 123, 1"})
+  void carryOversHideNoRevision(int firstCarryingAgent, int revisionWatts, int estimateCount) {
     createDate(agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
+    date.raisePlans(IntStream.of(0), revisionWatts);
+    addCarryOvers(firstCarryingAgent);
+    date.executeRun(createPrices(EVENING));
 
-    date.raisePlans(IntStream.range(0, AGENT_COUNT), 10);
+    assertHidden(
+        addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 10 * (AGENT_COUNT - firstCarryingAgent) + 123),
+        0);
+    assertThat(date.streamEstimatedAgents()).hasSize(estimateCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody knows that an absent home has a carry-over",
+      withExceptions = AssertionError.class)
+  void carryOversHideThatOfAnOfflineHome() {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+    addCarryOvers(0);
+    disconnectHome();
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 10 * (AGENT_COUNT - 1)), 0);
+  }
+
+  @Test
+  void movedLoadsHideNoChangeOfEnergy() {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(IntStream.range(1, AGENT_COUNT), agent -> createPlans(agent, MORNING));
     date.raisePlans(IntStream.of(0), 123);
     date.executeRun(createPrices(EVENING));
 
-    assertHidden(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 10 * AGENT_COUNT + 123), 0);
+    assertThat(date.streamEstimatedAgents()).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5})
+  void movedLoadsThatAreTakenBackHideNoOther(long localCost) {
+    IntFunction<PlanSet> evening =
+        agent ->
+            new PlanSet(
+                new int[][] {createPlans(agent, EVENING).getWatts(0)}, new long[] {localCost}, 0);
+    createDate(agent -> SimulatedDate.createPlans(evening.apply(agent).getWatts(0)));
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(
+        IntStream.range(0, 80),
+        agent -> SimulatedDate.createPlans(createPlans(agent, MORNING).getWatts(0)));
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(IntStream.range(1, 80), evening);
+    date.executeRun(createPrices(EVENING));
+
+    assertThat(date.streamEstimatedAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 31"})
+  void homesTakeBackOverlappingBatches(int firstAgent, int estimateCount) {
+    createDate(agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+    for (int bit : new int[] {1, 2, 4}) {
+      date.raisePlans(
+          IntStream.range(0, AGENT_COUNT).filter(agent -> (agent & bit) == 0), 100 * bit);
+      date.executeRun(createPrices(EVENING));
+    }
+    date.submitPlans(
+        IntStream.range(firstAgent, AGENT_COUNT), agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+
+    assertThat(date.streamEstimatedAgents()).hasSize(estimateCount);
+  }
+
+  @Test
+  void optOutsThatCannotBeRevealedKeepNoBatchOut() {
+    createDate(agent -> createPlans(agent, agent < 60 ? EVENING : MORNING));
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(
+        IntStream.range(0, 40),
+        agent -> SimulatedDate.createPlans(date.getPlans(agent).getWatts(0)));
+    date.raisePlans(IntStream.range(60, AGENT_COUNT), 500);
+    date.executeRun(createPrices(EVENING));
+
+    assertThat(date.streamEstimatedAgents()).isNotEmpty().allMatch(agent -> agent < 40);
   }
 
   @Test
@@ -199,6 +276,18 @@ class SubtractionTest {
                                 .filter(first -> slot >= first && slot < first + 8)
                                 .count())
             .toArray());
+  }
+
+  /** Adds 10 W per slot to the homes from {@code firstAgent} on. */
+  private void addCarryOvers(int firstAgent) {
+    for (int agent = firstAgent; agent < AGENT_COUNT; agent++) {
+      date.raisePlans(IntStream.of(agent), 10);
+      date.simulation
+          .getHosts()
+          .get(date.simulation.getShape().getHost(agent))
+          .getDisk()
+          .setCarriedWatts(date.getPlans(agent), addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, 10));
+    }
   }
 
   private void disconnectHome() {
