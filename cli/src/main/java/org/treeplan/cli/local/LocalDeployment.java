@@ -38,6 +38,9 @@ final class LocalDeployment implements Closeable {
           LedgerConfig.read(getReplicaDirectory(0).getConfigDirectory()).cluster();
       requireSameSpec(cluster, spec);
       ports = PortBlock.reserveBlock(cluster.listApiAddresses().get(0).port());
+      for (int index = 0; index < spec.hostCount(); index++) {
+        raisePowerLimits(getHostDirectory(index).getConfigDirectory(), spec.getAgents(index));
+      }
     } else {
       ports = PortBlock.reserveAnyBlock();
       DurableFiles.deleteRecursively(stagingDirectory);
@@ -160,6 +163,26 @@ final class LocalDeployment implements Closeable {
       if (!agents.stream().map(AgentConfig::id).toList().equals(agentIds)) {
         throw createMismatchError("--plans has other agent ids");
       }
+    }
+  }
+
+  /**
+   * A limit above the default follows from a plan file, which may have changed since the first
+   * start.
+   */
+  private static void raisePowerLimits(Path configDirectory, List<HostSpec.Agent> requested)
+      throws IOException {
+    HostConfig host = HostConfig.read(configDirectory);
+    List<AgentConfig> agents = new ArrayList<>(host.agents());
+    for (int index = 0; index < agents.size(); index++) {
+      int limitWatts = requested.get(index).powerLimitWatts();
+      if (limitWatts
+          > Math.max(AgentConfig.DEFAULT_POWER_LIMIT_WATTS, agents.get(index).powerLimitWatts())) {
+        agents.set(index, agents.get(index).withPowerLimitWatts(limitWatts));
+      }
+    }
+    if (!agents.equals(host.agents())) {
+      host.withAgents(agents).write(configDirectory);
     }
   }
 

@@ -34,6 +34,10 @@ public record AgentConfig(
     }
   }
 
+  public AgentConfig withPowerLimitWatts(int watts) {
+    return new AgentConfig(id, number, secret, apiToken, watts, minMoversFloor, acceptsExposure);
+  }
+
   public AgentIdentity toIdentity() {
     return new AgentIdentity(number, secret, minMoversFloor, powerLimitWatts, acceptsExposure);
   }

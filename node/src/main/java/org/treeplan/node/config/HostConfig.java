@@ -44,6 +44,11 @@ public record HostConfig(
     ConfigFiles.writeFile(configDirectory.resolve(FILE_NAME), this);
   }
 
+  public HostConfig withAgents(List<AgentConfig> others) {
+    return new HostConfig(
+        version, number, name, cluster, transportAddress, apiAddress, apiToken, others);
+  }
+
   /** Returns the token with the least access that covers all agents. */
   public String choosePageToken() {
     return agents.size() == 1 ? agents.get(0).apiToken() : apiToken;

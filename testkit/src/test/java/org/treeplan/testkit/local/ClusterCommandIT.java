@@ -22,6 +22,7 @@ import org.treeplan.cli.local.JavaCommand;
 import org.treeplan.node.config.ConfigFiles;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.node.ledgerapi.RoundView;
+import org.treeplan.node.plans.PlanFiles;
 
 @Timeout(600)
 class ClusterCommandIT {
@@ -41,7 +42,7 @@ class ClusterCommandIT {
   @Test
   void processesEndWithTheLauncherAndARestartKeepsTheResult() throws Exception {
     TestClusters.writeHomes(directory, 300);
-    ClusterManifest manifest = startLauncher();
+    ClusterManifest manifest = startLauncher(DATE);
     RunClient ledger =
         new RunClient(ApiClient.createForLedger(Path.of(manifest.caCertificate()).getParent()));
     assertThat(ledger.listRuns(DATE)).isEmpty();
@@ -60,15 +61,19 @@ class ClusterCommandIT {
     assertThat(children).hasSameSizeAs(manifest.processes());
     launcher.destroyForcibly().waitFor();
     TestProcesses.waitUntilExited(children);
+    // The restart stores a plan of 300 kW, above the power limit that the first start has derived.
+    Files.writeString(
+        PlanFiles.listFiles(directory.resolve("plans")).values().iterator().next(),
+        "0:" + String.join(",", Collections.nCopies(finalRound.totalWatts().length, "300")) + "\n");
 
-    startLauncher();
+    startLauncher(DATE.plusDays(1));
     assertThat(ledger.getLatestRound(runId)).usingRecursiveComparison().isEqualTo(finalRound);
     List<ProcessHandle> restartedChildren = launcher.children().toList();
     stopLauncher();
     assertThat(restartedChildren).isNotEmpty().noneMatch(ProcessHandle::isAlive);
   }
 
-  private ClusterManifest startLauncher() throws Exception {
+  private ClusterManifest startLauncher(LocalDate date) throws Exception {
     Path manifestFile = directory.resolve("data").resolve(ClusterManifest.FILE_NAME);
     Files.deleteIfExists(manifestFile);
     Path logFile = directory.resolve("launcher.log");
@@ -78,7 +83,7 @@ class ClusterCommandIT {
         "cluster",
         "--plans=plans",
         "--unit=kW",
-        "--date=" + DATE,
+        "--date=" + date,
         "--hosts=3",
         "--replicas=1",
         "--data-dir=data");
