@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.run.RunGrid;
 import org.treeplan.protocol.run.RunStatus;
 
 /**
@@ -59,6 +60,29 @@ public record NodeView(
               violations.getOrDefault(index, List.of())));
     }
     return views;
+  }
+
+  /** Drops those of {@code views}, one per node of {@code grid}, that have gained or lost homes. */
+  static List<NodeView> filterExactNodes(RunGrid grid, List<NodeView> views) {
+    List<Grid.Node> nodes = grid.grid().nodes();
+    BitSet exactNodes = grid.findExactNodes();
+    return exactNodes.stream()
+        .mapToObj(
+            index -> {
+              int parent = nodes.get(index).parentIndex();
+              while (parent != Grid.NO_NODE && !exactNodes.get(parent)) {
+                parent = nodes.get(parent).parentIndex();
+              }
+              return views
+                  .get(index)
+                  .withParentId(parent == Grid.NO_NODE ? null : nodes.get(parent).id());
+            })
+        .toList();
+  }
+
+  private NodeView withParentId(@Nullable String id) {
+    return new NodeView(
+        nodeId, id, importLimitWatts, exportLimitWatts, homeCount, offsetCount, violations);
   }
 
   static @Nullable String findParentId(List<Grid.Node> nodes, Grid.Node node) {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
@@ -39,7 +38,7 @@ final class RunViews {
     return createRoundView(
         run,
         round,
-        IntStream.range(0, totals.size())
+        run.runGrid().findExactNodes().stream()
             .mapToObj(
                 node ->
                     RoundView.NodeTotal.create(
@@ -163,7 +162,7 @@ final class RunViews {
             nodes,
             offsetCount,
             state.getOmittedHomeCount(run.id())),
-        nodes,
+        NodeView.filterExactNodes(run.runGrid(), nodes),
         run.runGrid().omittedNodeIds(),
         run.runGrid().listUncheckedNodeIds());
   }

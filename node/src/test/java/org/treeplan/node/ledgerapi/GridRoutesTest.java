@@ -138,6 +138,32 @@ class GridRoutesTest {
   }
 
   @Test
+  void publishesNoTotalOfANodeThatHasGainedOrLostHomes() {
+    List<String> cutoffs = List.of(CUTOFF, "2027-01-11T16:00:00+01:00");
+    for (int index = 0; index < cutoffs.size(); index++) {
+      readSuccess(
+          putGrid(
+              createNode("substation", null, 1, 1000, 2000 + 100 * index),
+              createNode("feeder", "substation", HIGH_LIMIT_WATTS, 0, 1000)));
+      readSuccess(
+          replica.sendRequest(
+              "POST",
+              "/v1/runs",
+              "{'date': '2027-01-12', 'cutoff': '%s', 'lookahead_hours': 0}"
+                  .formatted(cutoffs.get(index))));
+      replica.advanceClock(cutoffs.get(index));
+    }
+
+    JsonNode run = replica.getJson("/v1/runs/2027-01-12-2");
+    assertThat(run.get("unchecked_node_ids")).hasToString("[\"substation\"]");
+    assertThat(run.get("nodes").findValuesAsText("node_id")).containsExactly("feeder");
+    assertThat(run.at("/nodes/0").hasNonNull("parent_id")).isFalse();
+    assertThat(replica.getJson("/v1/runs/2027-01-12-2/rounds/latest").get("nodes"))
+        .containsExactly(replica.getJson(RUN_PATH + "/rounds/latest").at("/nodes/1"));
+    assertThat(run.get("warnings").findValuesAsText("code")).contains("node_limit_not_met");
+  }
+
+  @Test
   void refusesInvalidGridsAndKeepsTheStoredOne() {
     GridBody.Node valid = createNode("a", null, 1, 0, 1000);
     JsonNode stored = readSuccess(putGrid(valid));

@@ -2,6 +2,8 @@ package org.treeplan.protocol.run;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.grid.Grid;
 
@@ -63,6 +65,16 @@ public record RunGrid(
       }
     }
     return counts;
+  }
+
+  /**
+   * Returns the indexes of the nodes in {@code grid} whose zones hold exactly their current homes.
+   */
+  public BitSet findExactNodes() {
+    Set<String> omittedIds = Set.copyOf(omittedNodeIds);
+    return IntStream.range(0, grid.nodes().size())
+        .filter(node -> !omittedIds.contains(grid.nodes().get(node).id()))
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   /** Returns every node of the operator's grid whose limits the run does not check. */

@@ -1,0 +1,11 @@
+# `export` wrote the total of a node that had lost homes
+
+**Found by** a model tester of the operator's tools. After 300 homes changed their feeder, the exports gave it 755 kW for a real 943 kW.
+
+**Cause.** Such a node stays in the run's grid, so that its limit applies to its earlier homes (journal 0665). The API listed every node of that grid as enforced.
+
+**Fix.** Runs and rounds list only the nodes whose totals are exact, so exports, `status` and the dashboard agree. An unmet limit of the earlier homes is still a warning.
+
+**Test.** `GridRoutesTest.publishesNoTotalOfANodeThatHasGainedOrLostHomes`, which failed before.
+
+**Cost.** Such a limit no longer gives exit status 3.
