@@ -9,7 +9,7 @@
 amendment inherits it. Deriving the status on each read would have changed the statuses of stored final runs.
 
 **A lead in the same class.** `AttendanceRecorder` threw when a run was reopened between two of its reads. It now reads under one lock and skips an abandoned run.
-That has no test of its own.
+`AttendanceRecorderTest` covers the skip, but not the lock.
 
 **Test.** `AttendanceTest.keepsDisconnectedHomesOfflineOrWaitingThroughAnAmendment`.
 

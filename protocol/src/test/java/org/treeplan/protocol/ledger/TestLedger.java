@@ -26,6 +26,7 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
@@ -34,17 +35,17 @@ import org.treeplan.protocol.token.TokenTable;
  * The state of a ledger with enrolled homes from {@code home0} on, runs of four slots and a manual
  * clock. It is loaded from a snapshot after each command.
  */
-final class TestLedger {
+public final class TestLedger {
   static final int HOME_COUNT = 16;
   static final int MIN_MOVERS = 2;
   static final String DATE = "2027-01-12";
 
-  final LedgerState state;
+  public final LedgerState state;
   long nowMillis = Instant.parse("2027-01-11T12:00:00Z").toEpochMilli();
   byte formatVersion = LedgerFormat.VERSION;
   private long nonce;
 
-  TestLedger() {
+  public TestLedger() {
     this(0);
   }
 
@@ -117,6 +118,11 @@ final class TestLedger {
         SearchSettings.create(Objective.of("peak")));
   }
 
+  public RunSpec openAmendment() {
+    completeFirstRun(createRequest(DATE), 9, 9, 9, 9);
+    return openRun(createRequest(DATE)).getSpec();
+  }
+
   RunRecord openRun(RunRequest request) {
     return getRun(((Reply.Opened) execute(new Command.OpenRun(request))).id());
   }
@@ -147,7 +153,7 @@ final class TestLedger {
   }
 
   /** Applies {@code command}, which must not be refused. */
-  Reply execute(Command command) {
+  public Reply execute(Command command) {
     Reply reply = apply(command);
     if (reply instanceof Reply.Refused refused) {
       throw refused.toException();
