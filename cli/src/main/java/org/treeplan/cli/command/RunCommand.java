@@ -58,7 +58,7 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--fresh",
       description =
-          "Plan the whole day from the default plans instead of amending the date's result. For experiments: it may change elapsed slots.")
+          "Plan the whole day from the default plans instead of amending the date's result. For experiments: it may change elapsed slots, and is refused while enrolled homes follow the result.")
   private @Nullable Boolean fresh;
 
   @Option(

@@ -237,7 +237,10 @@ final class RunRecord {
         .isPresent();
   }
 
-  /** A round of ledger format 4 has not stated its offsets. */
+  /**
+   * A round of ledger format 4 has not stated its offsets, and round 0 with frozen slots can
+   * include shifts.
+   */
   void discardAnchorTotals() {
     anchors = new Anchors(anchors.released(), ZoneTotals.NONE, Optional.empty());
   }
@@ -378,6 +381,11 @@ final class RunRecord {
     anchors =
         new Anchors(anchors.released(), ZoneTotals.of(totals), Optional.empty())
             .addRound(ZoneTotals.NONE, spec.createRosterIndex(), tokens, next);
+    if (spec.wasOpenedInFormat6()
+        && getRequest().getFrozenSlotCount() > 0
+        && Aggregate.getMovedCount(joins.total()) > 0) {
+      discardAnchorTotals();
+    }
     appendRound(rounds.createInitialCommit(joins.updates()), totals, next, nowMillis);
   }
 

@@ -186,6 +186,25 @@ final class MemberOffset {
     return words;
   }
 
+  /**
+   * Returns the default plan, or in round 0 the nearest one that the frozen slots permit. No later
+   * round could correct those slots, or raise the cost for the load that is still to come.
+   */
+  private int selectJoinedIndex(MemberPoll poll, Offer offer) {
+    LoadedPlans latest = plans.getLatest();
+    if (poll.poll().hasRounds()
+        || poll.request().getFrozenSlotCount() == 0
+        || offer.hasTrait(Offer.OMITS_LOOKAHEAD)) {
+      return latest.getDefaultIndex();
+    }
+    int index = latest.source().toEligibleIndex(plans.findNearestShift().index());
+    boolean revealsLookahead =
+        context.getRosterPolicy().countsTowardMinMovers(context.getIndex())
+            && latest.source().changesLookahead(computeOffset(poll, latest, index), true)
+                != offer.hasTrait(Offer.CHANGES_LOOKAHEAD);
+    return revealsLookahead ? latest.getDefaultIndex() : index;
+  }
+
   /** Round 0 is the only sum that has the frozen slots. */
   private static int getFirstOffsetSlot(MemberPoll poll) {
     return poll.poll().hasRounds() ? poll.request().getFrozenSlotCount() : 0;
@@ -224,7 +243,7 @@ final class MemberOffset {
                 .toEligibleIndex(
                     ClassicChooser.choosePlan(
                         search.objective(), latest.plans(), poll.signal().orElseThrow().total()))
-            : latest.getDefaultIndex();
+            : selectJoinedIndex(poll, offer);
     int firstSlot = getFirstOffsetSlot(poll);
     LoadedPlans nextAnchor = selectNextAnchor(poll);
     long checksumChange =

@@ -11,6 +11,7 @@ import org.treeplan.protocol.host.EnrolledKeys;
 import org.treeplan.protocol.host.KnownRounds;
 import org.treeplan.protocol.host.RoundStore;
 import org.treeplan.protocol.member.PlanSource;
+import org.treeplan.protocol.member.ServedPlan;
 
 /** Plan sets by agent and date, and the known rounds of each date. */
 public final class PlanDisk implements PlanSource, RoundStore {
@@ -20,6 +21,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<String, KnownRounds> roundsByDate = new HashMap<>();
   private final Map<PlanSet, int[]> carriedWattsByPlans = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
+  private final Map<Key, ServedPlan> servedPlans = new HashMap<>();
   private boolean damaged;
   private long requestMillis;
 
@@ -64,6 +66,15 @@ public final class PlanDisk implements PlanSource, RoundStore {
   }
 
   @Override
+  public ServedPlan getServedPlan(int agent, String date) {
+    return servedPlans.getOrDefault(new Key(agent, date), ServedPlan.NONE);
+  }
+
+  void storeServedPlan(String date, ServedPlan plan) {
+    servedPlans.put(new Key(plan.agent(), date), plan);
+  }
+
+  @Override
   public List<String> listDates() {
     return roundsByDate.keySet().stream().sorted().toList();
   }
@@ -85,6 +96,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   public void dropVersions(int versionCount) {
     damaged = true;
     roundsByDate.clear();
+    servedPlans.clear();
     enrolledKeys = EnrolledKeys.NONE;
     versions.replaceAll((key, stored) -> stored.stream().skip(versionCount).toList());
   }

@@ -53,21 +53,24 @@ final class EnrolledCluster {
 
   /** Returns a request that amends the result of {@code day}, if it has one. */
   RunRequest createRequest(int day) {
+    return createFreshRequest(day).withAmendment(Amendment.REQUESTED);
+  }
+
+  RunRequest createFreshRequest(int day) {
     DeliveryDay calendar = createDay(day);
     long nowMillis = simulation.getWallClockMillis();
     return new RunRequest(
-            nowMillis,
-            calendar.date().toString(),
-            "UTC",
-            calendar.getStart().toEpochMilli(),
-            calendar.slotSeconds(),
-            StandardProfile.createShape(calendar),
-            nowMillis + 5_000,
-            nowMillis + 60_000,
-            true,
-            TreeSettings.create(4, 16, MIN_MOVERS, 1),
-            SearchSettings.create(Objective.of("variance")))
-        .withAmendment(Amendment.REQUESTED);
+        nowMillis,
+        calendar.date().toString(),
+        "UTC",
+        calendar.getStart().toEpochMilli(),
+        calendar.slotSeconds(),
+        StandardProfile.createShape(calendar),
+        nowMillis + 5_000,
+        nowMillis + 60_000,
+        true,
+        TreeSettings.create(4, 16, MIN_MOVERS, 1),
+        SearchSettings.create(Objective.of("variance")));
   }
 
   RunStatus completeRun(RunRequest request) {

@@ -1,15 +1,23 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.KnownRounds;
+import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
 
 /**
  * Which homes a run leaves out after a restore. Two equal clusters execute the runs of the backup.
@@ -90,6 +98,33 @@ class LostRunTest {
     planDay(original, 1);
     restoreLedger(known -> new KnownRounds(List.of(), List.of(), known.sentOffsets()));
     assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  void countsTheLoadThatALostRunHasMovedOutOfElapsedSlots() {
+    int[][] watts = new int[2][24];
+    watts[0][7] = 3000;
+    watts[1][18] = 3000;
+    RunRequest request = restored.createRequest(0).withFrozenSlotCount(13);
+    for (int home = 0; home < HOME_COUNT; home++) {
+      restored.simulation.submitPlans(home, request.date(), new PlanSet(watts, new long[2], 0));
+      restored
+          .simulation
+          .getHosts()
+          .get(home)
+          .getDisk()
+          .storeServedPlan(
+              request.date(), new ServedPlan(home, watts[1], Optional.empty(), 12, 0, 0));
+    }
+
+    RunStatus run = restored.completeRun(request);
+
+    assertThat(Aggregate.getWatts(run.latestRound().orElseThrow().total()))
+        .isEqualTo(Arrays.stream(watts[1]).mapToLong(value -> (long) HOME_COUNT * value).toArray());
+    assertThat(run.waitingCount()).isZero();
+    restored.simulation.advanceWallClock(Duration.ofDays(1));
+    assertThatThrownBy(() -> restored.completeRun(restored.createFreshRequest(0)))
+        .hasMessageContaining("their sum is not stored");
   }
 
   private void loseRevisions(int homeCount) {
