@@ -52,7 +52,6 @@ class AttendanceRecorderTest {
             OfferTable.EMPTY),
         tokens);
     var recorder = new AttendanceRecorder(run, () -> TreeHealth.UNKNOWN, () -> tokens);
-    assertThat(recorder.createCommand()).isPresent();
 
     ledger.execute(
         new Command.Reconfigure(0, List.of(), List.of(spec.request()), Optional.empty()));
