@@ -25,7 +25,11 @@ import org.treeplan.protocol.runtime.RefusedException;
 record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(PlanEditor.class);
 
-  /** Refuses a plan that cannot continue the instruction. */
+  /**
+   * Refuses a plan that cannot continue the instruction.
+   *
+   * @param reservedAfterMillis ignored if the agent would have no plan for the current run
+   */
   PlanVersion submitPlans(
       AgentConfig agent, DeliveryDay day, Submission received, long reservedAfterMillis)
       throws IOException {
@@ -36,7 +40,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             store.submitPlans(
                 agent.number(),
                 day.date().toString(),
-                reservedAfterMillis,
+                hasPlansOrBackup(agent, day) ? reservedAfterMillis : 0,
                 latest ->
                     markRequested(
                         latest
@@ -334,6 +338,15 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
 
   private PlanVersion markRequested(PlanVersion version) {
     return version.withRequestMillis(schedule.getNow().toEpochMilli());
+  }
+
+  private boolean hasPlansOrBackup(AgentConfig agent, DeliveryDay day) {
+    return store.findLatest(agent.number(), day.date().toString()).isPresent()
+        || schedule
+            .createFinder(agent, day)
+            .findBackup()
+            .filter(backup -> backup.planIndex() >= 0)
+            .isPresent();
   }
 
   private boolean followsBackup(AgentConfig agent, DeliveryDay day) {

@@ -51,7 +51,9 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
         Stream.of(
                 Stream.of(new int[0]),
                 streamPreviousChanges(),
+                // Any change that all candidates share would pass for a carry-over.
                 backup
+                    .filter(unused -> finder.isBackupOf(received.plans()))
                     .map(
                         plan ->
                             subtractWatts(

@@ -147,6 +147,13 @@ public final class PlanStore implements PlanSource {
   }
 
   @Override
+  public PlanSet getSubmittedPlans(int agent, String date, PlanSet plans) {
+    return findVersion(agent, date, plans)
+        .map(version -> version.getSubmitted().plans())
+        .orElse(plans);
+  }
+
+  @Override
   public FixedLoad getFixedLoad(int agent, String date, PlanSet plans) {
     return findVersion(agent, date, plans).map(PlanVersion::getFixedLoad).orElse(FixedLoad.NONE);
   }
@@ -242,9 +249,6 @@ public final class PlanStore implements PlanSource {
    * Durably stores what {@code createVersion} returns for the agent's latest version, and applies a
    * persistent opt-out to it. Repeating the latest version writes nothing, and a failure leaves the
    * earlier versions in place.
-   *
-   * @param reservedAfterMillis ignored for a first submission, since the agent would have no plans
-   *     for the current run
    */
   public PlanVersion submitPlans(
       int agent,
@@ -258,7 +262,7 @@ public final class PlanStore implements PlanSource {
           createVersion
               .apply(latest)
               .withOptOut(hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
-              .withReservation(latest.isEmpty() ? 0 : reservedAfterMillis);
+              .withReservation(reservedAfterMillis);
       addVersions(agent, date, latest.stream().toList(), List.of(version));
       return version;
     }

@@ -3,11 +3,13 @@ package org.treeplan.node.plans;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,6 +65,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   }
 
   private final Path directory;
+  private final byte[] publicKey;
   private final Map<String, KnownRounds> cachedDates = new ConcurrentHashMap<>();
   private final Map<String, KnownRounds> unwrittenDates = new ConcurrentHashMap<>();
   private final BoundedSync sync = new BoundedSync(this::writeChanges);
@@ -79,6 +82,12 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
   }
 
   public RoundFiles(Path directory, InstantSource localClock) throws IOException {
+    this(directory, localClock, new byte[0]);
+  }
+
+  /** A stored revocation applies only to the encoded {@code publicKey} that was refused. */
+  public RoundFiles(Path directory, InstantSource localClock, byte[] publicKey) throws IOException {
+    this.publicKey = publicKey;
     this.directory = directory;
     served = new ServedFiles(directory.resolve("served"));
     DurableFiles.createDirectories(directory);
@@ -187,7 +196,7 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
         () -> {
           try {
             if (isRevoked) {
-              DurableFiles.writeAtomically(file, new byte[0]);
+              DurableFiles.writeAtomically(file, publicKey);
             } else {
               DurableFiles.deleteRecursively(file);
             }
@@ -199,7 +208,14 @@ public final class RoundFiles implements RoundStore, AutoCloseable {
 
   @Override
   public boolean readRevocation() {
-    return Files.exists(directory.resolve(REVOCATION_FILE_NAME));
+    try {
+      return Arrays.equals(Files.readAllBytes(directory.resolve(REVOCATION_FILE_NAME)), publicKey);
+    } catch (NoSuchFileException absent) {
+      return false;
+    } catch (IOException e) {
+      LOG.error("This host counts as revoked until a gateway accepts it: {}", e.toString());
+      return true;
+    }
   }
 
   /** Returns whether a failed or stalled write has left an update only in memory. */

@@ -2,6 +2,7 @@ package org.treeplan.node.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +69,12 @@ public final class HostRuntime {
     PlanStore store = new PlanStore(dataDirectory.resolve("plans"));
     importer.importPlans(config.agents(), store);
     HostDirectory directory = new HostDirectory(config.cluster(), dataDirectory);
-    rounds = process.addService(new RoundFiles(dataDirectory.resolve("rounds")));
+    rounds =
+        process.addService(
+            new RoundFiles(
+                dataDirectory.resolve("rounds"),
+                InstantSource.system(),
+                credentials.certificate().getPublicKey().getEncoded()));
     transport =
         process.addTransport(
             credentials, scheduler, directory, TransportSettings.createDefault(), linkFaults);

@@ -20,6 +20,7 @@ import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
@@ -147,6 +148,22 @@ final class TestRounds {
     token = createToken(agent.toIdentity(), getRun(), request, plans, planIndex);
     var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
     backup = reader.encryptBackup(reader.resolve(token, 0));
+    return this;
+  }
+
+  /** Backs up the committed plan as the ledger counts it, with the frozen slots of the base. */
+  TestRounds keepFrozenSlots(PlanStore store) {
+    TokenTable inherited = TokenTable.create(1);
+    inherited.set(0, inheritedToken);
+    var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
+    backup =
+        reader.encryptBackup(
+            reader.resolve(
+                token,
+                0,
+                new int[0],
+                List.of(new EarlierTokens(inherited, getFrozenSlotCount())),
+                0));
     return this;
   }
 

@@ -105,7 +105,9 @@ public final class HostNode implements HostQueries {
         identities.stream()
             .collect(Collectors.toMap(AgentIdentity::getNumber, identity -> identity));
     secretCheck = new SecretCheck(environment, ledger, background, identitiesByNumber);
-    selections = new SelectionService(scheduler, ledger, environment.plans(), identitiesByNumber);
+    selections =
+        new SelectionService(
+            scheduler, ledger, environment.plans(), environment.rounds(), identitiesByNumber);
     synchronizer =
         new RoundSynchronizer(environment, selections, () -> getLedgerTimeMillis().orElseThrow());
     verifier = new RunVerifier(environment, ledger, synchronizer, this::stopRun);

@@ -39,6 +39,9 @@ record InheritedResult(
   @Override
   public Optional<PlanSet> chooseVersion(int index, List<PlanSet> eligible) {
     RunRequest request = definition.spec().request();
+    if (hasOutdatedPlans(index)) {
+      return Optional.empty();
+    }
     return eligible.size() < 2
         ? eligible.stream().findFirst()
         : createFinder(index)
@@ -53,6 +56,19 @@ record InheritedResult(
   public OffsetLog getOffsetLog() {
     return new StoredOffsetLog(
         environment.rounds(), definition.spec().request().date(), definition.recordedRuns());
+  }
+
+  private boolean hasOutdatedPlans(int index) {
+    RunRequest request = definition.spec().request();
+    return request
+        .findBase()
+        .flatMap(base -> environment.rounds().getRounds(request.date()).findRound(base.run()))
+        .filter(
+            base ->
+                !base.restoredPlans().isEmpty()
+                    && createFinder(index)
+                        .hasOutdatedPlans(base, definition.spec().openedAtMillis()))
+        .isPresent();
   }
 
   private InstructionFinder createFinder(int index) {

@@ -74,7 +74,22 @@ public record InstructionFinder(
             round ->
                 rounds
                     .findRestoredPlan(identity.getNumber(), getToken(round))
-                    .map(plan -> createReader(round).decryptBackup(plan.backup().ciphertext())));
+                    .map(
+                        plan ->
+                            createReader(round)
+                                .decryptBackup(plan.backup().ciphertext())
+                                .toFollowedPlan()));
+  }
+
+  /** Returns whether the plan of {@link #findBackup} was derived from {@code submitted}. */
+  public boolean isBackupOf(PlanSet submitted) {
+    return findBackup()
+        .flatMap(Selection::origin)
+        .filter(
+            origin ->
+                origin.submissionDigest()
+                    == createReader(rounds.rounds().get(0)).computeDigest(submitted))
+        .isPresent();
   }
 
   private Token getToken(KnownRound round) {
@@ -178,7 +193,7 @@ public record InstructionFinder(
       committed =
           rounds
               .findRestoredPlan(identity.getNumber(), token)
-              .map(plan -> reader.decryptBackup(plan.backup().ciphertext()))
+              .map(plan -> reader.decryptBackup(plan.backup().ciphertext()).toFollowedPlan())
               .orElse(committed);
     }
     if (committed.planIndex() >= 0 && hasOutdatedPlans(round)) {
@@ -191,26 +206,34 @@ public record InstructionFinder(
     return Optional.of(
         latest
             .map(plans -> followSelection(round, plans, selection))
-            .orElseGet(() -> new Instruction(Source.SELECTION, selection, selection.kind())));
+            .orElseGet(
+                () ->
+                    new Instruction(
+                        Source.SELECTION, selection.toFollowedPlan(), selection.kind())));
   }
 
   /**
    * Returns whether the latest plans are what an old disk had before {@code round} counted others.
    */
   public boolean hasOutdatedPlans(KnownRound round) {
+    return hasOutdatedPlans(round, round.openedAtMillis());
+  }
+
+  /** The same for the latest plans of the run that opened at {@code openedAtMillis}. */
+  boolean hasOutdatedPlans(KnownRound round, long openedAtMillis) {
     int agent = identity.getNumber();
     Token token = getToken(round);
     return rounds
             .findRestoredPlan(agent, token)
             .filter(
                 restored ->
-                    source.getRequestMillis(agent, date, round.openedAtMillis())
+                    source.getRequestMillis(agent, date, openedAtMillis)
                         == restored.outdatedRequestMillis())
             .flatMap(KnownRound.RestoredPlan::outdatedDigest)
             .filter(
                 digest ->
                     source
-                        .findLatestVersion(agent, date, round.openedAtMillis())
+                        .findLatestVersion(agent, date, openedAtMillis)
                         .filter(
                             plans ->
                                 identity.computeDigest(

@@ -17,6 +17,7 @@ import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
+import org.treeplan.protocol.member.ServedPlan;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Query.RoundSelector;
@@ -39,6 +40,7 @@ final class SelectionService {
   private final Executor scheduler;
   private final LedgerClient ledger;
   private final PlanSource plans;
+  private final RoundStore rounds;
   private final Map<Integer, AgentIdentity> identities;
   private final LruCache<Long, Map<Integer, SelectionReader>> readersByRun = new LruCache<>(1);
 
@@ -51,10 +53,12 @@ final class SelectionService {
       Executor scheduler,
       LedgerClient ledger,
       PlanSource plans,
+      RoundStore rounds,
       Map<Integer, AgentIdentity> identities) {
     this.scheduler = scheduler;
     this.ledger = ledger;
     this.plans = plans;
+    this.rounds = rounds;
     this.identities = identities;
   }
 
@@ -92,7 +96,7 @@ final class SelectionService {
 
     long requestMillis = plans.getRequestMillis(agent, request.date(), round.openedAtMillis());
     return new KnownRound.RestoredPlan(
-        createBackup(round, selection),
+        createBackup(round, selection, ServedPlan.NONE),
         plans
             .findLatestVersion(agent, request.date(), round.openedAtMillis())
             .filter(latest -> requestMillis < getStartMillis(round, agent))
@@ -143,7 +147,10 @@ final class SelectionService {
     for (int first = 0; first < missing.size(); first += chunkSize) {
       Stream<Command.Backup> backups =
           missing.subList(first, Math.min(first + chunkSize, missing.size())).stream()
-              .map(selection -> createBackup(tokens, selection));
+              .map(
+                  selection ->
+                      createBackup(
+                          tokens, selection, getServedPlan(tokens.request(), selection.agent())));
       stored =
           stored.thenCompose(
               unused ->
@@ -153,9 +160,17 @@ final class SelectionService {
     return stored;
   }
 
-  private Command.Backup createBackup(Reply.Tokens round, Selection selection) {
+  private ServedPlan getServedPlan(RunRequest request, int agent) {
+    return request.getFrozenSlotCount() == 0
+        ? ServedPlan.NONE
+        : rounds.getServedPlan(agent, request.date());
+  }
+
+  private Command.Backup createBackup(Reply.Tokens round, Selection selection, ServedPlan served) {
     return new Command.Backup(
-        selection.agent(), getReader(round, selection.agent()).encryptBackup(selection));
+        selection.agent(),
+        getReader(round, selection.agent())
+            .encryptBackup(selection, served.keepElapsedSlots(selection.toFollowedPlan().watts())));
   }
 
   /** Returns the query that is in flight, or else sends one. */

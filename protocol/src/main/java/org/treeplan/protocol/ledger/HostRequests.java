@@ -30,7 +30,7 @@ import org.treeplan.protocol.topology.RosterIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
 final class HostRequests {
-  private static final int MAX_BACKUP_BYTES = 64 + 2 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
+  private static final int MAX_BACKUP_BYTES = 64 + 3 * Integer.BYTES * PlanSet.MAX_SLOT_COUNT;
   private static final int MAX_NAME_LENGTH = 256;
 
   private final QueryBarrier barrier;

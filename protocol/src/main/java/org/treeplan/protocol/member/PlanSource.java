@@ -41,6 +41,11 @@ public interface PlanSource {
     return getVersions(agent, date).stream().findFirst();
   }
 
+  /** Returns the submission from which the host has derived {@code plans}. */
+  default PlanSet getSubmittedPlans(int agent, String date, PlanSet plans) {
+    return plans;
+  }
+
   /** Returns the load that could no longer change when {@code plans} became the latest version. */
   default FixedLoad getFixedLoad(int agent, String date, PlanSet plans) {
     return FixedLoad.NONE;

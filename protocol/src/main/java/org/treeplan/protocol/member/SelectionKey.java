@@ -32,6 +32,7 @@ final class SelectionKey {
   private static final int GCM_NONCE_BYTES = 12;
   private static final int GCM_TAG_BITS = 128;
   private static final int ESTIMATE_FLAG = PlanSet.MAX_PLAN_COUNT;
+  private static final int ORIGIN_FLAG = 2 * ESTIMATE_FLAG;
 
   private final AgentIdentity identity;
   private final long run;
@@ -102,13 +103,16 @@ final class SelectionKey {
    * Returns the nonce and ciphertext of the final selection. The nonce is a keyed hash of the
    * plaintext, so even a ledger whose disks were rolled back cannot cause its reuse. The watts are
    * padded to {@code minSlotCount}, which hides the plan's length. Only an estimate has counted
-   * watts, and {@link #ESTIMATE_FLAG} in its plan index.
+   * watts, and {@link #ESTIMATE_FLAG} in its plan index. The origin, in the second line, is present
+   * with {@link #ORIGIN_FLAG}.
    *
    * <pre>
-   * | slots after the plan's end (2) | plan index (2) | watts (4 each) | counted watts |
+   * | slots after the plan's end (2) | plan index (2) |
+   * | submission digest (8) | frozen slot count (4) | frozen watts (4 each) |
+   * | watts (4 each) | counted watts |
    * </pre>
    */
-  byte[] encryptBackup(Selection selection, int minSlotCount) {
+  byte[] encryptBackup(Selection selection, Selection.Origin origin, int minSlotCount) {
     int[] longer =
         selection.countedWatts().length > selection.watts().length
             ? selection.countedWatts().clone()
@@ -119,7 +123,15 @@ final class SelectionKey {
     boolean isEstimate = selection.kind() == Selection.Kind.ESTIMATE;
     IntStream.Builder values = IntStream.builder();
     values.add(
-        extensionCount << Short.SIZE | selection.planIndex() | (isEstimate ? ESTIMATE_FLAG : 0));
+        extensionCount << Short.SIZE
+            | selection.planIndex()
+            | (isEstimate ? ESTIMATE_FLAG : 0)
+            | ORIGIN_FLAG);
+    values
+        .add((int) (origin.submissionDigest() >>> Integer.SIZE))
+        .add((int) origin.submissionDigest())
+        .add(origin.frozenWatts().length);
+    Arrays.stream(origin.frozenWatts()).forEach(values);
     Arrays.stream(watts).forEach(values);
     if (isEstimate) {
       Arrays.stream(selection.countedWatts()).forEach(values);
@@ -149,16 +161,26 @@ final class SelectionKey {
     int extensionCount = plaintext.getShort();
     int flaggedIndex = plaintext.getShort();
     boolean isEstimate = (flaggedIndex & ESTIMATE_FLAG) != 0;
+    Optional<Selection.Origin> origin =
+        (flaggedIndex & ORIGIN_FLAG) == 0 ? Optional.empty() : Optional.of(decodeOrigin(plaintext));
     int[] watts = new int[plaintext.remaining() / Integer.BYTES];
     plaintext.asIntBuffer().get(watts);
     int countedStart = isEstimate ? watts.length - slotCount : 0;
     return new Selection(
         identity.getNumber(),
         isEstimate ? Selection.Kind.ESTIMATE : Selection.Kind.PLAN,
-        flaggedIndex & ~ESTIMATE_FLAG,
+        flaggedIndex & ~(ESTIMATE_FLAG | ORIGIN_FLAG),
         Arrays.copyOf(watts, (isEstimate ? countedStart : watts.length) - extensionCount),
         Optional.empty(),
-        Arrays.copyOfRange(watts, countedStart, countedStart + slotCount));
+        Arrays.copyOfRange(watts, countedStart, countedStart + slotCount),
+        origin);
+  }
+
+  private static Selection.Origin decodeOrigin(ByteBuffer plaintext) {
+    long submissionDigest = plaintext.getLong();
+    int[] frozenWatts = new int[plaintext.getInt()];
+    Arrays.setAll(frozenWatts, slot -> plaintext.getInt());
+    return new Selection.Origin(submissionDigest, frozenWatts);
   }
 
   private Optional<byte[]> applyBackupCipher(int mode, byte[] nonce, byte[] input) {

@@ -225,7 +225,26 @@ public final class SelectionReader {
 
   /** Encrypts the agent's selection in the last round; never call it for another round. */
   public byte[] encryptBackup(Selection selection) {
-    return key.encryptBackup(selection, computeMaxPlanSlotCount());
+    return encryptBackup(selection, selection.toFollowedPlan().watts());
+  }
+
+  /** Like {@link #encryptBackup(Selection)}, for a home that was told {@code followedWatts}. */
+  public byte[] encryptBackup(Selection selection, int[] followedWatts) {
+    long submissionDigest =
+        selection
+            .plans()
+            .map(plans -> computeDigest(source.getSubmittedPlans(agent, request.date(), plans)))
+            .or(() -> selection.origin().map(Selection.Origin::submissionDigest))
+            .orElse(0L);
+    return key.encryptBackup(
+        selection,
+        new Selection.Origin(
+            submissionDigest, Arrays.copyOf(followedWatts, request.getFrozenSlotCount())),
+        computeMaxPlanSlotCount());
+  }
+
+  public long computeDigest(PlanSet plans) {
+    return key.getDigests().computeDigest(plans);
   }
 
   /** A plan with a calendar can go on until the end of the next day. */

@@ -96,6 +96,22 @@ class HomeDeviceIT {
     }
   }
 
+  @Test
+  void acceptsPlansOfflineAfterItsKeyWasRenewed() throws Exception {
+    deployment.startProcess("host", HOME);
+    ApiClient host = deployment.createHostClient(HOME);
+    deployment.waitUntil(() -> host.getJson("/health").path("status").asText().equals("ok"));
+    deployment.runCommand(0, "enroll renew --config ~/home/config");
+    deployment.waitUntil(() -> Files.exists(root.resolve("home/data/rounds/revoked")));
+
+    IntStream.range(0, 3).forEach(replica -> deployment.killProcess("ledger-" + replica));
+    deployment.restartProcess("host", HOME);
+    deployment.waitUntil(() -> host.getJson("/health").isObject());
+
+    assertThat(host.getJson("/health").path("refusal").asText()).isNotEqualTo("revoked");
+    submitPlans(host, 1, 1, "");
+  }
+
   private void waitForPayload(Mosquitto broker, String topic, String expectedText)
       throws InterruptedException {
     deployment.waitUntil(

@@ -165,6 +165,32 @@ class HostHistoryTest {
   }
 
   @Test
+  void anAmendmentIgnoresThePlansOfAnOldDisk() {
+    run.openRun().cluster.awaitFinalRuns();
+    int[] countedWatts = run.getCountedWatts(AGENT);
+    run.getHost(AGENT).crashFor(SECOND);
+    run.getHost(AGENT).getDisk().dropVersions(0);
+    run.submitConstantPlan(AGENT, 1);
+    run.getHost(AGENT).getDisk().setRequestMillis(1);
+    run.runForSeconds(10);
+    assertThat(getInstructedWatts(AGENT)).isEqualTo(countedWatts);
+    int[] otherAgents =
+        IntStream.range(0, TestRun.AGENT_COUNT)
+            .filter(agent -> !run.getHost(agent).equals(run.getHost(AGENT)))
+            .toArray();
+    Arrays.stream(otherAgents).forEach(agent -> run.submitConstantPlan(agent, agent + 2));
+
+    run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
+    // The checks of awaitFinalRuns take the disk's plans for the home's latest.
+    run.waitUntil(() -> run.cluster.getRounds().getRuns().size() == 2 && run.getTruth().isFinal());
+    run.runForSeconds(5);
+
+    assertThat(run.getCountedWatts(otherAgents[0])).containsOnly(otherAgents[0] + 2);
+    assertThat(run.getCountedWatts(AGENT)).isEqualTo(countedWatts);
+    assertThat(getInstructedWatts(AGENT)).isEqualTo(countedWatts);
+  }
+
+  @Test
   void anAmendmentPromisesNoAdmissionAtItsStart() {
     run.openRun().cluster.awaitFinalRuns();
     run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);

@@ -1,0 +1,80 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests at a host that follows the ledger's backup of its plan. */
+class LostDiskTest extends HomeRoutesFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 14})
+  void aLoadThatIsAddedToEveryCandidateIsARevision(int addedHour) throws IOException {
+    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 2));
+    commitPlan(1);
+    readBackup();
+
+    submitPlans(
+        TODAY,
+        "",
+        createCarPlan(TODAY, 0, 36, 18, addedHour),
+        createCarPlan(TODAY, 0, 36, 2, addedHour));
+
+    assertChargingHours(2, addedHour);
+  }
+
+  @Test
+  void plansForTheNextRunLeaveTheBackupInForce() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    readBackup();
+
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 17)))
+        .isEqualTo(200);
+    restartHost();
+    assertThat(listScheduledHours()).containsExactly(2);
+
+    setHour(-8);
+    commitPlan(0);
+    assertChargingHours(17);
+  }
+
+  @Test
+  void firstPlansForTheNextRunApplyAtOnceWithoutABackup() throws IOException {
+    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
+
+    submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 17));
+
+    assertChargingHours(17);
+  }
+
+  @Test
+  void aRevisedLoadThatRanBeforeTheAmendmentIsNotRepeated() throws IOException {
+    putPlans(TODAY, -1, 17, 21);
+    commitPlan(1);
+    setHour(6);
+    putPlans(TODAY, -1, 8, 19);
+    setHour(12);
+    storeRound(
+        ledger
+            .openRun(now, false)
+            .commitPlan(store, 0)
+            .keepFrozenSlots(store)
+            .createRound(now, List.of()));
+    assertChargingHours(8);
+    setHour(14);
+    readBackup();
+
+    assertThat(getInstruction(TODAY).at("/values/32").asInt()).isEqualTo(CAR_WATTS);
+    putPlans(TODAY, -1, 8, 19);
+    assertThat(listScheduledHours()).isEmpty();
+  }
+
+  private void readBackup() throws IOException {
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+  }
+}
