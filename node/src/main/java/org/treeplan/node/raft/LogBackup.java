@@ -140,6 +140,7 @@ public final class LogBackup {
     UUID groupId =
         ReplicaStorage.deriveGroupId(
             Credentials.read(config.credentialsDirectory()), config.addresses().size());
+    FileOwners.createTraversableParents(config.dataDirectory());
     try (var zip = new ZipFile(archive.toFile());
         var storage = ReplicaStorage.open(config.dataDirectory(), groupId)) {
       if (!storage.getLog().listDataFiles().isEmpty()) {

@@ -7,6 +7,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ public final class FileOwners {
    */
   public static void transferFromRoot(
       Path dataDirectory, Set<String> entryNames, Path configDirectory) throws IOException {
-    if (!ROOT.equals(System.getProperty("user.name")) || !Files.isDirectory(dataDirectory)) {
+    if (!isRoot() || !Files.isDirectory(dataDirectory)) {
       return;
     }
     UserPrincipal owner = Files.getOwner(dataDirectory);
@@ -44,6 +45,23 @@ public final class FileOwners {
     if (!hasOtherEntries) {
       Files.setOwner(dataDirectory, owner);
     }
+  }
+
+  /**
+   * If this process runs as root, creates the missing parents of {@code directory} with mode 0755,
+   * as systemd does, whatever the umask.
+   */
+  public static void createTraversableParents(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().normalize().getParent();
+    if (isRoot() && parent != null && Files.notExists(parent)) {
+      createTraversableParents(parent);
+      DurableFiles.createDirectories(parent);
+      Files.setPosixFilePermissions(parent, PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
+  }
+
+  private static boolean isRoot() {
+    return ROOT.equals(System.getProperty("user.name"));
   }
 
   private static void setOwnerRecursively(Path root, UserPrincipal owner) throws IOException {

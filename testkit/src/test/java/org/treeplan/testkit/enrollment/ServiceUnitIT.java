@@ -95,6 +95,21 @@ class ServiceUnitIT {
   }
 
   @Test
+  void restoreUnderARestrictiveUmaskCreatesAccessibleParents() throws Exception {
+    deployment.runCommand(0, "backup --config ~/etc/treeplan/ledger --output ~/ledger.zip");
+    services.killProcess(getLogFile("ledger"));
+    DurableFiles.deleteRecursively(root.resolve("var/lib/treeplan"));
+
+    assertThat(
+            runShell(
+                "umask 027 && opt/treeplan/bin/treeplan restore --config etc/treeplan/ledger"
+                    + " --data-dir var/lib/treeplan/ledger --input ledger.zip"))
+        .isZero();
+    startService("ledger", ledger);
+    assertThat(ledger.getJson("/v1/agents").get("agents")).hasSize(1);
+  }
+
+  @Test
   void servicesStartAfterTheAdministratorRenewsTheirCertificates() throws Exception {
     installService("host", "home");
     deployment.runCommand(0, "enroll renew --config ~/etc/treeplan/host");
