@@ -39,11 +39,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Run {{ $labels.run }} is not final after its cutoff. Restore the ledger's quorum.
+      # A run with too few homes to start gets round 0 only at its cutoff.
       - alert: TreeplanFewHomesJoined
         expr: >-
           max by (run) (treeplan_current_run_joined_agents / treeplan_current_run_agents and on (instance) treeplan:current_replica) < 0.9
           and max by (run) (treeplan_current_run_round and on (instance) treeplan:current_replica) >= 0
-          and max by (run) (treeplan_current_run_final and on (instance) treeplan:current_replica) == 0
+          and (max by (run) (treeplan_current_run_final and on (instance) treeplan:current_replica) == 0
+          or max by (run) (treeplan_current_run_cutoff_timestamp_seconds and on (instance) treeplan:current_replica) > time() - 900)
         for: 2m
         labels: {severity: warning}
         annotations:

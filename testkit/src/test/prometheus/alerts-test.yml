@@ -68,3 +68,16 @@ tests:
       - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-13-1"}', values: 60x10}
     promql_expr_test:
       - {expr: *firing, eval_time: 8m, exp_samples: [*cutoff]}
+  - name: No home joins, so the run gets round 0 only when it becomes final
+    interval: 1m
+    input_series:
+      - {series: 'treeplan_ledger_leader{instance="current"}', values: 1x30}
+      - {series: 'treeplan_current_run_final{instance="current",run="2027-01-12-1"}', values: 0x4 1x25}
+      - {series: 'treeplan_current_run_round{instance="current",run="2027-01-12-1"}', values: NaN+0x4 0x25}
+      - {series: 'treeplan_current_run_cutoff_timestamp_seconds{instance="current",run="2027-01-12-1"}', values: 300x30}
+      - {series: 'treeplan_current_run_agents{instance="current",run="2027-01-12-1"}', values: 100x30}
+      - {series: 'treeplan_current_run_joined_agents{instance="current",run="2027-01-12-1"}', values: 0x30}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [*joined]}
+      - {expr: *firing, eval_time: 25m, exp_samples: []}

@@ -79,11 +79,12 @@ final class LedgerMetrics {
     addGauge(
         registry,
         "day.ahead.cutoff.timestamp.seconds",
-        "The latest cutoff of any run that is no amendment",
+        "The latest cutoff of any run that is scheduled or is no amendment",
         () ->
             state.listRuns().stream()
                 .map(RunStatus::request)
-                .filter(request -> request.findBase().isEmpty())
+                .filter(
+                    request -> request.findBase().isEmpty() || RunScheduler.isScheduled(request))
                 .mapToDouble(request -> request.cutoffMillis() / 1000.0)
                 .max()
                 .orElse(Double.NaN));

@@ -166,7 +166,7 @@ final class RunScheduler {
             : state.listRuns().stream()
                 .filter(run -> run.phase() == RunPhase.JOINING)
                 .map(RunStatus::request)
-                .filter(run -> run.nonce() == deriveNonce(LocalDate.parse(run.date())))
+                .filter(RunScheduler::isScheduled)
                 .map(run -> applySchedule(state, schedule, run))
                 .toList());
   }
@@ -218,6 +218,10 @@ final class RunScheduler {
 
   private DailySchedule.Occurrence findNextOccurrence(DailySchedule schedule) {
     return schedule.findNextOccurrence(clock.instant(), cluster.timeZone());
+  }
+
+  static boolean isScheduled(RunRequest request) {
+    return request.nonce() == deriveNonce(LocalDate.parse(request.date()));
   }
 
   private static long deriveNonce(LocalDate date) {
