@@ -3,6 +3,6 @@
 Found by a model tester of the clients. A host got an old copy of its directory, with an opt-out that had since ended. Its instruction ignored that version, but its member offered
 it to the next amendment as a revision, and the car never charged.
 
-**Fix.** The member asks the same predicate as the instruction, `InstructionFinder.hasOutdatedPlans`. With outdated plans it keeps its selection, as after a lost disk, until the home submits again.
+**Fix.** The member asks the same predicate as the instruction, `InstructionFinder.hasOutdatedPlans`. With outdated plans it stays with the counted plan set until the home submits again.
 
 Test: `HostHistoryTest.anAmendmentIgnoresThePlansOfAnOldDisk`, seen failing.

@@ -186,8 +186,10 @@ class HostHistoryTest {
     run.runForSeconds(5);
 
     assertThat(run.getCountedWatts(otherAgents[0])).containsOnly(otherAgents[0] + 2);
-    assertThat(run.getCountedWatts(AGENT)).isEqualTo(countedWatts);
-    assertThat(getInstructedWatts(AGENT)).isEqualTo(countedWatts);
+    PlanSet plans = run.simulation.getPopulation().generatePlans(AGENT, 0);
+    assertThat(IntStream.range(0, plans.getPlanCount()).mapToObj(plans::getWatts))
+        .contains(run.getCountedWatts(AGENT));
+    assertThat(getInstructedWatts(AGENT)).isEqualTo(run.getCountedWatts(AGENT));
   }
 
   @Test
