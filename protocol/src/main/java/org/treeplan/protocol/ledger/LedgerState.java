@@ -29,6 +29,7 @@ import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunStatus;
@@ -165,10 +166,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         .toList();
   }
 
-  /** Returns the id of the later, final run that stands for the date of run {@code id}. */
+  /** Returns the id of the newest final run of the same date that follows run {@code id}. */
   public synchronized Optional<String> findReplacement(String id) {
     RunSpec spec = runs.getById(id).getSpec();
-    return runs.findResult(spec.request().date())
+    return runs.findNewest(spec.request().date(), RunPhase.FINAL::equals)
         .filter(run -> run.getSpec().number() > spec.number())
         .map(run -> run.getSpec().id());
   }

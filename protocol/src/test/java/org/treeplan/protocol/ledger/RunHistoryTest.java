@@ -30,6 +30,18 @@ class RunHistoryTest {
   private final TestLedger ledger = new TestLedger(TestLedger.HOME_COUNT);
 
   @Test
+  void keepsARunReplacedAfterARestoreHasAbandonedALaterOne() {
+    String firstId = ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9).getSpec().id();
+    String secondId = ledger.finalizeRun(ledger.openRun(ledger.createRequest(DATE))).getSpec().id();
+    ledger.openRun(ledger.createRequest(DATE));
+
+    ledger.execute(new Command.MarkRestored());
+
+    assertThat(ledger.state.findReplacement(firstId)).contains(secondId);
+    assertThat(ledger.state.findReplacement(secondId)).isEmpty();
+  }
+
+  @Test
   void blamesNoRestoreForAReopenedRun() {
     reopenRun(ledger.openRun(ledger.createRequest(DATE)));
 
