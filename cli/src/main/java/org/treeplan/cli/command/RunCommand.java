@@ -64,7 +64,7 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--no-limits",
       description =
-          "Lift the limits that the run would inherit from the amended result or the date's inputs. The grid's limits stay.")
+          "Lift the limits that the run would inherit from the amended result, the date's inputs or the schedule. The grid's limits stay.")
   private @Nullable Boolean liftsLimits;
 
   @Option(

@@ -59,6 +59,16 @@ public record DailySchedule(
         : Json.MAPPER.convertValue(options, OpenRunBody.class);
   }
 
+  /** Returns a copy of the options, with the slots of {@code day} unless they have their own. */
+  OpenRunBody createBody(DeliveryDay day) {
+    OpenRunBody body = createBody();
+    if (body.slotCount == null || body.slotCount == day.getWallClockSlotCount()) {
+      body.slotCount = day.getSlotCount();
+      body.alignToDay(day);
+    }
+    return body;
+  }
+
   /** Returns the first occurrence whose cutoff is after {@code now}. */
   Occurrence findNextOccurrence(Instant now, ZoneId timeZone) {
     LocalDate today = LocalDate.ofInstant(now, timeZone);

@@ -1,5 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -88,6 +89,22 @@ final class RunRequests {
         .findAny();
   }
 
+  /**
+   * Returns {@code body} completed from {@code schedule}, unless it is fresh or has other slots.
+   */
+  static OpenRunBody applySchedule(
+      OpenRunBody body, DailySchedule schedule, ClusterConfig cluster, Instant now) {
+    DeliveryDay day = createDay(Objects.requireNonNull(body.date), cluster);
+    OpenRunBody scheduled = schedule.createBody(day);
+    if (isFresh(body, cluster, now) || countSlots(body, day) != countSlots(scheduled, day)) {
+      return body;
+    }
+    scheduled.applyOverrides(body);
+    ObjectNode fields = Json.MAPPER.valueToTree(scheduled);
+    fields.setAll(Json.MAPPER.<ObjectNode>valueToTree(body));
+    return Json.MAPPER.convertValue(fields, OpenRunBody.class);
+  }
+
   /** Returns the run that the request with {@code nonce} has opened. */
   static Optional<RunStatus> findRun(LedgerState state, long nonce) {
     return state.listRuns().stream()
@@ -96,6 +113,10 @@ final class RunRequests {
   }
 
   static DeliveryDay createDay(LocalDate date, ClusterConfig cluster) {
+    Reason.INVALID.require(
+        date.getYear() >= 1970 && date.getYear() <= 9999,
+        "date is %s, expected a year from 1970 to 9999",
+        date);
     return refuseInvalid(() -> new DeliveryDay(date, cluster.timeZone(), cluster.slotSeconds()));
   }
 
@@ -115,10 +136,6 @@ final class RunRequests {
     if (body.date == null || body.cutoff == null) {
       throw new IllegalArgumentException(
           (body.date == null ? "date" : "cutoff") + ": required field is missing");
-    }
-    if (body.date.getYear() < 1970 || body.date.getYear() > 9999) {
-      throw new IllegalArgumentException(
-          "date is " + body.date + ", expected a year from 1970 to 9999");
     }
     Instant cutoff = body.cutoff.toInstant();
     if (cutoff.isBefore(Instant.EPOCH) || cutoff.isAfter(now.plus(MAX_RUN_DURATION))) {

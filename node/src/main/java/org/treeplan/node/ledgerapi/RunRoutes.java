@@ -74,8 +74,8 @@ final class RunRoutes {
   }
 
   /**
-   * The fields of {@code body} override the inputs that are stored for its date. An amendment
-   * defaults to the settings of the result that it amends.
+   * The fields of {@code body} override the inputs that are stored for its date, and those the
+   * schedule. An amendment defaults to the settings of the result that it amends.
    */
   private RunRequest createRequest(LedgerState state, OpenRunBody body, long nonce) {
     OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
@@ -85,6 +85,10 @@ final class RunRoutes {
       completed.inheritSettings(base.get());
     } else if (body.date != null) {
       completed.applyDefaults(StoredSettings.getInputs(state, body.date));
+      Optional<DailySchedule> schedule = StoredSettings.findSchedule(state);
+      if (schedule.isPresent()) {
+        completed = RunRequests.applySchedule(completed, schedule.get(), cluster, now);
+      }
     }
     if (Boolean.TRUE.equals(body.noLimits)) {
       completed.lowerLimitWatts = body.lowerLimitWatts;

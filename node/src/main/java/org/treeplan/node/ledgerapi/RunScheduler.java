@@ -114,11 +114,7 @@ final class RunScheduler {
     LocalDate date = occurrence.date();
     Instant now = clock.instant();
     DeliveryDay day = RunRequests.createDay(date, cluster);
-    OpenRunBody body = schedule.createBody();
-    if (body.slotCount == null || body.slotCount == day.getWallClockSlotCount()) {
-      body.slotCount = day.getSlotCount();
-      body.alignToDay(day);
-    }
+    OpenRunBody body = schedule.createBody(day);
     body.applyOverrides(inputs);
     body.date = date;
     body.setImpliedCost();

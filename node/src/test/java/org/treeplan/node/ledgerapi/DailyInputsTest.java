@@ -272,6 +272,40 @@ class DailyInputsTest {
   }
 
   @Test
+  void aManualRunAfterAnOutageTakesTheSchedulesOptions() {
+    readSuccess(
+        putSchedule(
+            "'burden_weight': 0.1, 'max_iterations': 9, " + formatCurve("upper_limit_watts", 7)));
+    readSuccess(patchPrices(2));
+    replica.advanceClock(CUTOFF);
+
+    readSuccess(openRun(LATER_CUTOFF, "'max_iterations': 5"));
+    readSuccess(openRun(LATER_CUTOFF, "'no_limits': true"));
+    readSuccess(openRun(LATER_CUTOFF, "'fresh': true"));
+
+    assertThat(replica.getObjective(RUN_ID).limits().upperWatts()).containsOnly(7);
+    assertThat(replica.getObjective(RUN_ID).curve()).containsOnly(2_000_000);
+    assertThat(replica.getRequest(RUN_ID).search().burdenWeight()).isEqualTo(0.1);
+    assertThat(replica.getRequest(RUN_ID).search().maxIterations()).isEqualTo(5);
+    assertThat(replica.getObjective("2027-01-12-2").limits().upperWatts()).isEmpty();
+    assertThat(replica.getObjective("2027-01-12-3").limits().upperWatts()).isEmpty();
+  }
+
+  @Test
+  void theCurveOfAManualRunReplacesTheSchedulesCost() {
+    readSuccess(putSchedule("'cost': 'variance'"));
+
+    readSuccess(openRun(LATER_CUTOFF, formatCurve("prices", 2)));
+
+    assertThat(replica.getObjective(RUN_ID).name()).isEqualTo("price");
+    assertProblem(
+        replica.sendRequest(
+            "POST", "/v1/runs", "{'date': '+999999999-12-31', 'cutoff': '%s'}".formatted(CUTOFF)),
+        400,
+        "date");
+  }
+
+  @Test
   void liftsTheInheritedLimitsButKeepsTheAmendmentsOwn() {
     readSuccess(patchInputs("upper_limit_watts", 7));
     readSuccess(openRun(CUTOFF, formatCurve("prices", 2)));
