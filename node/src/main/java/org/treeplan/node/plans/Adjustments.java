@@ -18,6 +18,7 @@ import org.treeplan.core.plan.PlanSet;
  * @param keptIndex the submitted plan that an opt-out keeps
  * @param requestMillis when the home requested the version; 0 for imported plans and those of
  *     earlier releases
+ * @param isFromFormat4 whether the submission was first stored in plan store format 4
  */
 record Adjustments(
     Optional<CarryOver> carryOver,
@@ -26,8 +27,9 @@ record Adjustments(
     FixedLoad fixedLoad,
     Optional<String> fixedPayload,
     int keptIndex,
-    long requestMillis) {
-  static Adjustments createNeutral(PlanSet submitted) {
+    long requestMillis,
+    boolean isFromFormat4) {
+  static Adjustments createNeutral(PlanSet submitted, boolean isFromFormat4) {
     return new Adjustments(
         Optional.empty(),
         FixedLoad.NONE,
@@ -35,7 +37,8 @@ record Adjustments(
         FixedLoad.NONE,
         Optional.empty(),
         submitted.getDefaultIndex(),
-        0);
+        0,
+        isFromFormat4);
   }
 
   Adjustments withCarryOver(CarryOver other) {
@@ -46,12 +49,20 @@ record Adjustments(
         fixedLoad,
         fixedPayload,
         keptIndex,
-        requestMillis);
+        requestMillis,
+        isFromFormat4);
   }
 
   Adjustments withRequestMillis(long millis) {
     return new Adjustments(
-        carryOver, alignment, alignedPlans, fixedLoad, fixedPayload, keptIndex, millis);
+        carryOver,
+        alignment,
+        alignedPlans,
+        fixedLoad,
+        fixedPayload,
+        keptIndex,
+        millis,
+        isFromFormat4);
   }
 
   Adjustments clearFixedLoad(int defaultIndex) {
@@ -62,18 +73,33 @@ record Adjustments(
         FixedLoad.NONE,
         Optional.empty(),
         defaultIndex,
-        requestMillis);
+        requestMillis,
+        isFromFormat4);
   }
 
   Adjustments clearAlignment() {
     return new Adjustments(
-        carryOver, FixedLoad.NONE, new BitSet(), fixedLoad, fixedPayload, keptIndex, requestMillis);
+        carryOver,
+        FixedLoad.NONE,
+        new BitSet(),
+        fixedLoad,
+        fixedPayload,
+        keptIndex,
+        requestMillis,
+        isFromFormat4);
   }
 
   Adjustments releaseNextDay() {
     var load = new FixedLoad(fixedLoad.watts(), fixedLoad.elapsedSlotCount(), Optional.empty());
     return new Adjustments(
-        carryOver, alignment, alignedPlans, load, fixedPayload, keptIndex, requestMillis);
+        carryOver,
+        alignment,
+        alignedPlans,
+        load,
+        fixedPayload,
+        keptIndex,
+        requestMillis,
+        isFromFormat4);
   }
 
   /**
@@ -94,9 +120,23 @@ record Adjustments(
     return IntStream.range(0, current.getPlanCount())
             .anyMatch(index -> load.computeDistanceWatts(current.getWatts(index)) == 0)
         ? new Adjustments(
-            carryOver, alignment, alignedPlans, load, followed.payload(), kept, requestMillis)
+            carryOver,
+            alignment,
+            alignedPlans,
+            load,
+            followed.payload(),
+            kept,
+            requestMillis,
+            isFromFormat4)
         : new Adjustments(
-            carryOver, load, continuing, load, followed.payload(), kept, requestMillis);
+            carryOver,
+            load,
+            continuing,
+            load,
+            followed.payload(),
+            kept,
+            requestMillis,
+            isFromFormat4);
   }
 
   /**
@@ -108,7 +148,14 @@ record Adjustments(
     BitSet all = new BitSet();
     all.set(0, submitted.getPlanCount());
     return new Adjustments(
-        Optional.empty(), load, all, load, followed.payload(), submitted.getDefaultIndex(), 0);
+        Optional.empty(),
+        load,
+        all,
+        load,
+        followed.payload(),
+        submitted.getDefaultIndex(),
+        0,
+        false);
   }
 
   /** Returns all plans of {@code submitted}, in their order. */

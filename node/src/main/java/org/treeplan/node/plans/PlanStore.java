@@ -167,6 +167,13 @@ public final class PlanStore implements PlanSource {
   }
 
   @Override
+  public Optional<PlanSet> findFormat4Plans(int agent, String date, PlanSet plans) {
+    return findVersion(agent, date, plans)
+        .filter(version -> version.getAdjustments().isFromFormat4())
+        .map(version -> version.getSubmitted().plans());
+  }
+
+  @Override
   public boolean pinVersion(int agent, String date, PlanSet plans) {
     if (date.compareTo(latestJoinDate) > 0) {
       latestJoinDate = date;

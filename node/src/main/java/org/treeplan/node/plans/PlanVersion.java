@@ -39,7 +39,8 @@ public final class PlanVersion {
 
   /** Returns the version that offers {@code submitted} as it is. */
   public static PlanVersion of(Submission submitted) {
-    return new PlanVersion(submitted, 0, OptOut.NONE, Adjustments.createNeutral(submitted.plans()));
+    return new PlanVersion(
+        submitted, 0, OptOut.NONE, Adjustments.createNeutral(submitted.plans(), false));
   }
 
   /**

@@ -153,7 +153,7 @@ final class SegmentFile {
     Adjustments adjustments =
         version >= 5
             ? ADJUSTMENTS.decode(readBytes(entry, entry.getInt()))
-            : Adjustments.createNeutral(plans);
+            : Adjustments.createNeutral(plans, version == 4);
     var annotations = new ArrayList<Submission.Annotation>();
     while (entry.hasRemaining()) {
       annotations.add(new Submission.Annotation(readText(entry), readText(entry)));

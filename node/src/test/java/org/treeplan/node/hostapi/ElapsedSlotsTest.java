@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.Submission;
+import org.treeplan.node.plans.TestSegments;
 import org.treeplan.protocol.member.PlanSetpoints;
 
 /** The power and the setpoints that a home was told for a slot that has ended never change. */
@@ -236,27 +239,63 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertChargingHours(26, 43);
   }
 
+  @Test
+  void aLostAmendmentKeepsReservedPlansWhoseLoadHasRun() throws IOException {
+    putPlans(TODAY, -1, 18);
+    commitPlan(0);
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 2))).isEqualTo(200);
+    setHour(-9);
+    commitPlan(0);
+    setHour(10);
+
+    loseRun(2);
+
+    assertChargingHours(2);
+  }
+
+  @Test
+  void aLostFirstRunSkipsReservedPlansThatRepeatAnElapsedLoad() throws IOException {
+    putPlans(TODAY, -1, 2);
+    commitPlan(0);
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 18)))
+        .isEqualTo(200);
+    setHour(10);
+
+    loseRun(1);
+
+    assertChargingHours(2);
+  }
+
   /**
    * Release 0a661ae gave a home that revised after the result a recommendation, here its default
-   * plan.
+   * plan. Later releases give it the nearest plan.
    */
-  @Test
-  @ExpectedToFail(
-      value = "an upgrade from 0a661ae on the delivery day has no record of what was served",
-      withExceptions = AssertionError.class)
-  void anUpgradeKeepsTheRecommendationOfAnEarlierRelease() throws IOException {
-    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 2));
+  @ParameterizedTest
+  @CsvSource({"4,18", "5,2"})
+  void anUpgradeKeepsTheInstructionOfAnEarlierRelease(int storeFormat, int expectedHour)
+      throws IOException {
+    int[][] watts = {createSeries(18), createSeries(2)};
+    Path dateDirectory = directory.resolve("plans/" + TODAY.date());
+    store.submitPlans(
+        0, TODAY.date().toString(), new Submission(new PlanSet(watts, new long[2], 0), List.of()));
     commitPlan(1);
     store.submitPlans(
         0,
         TODAY.date().toString(),
-        new Submission(
-            new PlanSet(new int[][] {createSeries(18), createSeries(2)}, new long[] {0, 1}, 0),
-            List.of()));
-
+        new Submission(new PlanSet(watts, new long[] {0, 1}, 0), List.of()));
+    if (storeFormat == 4) {
+      TestSegments.convertToFormat4(dateDirectory);
+    }
     setHour(16);
+
     restartHost();
 
-    assertThat(listScheduledHours()).containsExactly(18);
+    assertThat(getInstruction(TODAY).get("values").get(4 * expectedHour).asInt())
+        .isEqualTo(CAR_WATTS);
+  }
+
+  private void loseRun(long run) {
+    rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(run)));
+    rounds.close();
   }
 }

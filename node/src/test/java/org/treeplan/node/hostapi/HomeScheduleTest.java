@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.calendar.DeliveryDay;
+import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.config.AgentConfig;
@@ -31,6 +33,7 @@ import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.hostapi.InstructionReader.InstructionView;
 import org.treeplan.node.http.Json;
+import org.treeplan.node.plans.JsonPlans;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.RoundFiles;
@@ -48,9 +51,13 @@ class HomeScheduleTest {
   private static final LocalDate FIRST_DATE = LocalDate.parse("2027-10-30");
   private static final int DAY_COUNT = 3;
   private static final int BASE_WATTS = 300;
+  private static final int SOLAR_WATTS = 1000 << DAY_COUNT;
   private static final int LOOKAHEAD_HOURS = 12;
   private static final AgentConfig AGENT =
       new AgentConfig("a", 0, new byte[32], "a-token", 100_000, 32, false);
+
+  /** A confirmed submission. Only runs that open after {@code reservedAfterMillis} may use it. */
+  private record Request(Submission submission, long reservedAfterMillis) {}
 
   /** What the test knows about one day. */
   private final class Day {
@@ -64,6 +71,9 @@ class HomeScheduleTest {
     /** Null before the first submission, and after the disk has lost it. */
     Submission submitted;
 
+    /** The submissions that are neither replaced nor lost, newest first. */
+    final List<Request> requests = new ArrayList<>();
+
     Day(int number) {
       this.number = number;
       calendar = new DeliveryDay(FIRST_DATE.plusDays(number), ZONE, 3600);
@@ -76,7 +86,7 @@ class HomeScheduleTest {
     }
 
     boolean isRunning(int watts) {
-      return ((watts - BASE_WATTS) / 1000 & 1 << number) != 0;
+      return (Math.floorDiv(watts - BASE_WATTS, 1000) & 1 << number) != 0;
     }
 
     int getCurrentHour() {
@@ -101,6 +111,7 @@ class HomeScheduleTest {
   private Path directory;
   private Path oldDisk;
   private boolean hasFaults;
+  private boolean variesPlans;
   private SplittableRandom random;
   private Instant now;
   private PlanStore store;
@@ -112,7 +123,8 @@ class HomeScheduleTest {
   private Day unsynchronized;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("treeplan.historyCount", 24));
+    int firstSeed = Integer.getInteger("treeplan.firstHistory", 0);
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("treeplan.historyCount", 24));
   }
 
   @ParameterizedTest
@@ -128,6 +140,18 @@ class HomeScheduleTest {
   @MethodSource("listSeeds")
   void faultsAndLateRequestsChangeNoElapsedSlot(int seed) throws IOException {
     hasFaults = true;
+    applyHistory(seed);
+  }
+
+  /**
+   * Adds new forecasts, solar power, plans that start late or end at midnight, repeated
+   * submissions, write errors, damaged plans, repeated backups and slow clocks.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void newForecastsAndPlanLengthsRunEveryDeviceOnce(int seed) throws IOException {
+    hasFaults = true;
+    variesPlans = true;
     applyHistory(seed);
   }
 
@@ -150,10 +174,10 @@ class HomeScheduleTest {
   }
 
   private void applyEvent(Day day) throws IOException {
-    int event = random.nextInt(hasFaults ? 26 : 20);
+    int event = random.nextInt(variesPlans ? 32 : hasFaults ? 26 : 20);
     history.add("day %d, hour %d: event %d".formatted(day.number, day.getCurrentHour(), event));
     switch (event) {
-      case 0, 1, 2 -> submitPlans(day, 0);
+      case 0, 1, 2, 26 -> submitPlans(day, 0);
       case 3, 4, 5, 6 -> commitRun(day, false);
       case 7, 8 -> setOptOut(day, !day.isOptedOut);
       case 9 -> optOutAndUndo(day);
@@ -166,6 +190,11 @@ class HomeScheduleTest {
       case 23 -> loseLatestRun(day);
       case 24 -> failReads(day);
       case 25 -> submitConflictingPlan(day);
+      case 27 -> failWrite(day);
+      case 28 -> damageAndRepeatPlans(day);
+      case 29 -> fetchBackupAgain(day);
+      case 30 -> optOutUnderASlowClock(day);
+      case 31 -> repeatSubmission(day);
       default -> setTime(now.plus(Duration.ofHours(1 + random.nextInt(3))));
     }
   }
@@ -175,6 +204,62 @@ class HomeScheduleTest {
       submitPlans(day, now.toEpochMilli());
       setTime(now.plusSeconds(1));
     }
+  }
+
+  private void failWrite(Day day) throws IOException {
+    if (day.submitted != null) {
+      Path plans = directory.resolve("plans").resolve(day.date);
+      Path intact = Files.move(plans, root.resolve("intact"));
+      Files.createFile(plans);
+      assertThatThrownBy(
+              () -> editor.setOptOut(AGENT, day.calendar, !day.isOptedOut), "%s", history)
+          .isInstanceOfAny(IOException.class, RefusedException.class);
+      Files.delete(plans);
+      Files.move(intact, plans);
+    }
+  }
+
+  /** Truncates the day's plan files. The home then repeats its submission, as the guide asks. */
+  private void damageAndRepeatPlans(Day day) throws IOException {
+    if (day.submitted != null
+        && day.requests.size() == 1
+        && day.getCurrentHour() < 0
+        && day.number == 0) {
+      try (Stream<Path> files = Files.list(directory.resolve("plans").resolve(day.date))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.write(file, new byte[0]);
+        }
+      }
+      startHost();
+      assertThat(store.findLatest(0, day.date)).isEmpty();
+      assertThat(store.getDamagedFiles()).isNotEmpty();
+      editor.submitPlans(AGENT, day.calendar, day.submitted, 0);
+    }
+  }
+
+  private void repeatSubmission(Day day) throws IOException {
+    if (day.submitted != null && day.requests.get(0).reservedAfterMillis() == 0) {
+      editor.submitPlans(AGENT, day.calendar, day.submitted, 0);
+    }
+  }
+
+  private void fetchBackupAgain(Day day) {
+    if (unsynchronized == null
+        && rounds.getRounds(day.date).rounds().stream()
+            .limit(1)
+            .anyMatch(round -> !round.restoredPlans().isEmpty())) {
+      storeRound(day, day.ledger.createRound(now, List.of(day.ledger.restorePlan(store))));
+    }
+  }
+
+  private void optOutUnderASlowClock(Day day) throws IOException {
+    new ClockWatcher(editor, List.of(AGENT)).checkTime();
+    rounds.close();
+    host.hasLedgerTime = false;
+    startHost();
+    setOptOut(day, !day.isOptedOut);
+    checkSchedule();
+    host.hasLedgerTime = true;
   }
 
   private void loseLatestRun(Day day) {
@@ -218,10 +303,27 @@ class HomeScheduleTest {
     int hour = findHour(day, watts);
     watts[hour] -= day.getDeviceWatts();
     watts[hour < day.getCurrentHour() ? day.getCurrentHour() : 0] += day.getDeviceWatts();
-    var submission = new Submission(new PlanSet(new int[][] {watts}, new long[1], 0), List.of());
-    assertThatThrownBy(() -> editor.submitPlans(AGENT, day.calendar, submission, 0))
-        .as("%s", history)
+    if (variesPlans && !hasSetpoint(day, hour)) {
+      // A backup has no setpoints, so solar power would hide the move.
+      return;
+    }
+    int riseWatts = variesPlans ? 50 : 0;
+    Arrays.setAll(watts, slot -> watts[slot] + riseWatts);
+    var submission =
+        new Submission(
+            new PlanSet(new int[][] {watts}, new long[1], 0),
+            variesPlans ? List.of(createAnnotation(day, watts)) : List.of());
+    assertThatThrownBy(() -> editor.submitPlans(AGENT, day.calendar, submission, 0), "%s", history)
         .hasMessageContaining("in the elapsed slots");
+  }
+
+  private boolean hasSetpoint(Day day, int hour) {
+    return reader
+        .requireInstruction(AGENT, day.date)
+        .dayPlan()
+        .setpoints()
+        .getValues(hour)
+        .containsValue(day.getDeviceWatts());
   }
 
   /** Follows the household guide: the plans include the previous day's load after midnight. */
@@ -233,21 +335,7 @@ class HomeScheduleTest {
             && (day.getCurrentHour() >= 0 || day.isNextDayFinal() || hasPlansAfter(day)))) {
       return;
     }
-    int[] included = new int[slotCount];
-    Arrays.fill(included, BASE_WATTS);
-    if (day.number > 0) {
-      Day previous = days.get(day.number - 1);
-      previous
-          .findInstruction()
-          .ifPresent(
-              view ->
-                  System.arraycopy(
-                      view.plan().values(),
-                      previous.calendar.getSlotCount(),
-                      included,
-                      0,
-                      LOOKAHEAD_HOURS));
-    }
+    int[] included = createForecast(day, slotCount);
     int instructedHour =
         day.findInstruction().map(view -> findHour(day, view.plan().values())).orElse(slotCount);
     int endHour = day.isNextDayFinal() ? daySlotCount : slotCount;
@@ -255,23 +343,89 @@ class HomeScheduleTest {
         day.hasPlans && (instructedHour < day.getCurrentHour() || instructedHour >= endHour)
             ? new int[] {instructedHour}
             : random.ints(4, Math.max(0, day.getCurrentHour()), endHour).distinct().toArray();
+    boolean endsAtMidnight =
+        variesPlans
+            && Arrays.stream(hours).allMatch(hour -> hour < daySlotCount)
+            && random.nextBoolean();
     int[][] watts = new int[hours.length][];
-    var annotations = new ArrayList<Submission.Annotation>();
     for (int index = 0; index < hours.length; index++) {
-      int[] setpoints = new int[slotCount];
-      setpoints[hours[index]] = day.getDeviceWatts();
-      watts[index] = included.clone();
+      watts[index] = Arrays.copyOf(included, endsAtMidnight ? daySlotCount : slotCount);
       watts[index][hours[index]] += day.getDeviceWatts();
-      annotations.add(
-          new Submission.Annotation(
-              Optional.empty(),
-              Optional.of(Json.format(Map.of("P_deferrable" + day.number, setpoints)))));
     }
     // Plans that equal the last ones would be a retry, which includes the earlier load.
     long[] localCosts = random.longs(hours.length, 0, 1_000_000).toArray();
-    day.submitted = new Submission(new PlanSet(watts, localCosts, 0), annotations);
+    day.submitted =
+        variesPlans && day.getCurrentHour() > 2 && random.nextBoolean()
+            ? parseLatePlans(day, watts, localCosts)
+            : new Submission(
+                new PlanSet(watts, localCosts, 0),
+                Arrays.stream(watts).map(plan -> createAnnotation(day, plan)).toList());
     day.hasPlans = true;
+    day.requests.removeIf(request -> request.reservedAfterMillis() >= reservedAfterMillis);
+    day.requests.add(0, new Request(day.submitted, reservedAfterMillis));
+    history.add("hours " + Arrays.toString(hours) + " of " + watts[0].length);
     editor.submitPlans(AGENT, day.calendar, day.submitted, reservedAfterMillis);
+  }
+
+  /** Returns the power without the day's own device. */
+  private int[] createForecast(Day day, int slotCount) {
+    int[] watts = new int[slotCount];
+    Arrays.fill(watts, BASE_WATTS + (variesPlans ? random.nextInt(400, 500) : 0));
+    if (variesPlans && day.number != 1) {
+      IntStream.range(9, 17).forEach(hour -> watts[hour] -= SOLAR_WATTS);
+    }
+    if (day.number > 0) {
+      Day previous = days.get(day.number - 1);
+      int[] night =
+          previous.findInstruction().stream()
+              .flatMapToInt(view -> Arrays.stream(view.plan().values()))
+              .skip(previous.calendar.getSlotCount())
+              .toArray();
+      IntStream.range(0, night.length)
+          .filter(hour -> previous.isRunning(night[hour]))
+          .forEach(hour -> watts[hour] += previous.getDeviceWatts());
+    }
+    return watts;
+  }
+
+  private static Submission.Annotation createAnnotation(Day day, int[] watts) {
+    return new Submission.Annotation(
+        Optional.empty(), Optional.of(Json.format(createPayload(day, watts))));
+  }
+
+  private static Map<String, int[]> createPayload(Day day, int[] watts) {
+    return Map.of(
+        "P_deferrable" + day.number,
+        Arrays.stream(watts)
+            .map(value -> day.isRunning(value) ? day.getDeviceWatts() : 0)
+            .toArray());
+  }
+
+  /** Returns the submission of {@code watts} from the current hour on. */
+  private Submission parseLatePlans(Day day, int[][] watts, long[] localCosts) {
+    var plans = new ArrayList<Map<String, Object>>();
+    for (int index = 0; index < watts.length; index++) {
+      int[] values = Arrays.copyOfRange(watts[index], day.getCurrentHour(), watts[index].length);
+      plans.add(
+          Map.of(
+              "start",
+              day.calendar.getStart().plus(Duration.ofHours(day.getCurrentHour())),
+              "duration",
+              Duration.ofHours(values.length),
+              "unit",
+              "W",
+              "values",
+              values,
+              "cost",
+              localCosts[index] / 1e6,
+              "payload",
+              createPayload(day, values)));
+    }
+    return new JsonPlans(
+            Horizon.ofHours(day.calendar, LOOKAHEAD_HOURS),
+            editor.schedule().findScheduledPlan(AGENT, day.calendar),
+            AGENT.powerLimitWatts())
+        .parseSubmission(Json.format(Map.of("plans", plans)).getBytes(StandardCharsets.UTF_8));
   }
 
   private boolean hasPlansAfter(Day day) {
@@ -287,27 +441,15 @@ class HomeScheduleTest {
     int[] expected = before;
     if (day.submitted != null) {
 
-      var frozen =
-          new FixedLoad(
-              before,
-              day.ledger.getFrozenSlotCount(),
-              Optional.of(day.calendar.getSlotCount()).filter(unused -> day.isNextDayFinal()));
-      PlanSet plans =
-          listOfferedVersions(day).stream()
-              .filter(
-                  set ->
-                      frozen.computeDistanceWatts(
-                              set.getWatts(set.findNearestPlan(before, frozen::isFixed)))
-                          == 0)
-              .findFirst()
-              .orElseThrow(() -> new AssertionError("no plan continues after " + history));
-      int[] indexes =
-          IntStream.range(0, plans.getPlanCount())
-              .filter(index -> frozen.computeDistanceWatts(plans.getWatts(index)) == 0)
-              .toArray();
+      KnownRound round = day.ledger.createRound(now, List.of());
+      Request request = findRequestInForce(day, Optional.of(round));
+      PlanSet plans = findVersion(day, request).getPlans();
+      int[] indexes = findContinuingPlans(day, plans, createFixedLoad(day, round));
+      assertThat(indexes).as("the plans that continue after %s", history).isNotEmpty();
       int index = indexes[random.nextInt(indexes.length)];
       day.ledger.commitPlan(store, plans, index);
-      expected = plans.getWatts(index);
+      expected = keepElapsedSlots(day, before, plans.getWatts(index));
+      day.ledger.backUpInstruction(store, expected);
     }
     unsynchronized = day;
     if (isMissed) {
@@ -324,11 +466,25 @@ class HomeScheduleTest {
     assertThat(instruction.source()).as("%s", history).isEqualTo("selection");
   }
 
-  /** Only a history with faults reserves plans, which a run can skip for earlier ones. */
-  private List<PlanSet> listOfferedVersions(Day day) {
-    return hasFaults
-        ? store.listEligibleVersions(0, day.date, Long.MAX_VALUE)
-        : List.of(store.findLatestVersion(0, day.date, Long.MAX_VALUE).orElseThrow());
+  /**
+   * Reserved plans, and those of a request after their end, have their own values in elapsed slots.
+   */
+  private int[] keepElapsedSlots(Day day, int[] served, int[] plan) {
+    int count =
+        day.requests.size() > 1 || day.getCurrentHour() >= served.length
+            ? Math.max(0, Math.min(day.getCurrentHour(), served.length))
+            : 0;
+    int[] watts = Arrays.copyOf(plan, Math.max(plan.length, count));
+    System.arraycopy(served, 0, watts, 0, count);
+    return watts;
+  }
+
+  private PlanVersion findVersion(Day day, Request request) {
+    return store.listLatest(0, day.date).stream()
+        .filter(
+            version -> version.getSubmitted().plans().hasSameContent(request.submission().plans()))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("a confirmed submission is gone after " + history));
   }
 
   private void reconnectHost() {
@@ -381,6 +537,7 @@ class HomeScheduleTest {
         startHost();
       }
       day.submitted = null;
+      day.requests.clear();
       day.isOptedOut = store.hasPersistentOptOut(0, day.date);
       KnownRound result = day.ledger.createRound(now, List.of(day.ledger.restorePlan(store)));
       // An old disk can have a run that the ledger has lost since, and no longer lists.
@@ -418,6 +575,7 @@ class HomeScheduleTest {
         checkPlans(day, slots);
       }
     }
+    new ViewChecker(AGENT, reader, store).checkViews(history);
   }
 
   private void checkPlans(Day day, List<Slot> slots) {
@@ -427,12 +585,18 @@ class HomeScheduleTest {
         .as("%s", history)
         .usingRecursiveComparison()
         .isEqualTo(day.submitted);
-    assertThat(listOfferedVersions(day))
-        .as("the plans for runs after %s", history)
-        .anyMatch(
-            plans ->
-                plan.planIndex() < plans.getPlanCount()
-                    && Arrays.equals(plans.getWatts(plan.planIndex()), plan.values()));
+    assertThat(store.hasPersistentOptOut(0, day.date)).as("%s", history).isEqualTo(day.isOptedOut);
+    Request request =
+        findRequestInForce(day, rounds.getRounds(day.date).findInForce(now.toEpochMilli()));
+    PlanVersion followed = findVersion(day, request);
+    assertThat(followed.isOptedOut()).as("%s", history).isEqualTo(day.isOptedOut);
+    assertThat(reader.requireInstruction(AGENT, day.date).version().orElseThrow())
+        .as("the version in force after %s", history)
+        .isSameAs(followed);
+    assertThat(plan.values())
+        .as("%s", history)
+        .isEqualTo(
+            keepElapsedSlots(day, plan.values(), followed.getPlans().getWatts(plan.planIndex())));
     for (Slot slot : slots) {
       if (slot.end().isAfter(now)) {
         assertThat(slot.setpoints().getOrDefault("P_deferrable" + day.number, 0))
@@ -440,6 +604,76 @@ class HomeScheduleTest {
             .isEqualTo(day.isRunning(slot.watts()) ? day.getDeviceWatts() : 0);
       }
     }
+  }
+
+  /**
+   * Returns the newest submission that is not reserved, or whose run has opened and that has a plan
+   * which runs the device once.
+   */
+  private Request findRequestInForce(Day day, Optional<KnownRound> round) {
+    Request chosen =
+        day.requests.stream()
+            .filter(
+                request ->
+                    request.reservedAfterMillis() == 0
+                        || round.isEmpty()
+                        || (request.reservedAfterMillis() < round.get().openedAtMillis()
+                            && canContinue(day, request, createFixedLoad(day, round.get()))
+                            && canContinue(
+                                day,
+                                request,
+                                createElapsedLoad(
+                                    day,
+                                    Duration.between(
+                                            day.calendar.getStart(),
+                                            Instant.ofEpochMilli(round.get().openedAtMillis()))
+                                        .toHours()))))
+            .findFirst()
+            .orElseThrow();
+    // A lost or missed run may have made the home follow other plans, whose device has since run.
+    FixedLoad elapsed = createElapsedLoad(day, day.getCurrentHour());
+    return Stream.concat(Stream.of(chosen), day.requests.stream())
+        .filter(request -> canContinue(day, request, elapsed))
+        .findFirst()
+        .orElse(chosen);
+  }
+
+  private boolean canContinue(Day day, Request request, FixedLoad fixed) {
+    return findContinuingPlans(day, findVersion(day, request).getPlans(), fixed).length > 0;
+  }
+
+  private static FixedLoad createElapsedLoad(Day day, long hour) {
+    return new FixedLoad(
+        day.findInstruction().orElseThrow().plan().values(),
+        (int) Math.max(0, hour),
+        Optional.empty());
+  }
+
+  private static FixedLoad createFixedLoad(Day day, KnownRound round) {
+    return new FixedLoad(
+        day.findInstruction().orElseThrow().plan().values(),
+        Math.max(round.request().getFrozenSlotCount(), round.countElapsedSlots()),
+        Optional.of(day.calendar.getSlotCount())
+            .filter(unused -> round.request().amendment().orElseThrow().freezesNextDay()));
+  }
+
+  /** Returns those plans that are nearest in the fixed slots, if they run the device once. */
+  private static int[] findContinuingPlans(Day day, PlanSet plans, FixedLoad fixed) {
+    long minDistance =
+        fixed.computeDistanceWatts(
+            plans.getWatts(plans.findNearestPlan(fixed.watts(), fixed::isFixed)));
+    return IntStream.range(0, plans.getPlanCount())
+        .filter(index -> fixed.computeDistanceWatts(plans.getWatts(index)) == minDistance)
+        .filter(
+            index ->
+                !crossesBoundary(
+                    fixed, findHour(day, fixed.watts()), findHour(day, plans.getWatts(index))))
+        .toArray();
+  }
+
+  private static boolean crossesBoundary(FixedLoad fixed, int fromHour, int toHour) {
+    return IntStream.of(fixed.elapsedSlotCount(), fixed.nextDaySlot().orElse(0))
+        .anyMatch(boundary -> (fromHour < boundary) != (toHour < boundary));
   }
 
   private static int findHour(Day day, int[] watts) {
@@ -456,7 +690,7 @@ class HomeScheduleTest {
 
   private void startHost() throws IOException {
     store = new PlanStore(directory.resolve("plans"));
-    rounds = new RoundFiles(directory.resolve("rounds"));
+    rounds = new RoundFiles(directory.resolve("rounds"), () -> Instant.EPOCH);
     Endpoint unused = Endpoint.createLoopback(1);
     var cluster =
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 3600);

@@ -151,6 +151,12 @@ final class TestRounds {
     return this;
   }
 
+  /** Backs up the committed plan for a home that was told {@code watts}. */
+  void backUpInstruction(PlanStore store, int[] watts) {
+    var reader = new SelectionReader(agent.toIdentity(), store, getRun(), request);
+    backup = reader.encryptBackup(reader.resolve(token, 0), watts);
+  }
+
   /** Backs up the committed plan as the ledger counts it, with the frozen slots of the base. */
   TestRounds keepFrozenSlots(PlanStore store) {
     TokenTable inherited = TokenTable.create(1);

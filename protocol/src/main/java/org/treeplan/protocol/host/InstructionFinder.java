@@ -3,7 +3,9 @@ package org.treeplan.protocol.host;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.FixedLoad;
@@ -46,6 +48,7 @@ public record InstructionFinder(
         ? followRound(round.get())
         : source
             .findLatestVersion(identity.getNumber(), date, Long.MAX_VALUE)
+            .map(this::keepServedVersion)
             .map(
                 plans ->
                     followDefault(
@@ -152,17 +155,44 @@ public record InstructionFinder(
             createFixedLoad(followedWatts, request, fixedSlotCount),
             request.getDaySlotCount(),
             request.slotSeconds());
+    int firstSlot = KnownRound.countElapsedSlots(request, openedAtMillis);
     return eligible.stream()
-        .filter(
-            plans ->
-                moved.permitsNearestPlan(
-                    plans,
-                    index ->
-                        getSetpoints(plans, openedAtMillis, request.getDaySlotCount())
-                            .compareLoads(index, served),
-                    KnownRound.countElapsedSlots(request, openedAtMillis)))
+        .filter(plans -> canContinue(moved, plans, openedAtMillis, firstSlot))
         .findFirst()
         .or(() -> Optional.of(eligible.get(eligible.size() - 1)));
+  }
+
+  /**
+   * Returns {@code preferred}, unless only another version continues the elapsed slots. A run that
+   * is lost or learned late changes which reservations apply.
+   */
+  private PlanSet keepServedVersion(PlanSet preferred) {
+    Optional<RunRequest> request =
+        Stream.concat(rounds.rounds().stream(), rounds.lostRounds().stream())
+            .map(KnownRound::request)
+            .findFirst();
+    if (!served.isPresent() || request.isEmpty()) {
+      return preferred;
+    }
+    List<PlanSet> versions =
+        source.listEligibleVersions(identity.getNumber(), date, Long.MAX_VALUE);
+    if (versions.size() < 2) {
+      return preferred;
+    }
+    var moved =
+        new MovedEnergy(
+            served.toFixedLoad(), request.get().getDaySlotCount(), request.get().slotSeconds());
+    return Stream.concat(Stream.of(preferred), versions.stream())
+        .filter(plans -> canContinue(moved, plans, Long.MAX_VALUE, served.elapsedSlotCount()))
+        .findFirst()
+        .orElse(preferred);
+  }
+
+  private boolean canContinue(
+      MovedEnergy moved, PlanSet plans, long openedAtMillis, int firstSlot) {
+    PlanSetpoints setpoints = getSetpoints(plans, openedAtMillis, moved.daySlotCount());
+    return moved.permitsNearestPlan(
+        plans, index -> setpoints.compareLoads(index, served), firstSlot);
   }
 
   private static int[] getWatts(Optional<Instruction> instruction) {
@@ -182,10 +212,11 @@ public record InstructionFinder(
   private Optional<Instruction> followRound(KnownRound round) {
     Optional<PlanSet> latest =
         chooseVersion(
-            source.listEligibleVersions(identity.getNumber(), date, round.openedAtMillis()),
-            round.request(),
-            round.openedAtMillis(),
-            round.countFixedSlots());
+                source.listEligibleVersions(identity.getNumber(), date, round.openedAtMillis()),
+                round.request(),
+                round.openedAtMillis(),
+                round.countFixedSlots())
+            .map(this::keepServedVersion);
     Token token = getToken(round);
     SelectionReader reader = createReader(round);
     Selection committed = reader.resolve(token, 0);
@@ -200,7 +231,10 @@ public record InstructionFinder(
       latest = Optional.empty();
     }
     Selection selection = committed;
-    if (selection.planIndex() < 0) {
+    if (selection.planIndex() < 0
+        || latest
+            .filter(plans -> isFormat4Revision(round.request(), plans, selection))
+            .isPresent()) {
       return latest.map(plans -> recommendPlan(round, plans, selection.kind()));
     }
     return Optional.of(
@@ -243,6 +277,32 @@ public record InstructionFinder(
             .isPresent()
         && (rounds.rounds().stream().anyMatch(known -> known.wasFollowedBy(agent))
             || createReader(round).resolve(token, 0).kind() == Selection.Kind.UNRESOLVED);
+  }
+
+  /**
+   * Returns whether {@code plans} replaced the {@code committed} ones in plan store format 4. The
+   * release of that format served a recommendation for them, which an upgrade must not change.
+   */
+  private boolean isFormat4Revision(RunRequest request, PlanSet plans, Selection committed) {
+    Optional<PlanSet> revised = source.findFormat4Plans(identity.getNumber(), date, plans);
+    if (revised.isEmpty()) {
+      return false;
+    }
+    // That release stored a copy with other values in the frozen slots, which is no revision.
+    FixedLoad frozen =
+        createFixedLoad(
+            new int[revised.get().getSlotCount()], request, request.getFrozenSlotCount());
+    UnaryOperator<PlanSet> clearFrozenSlots =
+        set -> set.withWatts(index -> frozen.overwriteSlots(set.getWatts(index)));
+    return committed
+        .plans()
+        .flatMap(counted -> source.findFormat4Plans(identity.getNumber(), date, counted))
+        .filter(
+            counted ->
+                !clearFrozenSlots
+                    .apply(counted)
+                    .hasSameContent(clearFrozenSlots.apply(revised.get())))
+        .isPresent();
   }
 
   private Instruction followSelection(KnownRound round, PlanSet plans, Selection committed) {

@@ -86,4 +86,11 @@ public interface PlanSource {
   default long getRequestMillis(int agent, String date, long openedAtMillis) {
     return 0;
   }
+
+  /**
+   * Returns {@code plans} as plan store format 4 held them, if they were submitted in that format.
+   */
+  default Optional<PlanSet> findFormat4Plans(int agent, String date, PlanSet plans) {
+    return Optional.empty();
+  }
 }
