@@ -19,6 +19,9 @@ lost disks matter only if all shared members have lost theirs. A disk of an earl
 | A flag until the home has a new anchor | The homes that are left out could never be counted by revising |
 | Any flagged offer protects its batch | One home that returns late would keep a batch of up to 62 new revisions out |
 
+Reading the merged code showed two faults where this met the new batches of moved loads and carry-overs. A moved load always repeats the energy of a lost round 0,
+so it is compared by a hash of its load. Carry-overs no longer count as new offers. Both have a test that failed before.
+
 **Limits.** An offer that is in an uncommitted group of the backup is covered only by that group, as before, although a lost run may have split it.
 Fewer than twice `min_movers` revisions that a lost run did receive stay estimates until `min_movers` others revise.
 

@@ -12,7 +12,13 @@ public record LostBatchRule(BatchRule rule) {
       return false;
     }
     var groupedKeys = rule.released().filterGrouped(batch).indexRows().keySet();
-    OfferTable ungrouped = batch.filterRows(row -> !groupedKeys.contains(batch.getKey(row)));
+    // The sum of the carry-overs is public, so they hide no repeated offset.
+    OfferTable ungrouped =
+        batch.filterRows(
+            row ->
+                !groupedKeys.contains(batch.getKey(row))
+                    && (batch.hasTrait(row, Offer.REPEATS_LOST_OFFSET)
+                        || !batch.hasTrait(row, Offer.IS_CARRY_OVER)));
     OfferTable unrepeated =
         ungrouped.filterRows(row -> !ungrouped.hasTrait(row, Offer.REPEATS_LOST_OFFSET));
     return isTooSmall(

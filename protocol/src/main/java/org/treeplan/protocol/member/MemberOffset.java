@@ -125,13 +125,15 @@ final class MemberOffset {
     if (!isHidden(traits)) {
       return false;
     }
-    boolean changesLoad = (traits & (Offer.CHANGES_ENERGY | Offer.MOVES_LOAD)) != 0;
+    boolean changesEnergy = (traits & Offer.CHANGES_ENERGY) != 0;
+    boolean movesLoad = (traits & Offer.MOVES_LOAD) != 0;
     boolean hasLookahead = (traits & (Offer.CHANGES_LOOKAHEAD | Offer.OMITS_LOOKAHEAD)) != 0;
     SentOffset next = describeOffset();
     return log.listLostOffsets(next).stream()
         .anyMatch(
             lost ->
-                (changesLoad && lost.energyHash() == next.energyHash())
+                (changesEnergy && lost.energyHash() == next.energyHash())
+                    || (movesLoad && lost.loadHash() == next.loadHash())
                     || (hasLookahead && lost.lookaheadHash() == next.lookaheadHash()));
   }
 
@@ -147,7 +149,8 @@ final class MemberOffset {
         context.getSpec().key(),
         identity.getNumber(),
         latest.hashDefaultEnergy(),
-        latest.hashDefaultLookahead());
+        latest.hashDefaultLookahead(),
+        latest.hashDefaultLoad());
   }
 
   private long hashDefaultPlan(LoadedPlans set) {

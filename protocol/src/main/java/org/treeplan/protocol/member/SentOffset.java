@@ -7,9 +7,10 @@ package org.treeplan.protocol.member;
  * @param agent the agent's number
  * @param energyHash {@link HorizonPlans#hashDefaultEnergy} of the new default plan
  * @param lookaheadHash {@link HorizonPlans#hashDefaultLookahead} of that plan
+ * @param loadHash {@link HorizonPlans#hashDefaultLoad} of that plan
  */
-public record SentOffset(long run, int agent, int energyHash, int lookaheadHash) {
+public record SentOffset(long run, int agent, int energyHash, int lookaheadHash, int loadHash) {
   public SentOffset withRun(long otherRun) {
-    return new SentOffset(otherRun, agent, energyHash, lookaheadHash);
+    return new SentOffset(otherRun, agent, energyHash, lookaheadHash, loadHash);
   }
 }

@@ -135,6 +135,18 @@ class BatchRuleTest {
   }
 
   @Test
+  void carryOversHideNoRepeatOfALostBatch() {
+    var rule = new LostBatchRule(createRule());
+    OfferTable repeated = createOffers(0, 4, ENERGY | Offer.REPEATS_LOST_OFFSET);
+
+    assertThat(rule.mayRepeatLostBatch(repeated.appendRows(createOffers(4, 8, ENERGY)))).isFalse();
+    assertThat(
+            rule.mayRepeatLostBatch(
+                repeated.appendRows(createOffers(4, 8, ENERGY | Offer.IS_CARRY_OVER))))
+        .isTrue();
+  }
+
+  @Test
   void newOffersHideAnyReversals() {
     assertThat(
             createRuleAfterCommits(createRevisions(0, 12, FIRST_ID))
@@ -253,7 +265,7 @@ class BatchRuleTest {
 
   private static OfferTable createOffers(int firstAgent, int endAgent, int traits) {
     OfferTable.Builder offers = new OfferTable.Builder();
-    IntStream.range(firstAgent, endAgent).forEach(agent -> offers.add(agent, 1, (byte) traits));
+    IntStream.range(firstAgent, endAgent).forEach(agent -> offers.add(agent, 1, traits));
     return offers.build();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -79,6 +80,17 @@ class LostRunTest {
     assertThat(revisePlans(restored, 0, MIN_MOVERS, 2)).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"9,3", "12,0"})
+  void withholdsMovedLoadsOnlyIfALostRunHadThem(int slot, int expectedWaitingCount) {
+    moveLoad(original, HOME_COUNT, 7);
+    moveLoad(restored, HOME_COUNT, 7);
+    assertThat(moveLoad(original, MIN_MOVERS + 1, 9)).isZero();
+    restoreLedger();
+
+    assertThat(moveLoad(restored, MIN_MOVERS, slot)).isEqualTo(expectedWaitingCount);
+  }
+
   @Test
   void withholdsAFewLostRevisionsUntilNewOnesHideThem() {
     loseRevisions(MIN_MOVERS + 1);
@@ -125,6 +137,20 @@ class LostRunTest {
     restored.simulation.advanceWallClock(Duration.ofDays(1));
     assertThatThrownBy(() -> restored.completeRun(restored.createFreshRequest(0)))
         .hasMessageContaining("their sum is not stored");
+  }
+
+  /**
+   * Returns the number of homes that wait after {@code homeCount} have put their load in {@code
+   * slot}.
+   */
+  private static int moveLoad(EnrolledCluster cluster, int homeCount, int slot) {
+    RunRequest request = cluster.createRequest(1);
+    int[][] watts = new int[1][24];
+    watts[0][slot] = 3000;
+    for (int home = 0; home < homeCount; home++) {
+      cluster.simulation.submitPlans(home, request.date(), new PlanSet(watts, new long[1], 0));
+    }
+    return cluster.completeRun(request).waitingCount();
   }
 
   private void loseRevisions(int homeCount) {
