@@ -47,10 +47,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
                             .filter(
                                 known ->
                                     known.getSubmitted().plans().hasSameContent(received.plans()))
-                            .map(
-                                known ->
-                                    repeatVersion(
-                                        agent, day, known.withAnnotations(received.annotations())))
+                            .map(known -> repeatVersion(agent, day, known, received))
                             .orElseGet(() -> createVersion(agent, day, received)))));
   }
 
@@ -187,7 +184,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     }
     PlanVersion released = version.clearFixedLoad().clearAlignment();
     try {
-      checkNearestPlan(followed, released, carryOver);
+      checkNearestPlan(followed, released, version.getAlignedSlotCount(), carryOver);
       return released.continueFrom(followed);
     } catch (RefusedException conflict) {
       LOG.warn(
@@ -199,11 +196,12 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   private static void checkNearestPlan(
-      FollowedPlan followed, PlanVersion version, CarryOver carryOver) {
+      FollowedPlan followed, PlanVersion version, int filledSlotCount, CarryOver carryOver) {
     followed.checkNearestPlan(
         new Submission(
             version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
-            version.getSubmitted().annotations()),
+            version.getSubmitted().annotations(),
+            filledSlotCount),
         carryOver);
   }
 
@@ -296,19 +294,22 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
             });
   }
 
-  private PlanVersion repeatVersion(AgentConfig agent, DeliveryDay day, PlanVersion known) {
+  private PlanVersion repeatVersion(
+      AgentConfig agent, DeliveryDay day, PlanVersion known, Submission received) {
     FollowedPlan followed = schedule.findFollowedPlan(agent, day);
     if (known.getAlignedSlotCount() > followed.elapsedSlotCount().orElse(0)
         && schedule.getNow().isBefore(schedule.createDay(day.date().plusDays(1)).getStart())) {
       // A fast clock has overwritten slots that have not elapsed.
-      return createVersion(agent, day, known.getSubmitted());
+      return createVersion(agent, day, received);
     }
-    PlanVersion carried = refreshVersion(agent, day, known);
-    if (awaitsRun(agent, day, known)) {
-      checkNearestPlan(followed, carried, schedule.createCarryOver(agent, day));
+    PlanVersion carried = refreshVersion(agent, day, known.withAnnotations(received.annotations()));
+    if (awaitsRun(agent, day, known)
+        || !received.annotations().equals(known.getSubmitted().annotations())) {
+      checkNearestPlan(
+          followed, carried, received.filledSlotCount(), schedule.createCarryOver(agent, day));
     }
     return new VersionRestorer(schedule, agent, day)
-        .findCountedVersion(known.getSubmitted(), schedule.createCarryOver(agent, day), followed)
+        .findCountedVersion(received, schedule.createCarryOver(agent, day), followed)
         .orElseGet(() -> carried.continueFrom(followed));
   }
 

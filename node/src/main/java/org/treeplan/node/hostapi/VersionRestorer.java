@@ -85,10 +85,12 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
                             Arrays.equals(
                                 plan.watts(), received.plans().getWatts(plan.planIndex())))
                     .map(
-                        plan ->
-                            PlanVersion.of(received)
-                                .withCarryOver(carryOver)
-                                .continueFrom(followed)));
+                        plan -> {
+                          followed.checkNearestPlan(received, carryOver);
+                          return PlanVersion.of(received)
+                              .withCarryOver(carryOver)
+                              .continueFrom(followed);
+                        }));
   }
 
   private PlanVersion addCarryOver(PlanVersion version) {

@@ -87,7 +87,8 @@ record Candidate(
             beta),
         IntStream.range(0, candidates.size())
             .mapToObj(index -> candidates.get(index).fillAnnotation(index, followed))
-            .toList());
+            .toList(),
+        candidates.stream().mapToInt(candidate -> candidate.series().firstSlot()).max().orElse(0));
   }
 
   private Submission.Annotation fillAnnotation(int index, FollowedPlan followed) {

@@ -23,6 +23,7 @@ import org.treeplan.protocol.member.LoadChanges;
  * The instruction that new plans replace, and the slots in which they cannot change it.
  *
  * @param watts empty if the agent has no instruction
+ * @param payload the series of its setpoints
  * @param elapsedSlotCount the slots that have ended; empty before and after the instruction
  * @param freezesNextDay whether the next day is final, so that the load after midnight is fixed
  */
@@ -54,8 +55,7 @@ public record FollowedPlan(
   }
 
   Setpoints parseSetpoints() {
-    return Setpoints.parsePayload(
-        payload, Math.min(day.getSlotCount(), watts.length), watts.length);
+    return Setpoints.parseSeries(payload);
   }
 
   /** Refuses a candidate that moves energy into or out of the fixed slots. */
@@ -70,16 +70,19 @@ public record FollowedPlan(
   /** Refuses {@code submission} if even its nearest candidate cannot continue the instruction. */
   public void checkNearestPlan(Submission submission, CarryOver carryOver) {
     int reference = findReference(submission);
-    int[] plan = submission.plans().getWatts(reference);
-    LoadChanges loads = compareLoads(submission, reference, carryOver.createLoadFilter());
-    var moved = new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
     refuseConflict(
-        submission,
-        reference,
-        describeConflict(
-            moved.computeElapsedWattHours(plan, loads),
-            moved.computeNextDayWattHours(plan, loads),
-            "the current instruction"));
+        submission, reference, findMove(submission, reference, carryOver.createLoadFilter()));
+  }
+
+  private Optional<String> findMove(
+      Submission submission, int index, BiPredicate<String, Integer> isCarried) {
+    int[] plan = submission.plans().getWatts(index);
+    LoadChanges loads = compareLoads(submission, index, isCarried);
+    var moved = new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
+    return describeConflict(
+        moved.computeElapsedWattHours(plan, loads),
+        moved.computeNextDayWattHours(plan, loads),
+        "the current instruction");
   }
 
   /**
@@ -122,7 +125,12 @@ public record FollowedPlan(
       Submission submission, int index, BiPredicate<String, Integer> isCarried) {
     return submission
         .parseSetpoints(index, day.getSlotCount())
-        .compareLoads(submission.plans().getWatts(index), parseSetpoints(), watts, isCarried);
+        .compareLoads(
+            submission.plans().getWatts(index),
+            submission.filledSlotCount(),
+            parseSetpoints(),
+            watts,
+            isCarried);
   }
 
   private static void refuseConflict(Submission submission, int index, Optional<String> conflict) {
@@ -142,9 +150,18 @@ public record FollowedPlan(
         Optional.of(day.getSlotCount()).filter(unused -> freezesNextDay));
   }
 
-  /** Returns the candidates that have the nearest one's energy in the fixed slots. */
+  /**
+   * Returns the candidates whose energy in the fixed slots is that of the nearest one, or of
+   * another one if only that moves no load.
+   */
   BitSet findContinuingPlans(Submission submission) {
-    int reference = findReference(submission);
+    int nearest = findReference(submission);
+    int reference =
+        IntStream.concat(
+                IntStream.of(nearest), IntStream.range(0, submission.plans().getPlanCount()))
+            .filter(index -> findMove(submission, index, (name, slot) -> false).isEmpty())
+            .findFirst()
+            .orElse(nearest);
     BitSet indexes = new BitSet();
     IntStream.range(0, submission.plans().getPlanCount())
         .filter(index -> findConflict(submission, index, reference).isEmpty())

@@ -228,6 +228,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
    */
   LoadChanges compareLoads(
       int[] watts,
+      int filledSlotCount,
       Setpoints followed,
       int[] followedWatts,
       BiPredicate<String, Integer> isCarried) {
@@ -237,11 +238,13 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     }
     int slotCount = Math.max(getSlotCount(), followed.getSlotCount());
     // A plan that starts later is stored with the instruction's power, but without its setpoints.
+    // It can be read and sent again in that form, unless a battery could explain the equal power.
     IntPredicate isFilled =
         slot ->
             slot < Math.min(watts.length, followedWatts.length)
                 && watts[slot] == followedWatts[slot]
-                && seriesByName.keySet().stream().allMatch(name -> getValue(name, slot) == 0);
+                && seriesByName.keySet().stream().allMatch(name -> getValue(name, slot) == 0)
+                && (slot < filledSlotCount || !followed.runsOtherDevice(slot));
     int[] comparedSlots = IntStream.range(0, slotCount).filter(isFilled.negate()).toArray();
     var wattsByDevice = new ArrayList<int[]>();
     var otherSlots = new BitSet();
@@ -261,6 +264,15 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
       }
     }
     return new LoadChanges(wattsByDevice, otherSlots);
+  }
+
+  private boolean runsOtherDevice(int slot) {
+    return seriesByName.keySet().stream()
+        .anyMatch(
+            name ->
+                isPower(name)
+                    && !DEFERRABLE_LOAD.matcher(name).matches()
+                    && getValue(name, slot) != 0);
   }
 
   private Stream<String> streamNames(Setpoints other) {

@@ -8,8 +8,13 @@ import org.treeplan.core.plan.PlanSet;
  * A plan set as its owner has sent it.
  *
  * @param annotations one per plan, or empty if the input format has none
+ * @param filledSlotCount the first slots, which a plan of the request has omitted. It is not stored
  */
-public record Submission(PlanSet plans, List<Annotation> annotations) {
+public record Submission(PlanSet plans, List<Annotation> annotations, int filledSlotCount) {
+  public Submission(PlanSet plans, List<Annotation> annotations) {
+    this(plans, annotations, 0);
+  }
+
   /**
    * Client data that is returned with the selected plan.
    *

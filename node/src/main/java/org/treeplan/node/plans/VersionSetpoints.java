@@ -46,6 +46,7 @@ final class VersionSetpoints implements PlanSetpoints {
         .readSetpoints(index, daySlotCount)
         .compareLoads(
             version.getPlans().getWatts(index),
+            version.getAlignedSlotCount(),
             Setpoints.parseSeries(served.setpoints()),
             served.watts(),
             version.findCarryOver().map(CarryOver::createLoadFilter).orElse((name, slot) -> false));

@@ -294,6 +294,39 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
         .isEqualTo(CAR_WATTS);
   }
 
+  @Test
+  void endingAnOptOutOfReservedPlansRepeatsNoLoad() throws IOException {
+    putPlans(TODAY, -1, 4);
+    commitPlan(0);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    assertThat(
+            submitPlans(
+                TODAY,
+                "?next_run=true",
+                createCarPlan(TODAY, 0, 36, 10),
+                createCarPlan(TODAY, 0, 36, 18)))
+        .isEqualTo(200);
+    setHour(14);
+    commitPlan(0);
+
+    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
+
+    assertChargingHours(4);
+  }
+
+  @Test
+  void theBackupsPlanCannotReplaceARevisionWhoseLoadHasRun() throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    commitPlan(0);
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+    putPlans(TODAY, -1, 2);
+    setHour(10);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 18))).isEqualTo(400);
+    assertChargingHours(2);
+  }
+
   private void loseRun(long run) {
     rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(run)));
     rounds.close();

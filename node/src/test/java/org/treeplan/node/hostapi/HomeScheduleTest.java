@@ -584,6 +584,7 @@ class HomeScheduleTest {
     assertThat(latest.getSubmitted())
         .as("%s", history)
         .usingRecursiveComparison()
+        .ignoringFields("filledSlotCount")
         .isEqualTo(day.submitted);
     assertThat(store.hasPersistentOptOut(0, day.date)).as("%s", history).isEqualTo(day.isOptedOut);
     Request request =

@@ -114,6 +114,28 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
     assertThat(listActiveHours(TODAY, DEVICE)).containsExactly(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void aRevisionDoesNotRepeatALoadThatABatterySupplied(int baseWatts) throws IOException {
+    assertThat(submitPlans(TODAY, "", createBatteryPlan(0, 0, 2))).isEqualTo(200);
+    setHour(12);
+
+    assertThat(submitPlans(TODAY, "", createBatteryPlan(0, baseWatts, 18))).isEqualTo(400);
+    assertThat(submitPlans(TODAY, "", createBatteryPlan(12, baseWatts, 18))).isEqualTo(200);
+    assertThat(listActiveHours(TODAY, DEVICE)).containsExactly(2, 18);
+  }
+
+  @Test
+  void aPlanThatAFinalNightHasShortenedStillNamesItsLoads() throws IOException {
+    finalizeNextDay(createSolarPlan(10));
+    assertThat(
+            submitPlans(
+                TODAY, "", createForecastPlan(TODAY, 36, hour -> hour < 17 ? -8000 : 0, 10)))
+        .isEqualTo(200);
+
+    assertThat(submitPlans(TODAY, "", createSolarPlan(19))).isEqualTo(400);
+  }
+
   @Test
   void aForecastOfAnySizeIsNoMoveBesideNamedLoads() throws IOException {
     assertThat(
@@ -274,6 +296,15 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
     assertThat(submitPlans(TODAY, "", plan)).isEqualTo(200);
     storeRound(new TestRounds(AGENT, TOMORROW).openRun(now, false).createRound(now, List.of()));
     setHour(16);
+  }
+
+  private static Map<String, Object> createBatteryPlan(
+      int startHour, int baseWatts, int chargingHour) {
+    int[] load = Arrays.copyOfRange(createSeries(chargingHour), 4 * startHour, 96);
+    return createLatePlan(
+        startHour,
+        Arrays.stream(load).map(unused -> baseWatts).toArray(),
+        Map.of(DEVICE, load, "P_batt", load));
   }
 
   private static Map<String, Object> createForecastPlan(
