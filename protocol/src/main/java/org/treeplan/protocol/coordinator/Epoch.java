@@ -172,6 +172,7 @@ final class Epoch {
                       (first, second) -> Aggregate.sum(List.of(first, second)))));
     } else {
       approved.forEach(tokens::addMoves);
+      Optional.ofNullable(iteration).ifPresent(last -> last.recordApproval(approved));
     }
     decision.round().ifPresent(this::commitRound);
     BitSet subtractedAgents = tokens.subtractBatchesAfter(decision.batchCount());

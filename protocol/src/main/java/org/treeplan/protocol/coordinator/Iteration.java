@@ -74,6 +74,24 @@ final class Iteration {
     return Optional.ofNullable(releasedPools.get(number)).filter(Pool::opensDelta);
   }
 
+  /** Records the zones in which the root has approved no opened change of the lookahead. */
+  void recordApproval(List<Pool> approved) {
+    if (getKind() != IterationKind.MOVE || !run.openingPolicy.isPrivate()) {
+      return;
+    }
+    groupByZone(
+            releasedPools.values().stream()
+                .filter(pool -> pool.opensDelta() && pool.lookaheadMoverCount() > 0)
+                .toList(),
+            Pool::getNumber)
+        .forEach(
+            (zone, pools) -> {
+              if (pools.stream().noneMatch(approved::contains)) {
+                run.lookaheadGates.get(zone).recordRejection();
+              }
+            });
+  }
+
   boolean hasOpenedDelta() {
     return releasedPools.values().stream().anyMatch(Pool::opensDelta);
   }

@@ -44,6 +44,11 @@ final class LookaheadGate {
                 .anyMatch(pool -> !pool.opensDelta() && pool.lookaheadMoverCount() > 0);
   }
 
+  /** The root may have rejected the move for its lookahead, which must not block other moves. */
+  void recordRejection() {
+    wasMoveWithheld = true;
+  }
+
   /** Returns whether the count of lookahead movers in {@code pool} says nothing about one home. */
   boolean canCountMovers(List<Batch> pool) {
     return countLongPlans(pool) == 0 || countLongPlans(pool) >= minMovers;

@@ -27,7 +27,17 @@ record InheritedResult(
   @Override
   public Token getToken(int index) {
     int row = findRow(index);
-    return row < 0 ? Token.STANDARD_PROFILE : definition.inheritedTokens().get(row);
+    return row < 0 || definition.spec().request().dropsShifts()
+        ? Token.STANDARD_PROFILE
+        : definition.inheritedTokens().get(row);
+  }
+
+  @Override
+  public List<Token> listEarlierTokens(int index) {
+    int row = findRow(index);
+    return row < 0
+        ? List.of()
+        : definition.earlierSelections().stream().map(tokens -> tokens.get(row)).toList();
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunSpec;
+import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
@@ -37,6 +38,9 @@ final class HostRequests {
   private final LedgerState state;
   private final BackupQueue backupQueue;
   private final ReplicaEnvironment environment;
+
+  /** Every host asks for each open run, of which there are usually at most two. */
+  private final LruCache<Long, EarlierSelections> selectionsByRun = new LruCache<>(4);
 
   HostRequests(ReplicaEnvironment environment) {
     this.environment = environment;
@@ -179,7 +183,7 @@ final class HostRequests {
     run.requireUnfinished();
     RunSpec spec = run.getSpec();
     int[] indexes =
-        spec.request().findBase().isEmpty()
+        spec.request().findParent().isEmpty()
             ? new int[0]
             : state
                 .readRegistry(registry -> registry.streamAgentNumbers(host))
@@ -187,13 +191,17 @@ final class HostRequests {
                 .filter(index -> index >= 0)
                 .toArray();
 
+    EarlierSelections earlier =
+        selectionsByRun.computeIfAbsent(
+            spec.key(), unused -> state.readRuns(runs -> EarlierSelections.create(runs, spec)));
     return new Reply.Spec(
         spec.withoutUncheckedNodes(),
         state.getFirstEnrolledHost(),
         Grant.computeCommitment(environment.key().deriveSeedShare(spec.key())),
         indexes,
-        run.getInheritedTokens().select(indexes),
-        state.readRuns(runs -> runs.listRecordedKeys(spec.request().date())));
+        run.getInheritedTokens().select(spec.request().findBase().isEmpty() ? new int[0] : indexes),
+        state.readRuns(runs -> runs.listRecordedKeys(spec.request().date())),
+        earlier.selectAgents(indexes));
   }
 
   private static Reply listRuns(RunCatalog runs, String date) {

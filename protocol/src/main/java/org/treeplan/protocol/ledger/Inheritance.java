@@ -171,7 +171,7 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
             .isPresent();
   }
 
-  private static TokenTable selectTokens(RunRecord run, TokenTable tokens, int[] agents) {
+  static TokenTable selectTokens(RunRecord run, TokenTable tokens, int[] agents) {
     run.requireSelections(tokens.getSize() > 0);
     RosterIndex roster = run.getSpec().createRosterIndex();
     TokenTable selected = TokenTable.create(agents.length);

@@ -16,6 +16,11 @@ public interface BaseResult {
     return Token.STANDARD_PROFILE;
   }
 
+  /** Returns the agent's tokens in the totals that the run's totals must differ from. */
+  default List<Token> listEarlierTokens(int index) {
+    return List.of();
+  }
+
   /** Returns the offsets of this run and the earlier ones of its date. */
   default OffsetLog getOffsetLog() {
     return OffsetLog.NONE;

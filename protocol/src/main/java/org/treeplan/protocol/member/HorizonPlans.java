@@ -9,6 +9,7 @@ import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.token.LinearChecksum;
 
 /** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
 public final class HorizonPlans {
@@ -192,6 +193,26 @@ public final class HorizonPlans {
       }
     }
     return false;
+  }
+
+  /** Hashes a shift's unfrozen slots, and what {@link #changesLookahead} tests. */
+  ShiftHistory.Hashes hashParts(Shift shift) {
+    long unfrozenHash = 0;
+    long lookaheadHash = 0;
+    boolean repeatsMorning = !request.countsUnderPrices();
+    int daySlotCount = request.getDaySlotCount();
+    for (int slot = request.getFrozenSlotCount(), end = request.getSlotCount();
+        slot < end;
+        slot++) {
+      long watts = shift.getWatts(slot);
+      unfrozenHash += LinearChecksum.getCoefficient(slot) * watts;
+      if (slot >= daySlotCount) {
+        lookaheadHash +=
+            LinearChecksum.getCoefficient(slot)
+                * (watts - (repeatsMorning ? shift.getWatts(daySlots[slot]) : 0));
+      }
+    }
+    return new ShiftHistory.Hashes(unfrozenHash, lookaheadHash);
   }
 
   /** Returns the stored plans without their load after midnight. */

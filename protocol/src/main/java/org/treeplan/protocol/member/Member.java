@@ -180,6 +180,10 @@ public final class Member {
       ReplyLayout.addToSketch(words, key.hashLoad(next.set().hashShift(next.index()), 0), 1);
       ReplyLayout.addToSketch(words, key.hashLoad(current.set().hashShift(current.index()), 0), -1);
     }
+    if (!plans.getHistory().layout().parts().isEmpty()) {
+      ReplyLayout.addDifferenceCounts(
+          words, countDifferences(current, isMover ? next : current, movesLookahead));
+    }
     Token token =
         base.withShift(
             lastIteration, (byte) (next.index() ^ randomness.pad()), next.set().digest());
@@ -189,6 +193,23 @@ public final class Member {
             - current.getChecksum();
     return maskMove(
         poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
+  }
+
+  private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {
+    if (!countsTowardMinMovers()) {
+      return plans.getHistory().layout().encodeReply(0, 0, 0);
+    }
+    ShiftHistory.Hashes before = current.hashParts();
+    ShiftHistory.Hashes after = next.equals(current) ? before : next.hashParts();
+    // Revised plans can have another shift in a frozen morning, which no move carries.
+    return plans
+        .getHistory()
+        .encodeMove(
+            before,
+            movesLookahead
+                ? after
+                : new ShiftHistory.Hashes(after.unfrozenSlots(), before.lookahead()),
+            key);
   }
 
   private static long[] computeMove(MemberPoll poll, Shift current, Shift next) {

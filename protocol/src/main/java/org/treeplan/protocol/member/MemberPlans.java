@@ -42,6 +42,7 @@ final class MemberPlans {
   private @Nullable Candidates candidates;
   private @Nullable Shift shift;
   private @Nullable LoadedPlans anchor;
+  private @Nullable ShiftHistory history;
 
   MemberPlans(
       AgentContext context,
@@ -72,6 +73,7 @@ final class MemberPlans {
       request = poll.request();
       shift = null;
       anchor = null;
+      history = null;
       loadLatest();
     }
     if (!identity.accepts(context.getRosterPolicy()) || withholdsLatest) {
@@ -141,6 +143,23 @@ final class MemberPlans {
     return Arrays.copyOf(
         source.getCarriedWatts(identity.getNumber(), request.date(), set.source().getStored()),
         request.getDaySlotCount());
+  }
+
+  ShiftHistory getHistory() {
+    if (history == null) {
+      history =
+          ShiftHistory.create(
+              context.getSpec().createDifferenceLayout(request),
+              baseResult.listEarlierTokens(context.getIndex()).stream().map(this::hashShift));
+    }
+    return history;
+  }
+
+  private Optional<ShiftHistory.Hashes> hashShift(Token token) {
+    return token.iteration() == 0
+        ? Optional.of(ShiftHistory.Hashes.NO_SHIFT)
+        : Optional.ofNullable(findSet(token.digest(), getShift().set()))
+            .map(set -> new Shift(set, key.decryptPlanIndex(token, set.plans())).hashParts());
   }
 
   /** Plans that a token names keep their reference, preferably that of the anchor. */

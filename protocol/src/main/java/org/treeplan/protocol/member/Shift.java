@@ -22,6 +22,10 @@ record Shift(LoadedPlans set, int index) {
     return set.getShiftWatts(index, slot);
   }
 
+  ShiftHistory.Hashes hashParts() {
+    return set.source().hashParts(this);
+  }
+
   long getChecksum() {
     return set.shiftChecksums()[index];
   }

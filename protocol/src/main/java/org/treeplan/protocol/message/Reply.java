@@ -38,7 +38,8 @@ public sealed interface Reply {
       byte[] seedCommitment,
       int[] inheritingAgents,
       TokenTable inheritedTokens,
-      long[] recordedRuns)
+      long[] recordedRuns,
+      List<TokenTable> earlierSelections)
       implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}

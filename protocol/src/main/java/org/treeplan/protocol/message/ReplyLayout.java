@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -14,7 +15,8 @@ import org.treeplan.protocol.token.Token;
  * verified by itself.
  *
  * <pre>
- * delta:      | an Aggregate | SelectionSketch | blinding |       its checksum follows from the tokens
+ * delta:      | an Aggregate | DifferenceLayout | SelectionSketch | blinding |
+ *                                                                 its checksum follows from the tokens
  * statistics: | statistics | mover flags | check word |           its checksum is zero
  * count:      | mover flags * COUNT_FACTOR |                      it decodes to a possible count
  * spare:      | ignored |                                         its masks hide the lookahead counts
@@ -22,7 +24,7 @@ import org.treeplan.protocol.token.Token;
  *
  * <p>The flags are bit 0 for a mover, bit 21 for an offset that keeps its energy and bit 42 for an
  * exposed site; see {@link SumSize}. The blinding word is the change of the token's blinding, less
- * the checksum of the sketch.
+ * the checksum of the counts and the sketch.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -41,7 +43,15 @@ public final class ReplyLayout {
   }
 
   public static int getDeltaWidth(int slotCount) {
-    return Aggregate.getWidth(slotCount) + SelectionSketch.WIDTH + 1;
+    return Aggregate.getWidth(slotCount) + DifferenceLayout.WIDTH + SelectionSketch.WIDTH + 1;
+  }
+
+  /** Adds the words of {@link DifferenceLayout#encodeReply}. */
+  public static void addDifferenceCounts(long[] words, long[] counts) {
+    int start = getAggregateEnd(getStatisticsStart(words));
+    for (int index = 0; index < counts.length; index++) {
+      addSketchTerm(words, start + index, counts[index]);
+    }
   }
 
   /** Adds {@code sign} (1 or -1) times the load with {@code loadHash} to the sketch. */
@@ -133,7 +143,12 @@ public final class ReplyLayout {
   }
 
   public static long[] getAggregate(long[] deltaSection) {
-    return Arrays.copyOf(deltaSection, deltaSection.length - 1 - SelectionSketch.WIDTH);
+    return Arrays.copyOf(deltaSection, getAggregateEnd(deltaSection.length));
+  }
+
+  public static long[] getDifferenceCounts(long[] deltaSection) {
+    int start = getAggregateEnd(deltaSection.length);
+    return Arrays.copyOfRange(deltaSection, start, start + DifferenceLayout.WIDTH);
   }
 
   public static long[] getSketch(long[] deltaSection) {
@@ -175,6 +190,10 @@ public final class ReplyLayout {
 
   private static int getLowCount(long counts) {
     return (int) counts & ((1 << COUNT_BITS) - 1);
+  }
+
+  private static int getAggregateEnd(int deltaWidth) {
+    return deltaWidth - 1 - SelectionSketch.WIDTH - DifferenceLayout.WIDTH;
   }
 
   private static int getStatisticsStart(long[] words) {

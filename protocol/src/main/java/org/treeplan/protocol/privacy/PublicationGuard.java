@@ -28,11 +28,28 @@ public record PublicationGuard(List<Zone> zones) {
     if (!policy.isPrivate()) {
       return true;
     }
-    int minDistance = Math.min(policy.minMovers(), SelectionSketch.MAX_DISTANCE);
+    int minDistance = getMinDistance(policy);
     return hasSketch(zone, sketch)
         || listKnownSketches(zone).stream()
             .filter(other -> !Arrays.equals(other, previousSketch))
             .allMatch(other -> SelectionSketch.computeMinDistance(sketch, other) >= minDistance);
+  }
+
+  /** Like {@link #permitsSketch}, for the {@link SketchCombinations} of the latest totals. */
+  public boolean permitsCombinations(
+      OpeningPolicy policy, int zone, long[] sketch, long[] previousSketch) {
+    return !policy.isPrivate()
+        || hasSketch(zone, sketch)
+        || new SketchCombinations(
+                streamSketches(zone).limit(SketchCombinations.MAX_SKETCH_COUNT).toList(),
+                sketch,
+                previousSketch,
+                getMinDistance(policy))
+            .areDistant();
+  }
+
+  private static int getMinDistance(OpeningPolicy policy) {
+    return Math.min(policy.minMovers(), SelectionSketch.MAX_DISTANCE);
   }
 
   /** Returns the guard after a total is revealed, given the concatenated sketches of its zones. */

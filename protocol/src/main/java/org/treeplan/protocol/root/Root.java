@@ -127,12 +127,14 @@ public final class Root {
       throw new IllegalStateException(
           "a baseline must arrive exactly in state LOADING; state is " + state);
     }
+    outcome.ifPresent(sums -> search.recordReplies(sums, task.memberCounts()));
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).map(search::trimMoves).orElse(List.of());
     clock.recordDecision(
         task.millisUntilFinal(),
         state == State.SEARCHING || state == State.CERTIFYING,
         state == State.CERTIFYING || search.getLoop().isSynchronous());
+    approved = search.rejectExposedLookaheads(approved);
     List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
     Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
     State next;

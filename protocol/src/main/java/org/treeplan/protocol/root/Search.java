@@ -23,6 +23,7 @@ import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
+import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
@@ -217,6 +218,30 @@ final class Search {
   /** Returns whether a later round has made room for the subtracted batches. */
   boolean fitsSubtractedBatches() {
     return !rounds.hasNewBatches(totals) && rounds.fitsLastRound(batchTotals);
+  }
+
+  void recordReplies(Collector.Outcome sums, MemberCounts memberCounts) {
+    totals = totals.recordReplies(sumByZone(sums.received()), memberCounts.joinedCount());
+  }
+
+  /**
+   * Leaves out the changes of a zone's lookahead after which no total could be revealed. Too few
+   * homes may want to change it again.
+   */
+  List<SealedContent.Proposal> rejectExposedLookaheads(List<SealedContent.Proposal> moves) {
+    if (!request.includesLookahead()) {
+      return moves;
+    }
+    WorkingTotals next = totals.addSums(sumByZone(moves));
+    return moves.stream()
+        .filter(
+            move ->
+                DifferenceLayout.getLookaheadHashChange(
+                            ReplyLayout.getDifferenceCounts(move.words()))
+                        == 0
+                    || next.hidesLookahead(cohorts.getZone(move.pools()[0]))
+                    || rounds.canPublish(next))
+        .toList();
   }
 
   /**

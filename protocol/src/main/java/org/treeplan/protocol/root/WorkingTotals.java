@@ -14,6 +14,8 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.DifferenceCounts;
+import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
@@ -32,14 +34,33 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
    * @param blinding the sum of the blinding values in the zone's tokens
    * @param previousSketch that before the last iteration that has changed {@code sketch}
    */
-  record Zone(long[] total, long blinding, long[] sketch, long[] previousSketch) {
+  record Zone(
+      long[] total,
+      long blinding,
+      long[] sketch,
+      long[] previousSketch,
+      DifferenceCounts differences) {
+    Zone(long[] total, long blinding, long[] sketch, long[] previousSketch) {
+      this(total, blinding, sketch, previousSketch, DifferenceCounts.NONE);
+    }
+
     private Zone addDelta(long[] words) {
       long[] nextSketch = Aggregate.sum(List.of(sketch, ReplyLayout.getSketch(words)));
       return new Zone(
           Aggregate.sum(List.of(total, ReplyLayout.getAggregate(words))),
           blinding + ReplyLayout.getBlindingChange(words),
           nextSketch,
-          Arrays.equals(nextSketch, sketch) ? previousSketch : sketch);
+          Arrays.equals(nextSketch, sketch) ? previousSketch : sketch,
+          differences.addMoves(ReplyLayout.getDifferenceCounts(words)));
+    }
+
+    private Zone recordReplies(long[] words, boolean coversAllHomes) {
+      return new Zone(
+          total,
+          blinding,
+          sketch,
+          previousSketch,
+          differences.recordReplies(ReplyLayout.getDifferenceCounts(words), coversAllHomes));
     }
   }
 
@@ -56,7 +77,13 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
     List<Zone> zones = new ArrayList<>();
     for (int zone = 0; zone < totals.size(); zone++) {
       long[] sketch = SelectionSketch.copySketch(words, zone);
-      zones.add(new Zone(totals.get(zone), blindings[zone], sketch, sketch));
+      zones.add(
+          new Zone(
+              totals.get(zone),
+              blindings[zone],
+              sketch,
+              sketch,
+              DifferenceCounts.create(spec.createDifferenceLayout())));
     }
     return new WorkingTotals(spec, zones, List.of());
   }
@@ -71,6 +98,22 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
 
   WorkingTotals addSums(Sums sums) {
     return addSums(sums, 1, batches);
+  }
+
+  /** Takes the {@link DifferenceCounts} of all sums that answer a poll of these totals. */
+  WorkingTotals recordReplies(Sums received, int joinedCount) {
+    int replyCount =
+        received.wordsByZone().values().stream()
+            .map(ReplyLayout::getDifferenceCounts)
+            .mapToInt(spec.createDifferenceLayout()::countReplies)
+            .sum();
+    List<Zone> next = new ArrayList<>(zones);
+    received
+        .wordsByZone()
+        .forEach(
+            (zone, words) ->
+                next.set(zone, zones.get(zone).recordReplies(words, replyCount >= joinedCount)));
+    return new WorkingTotals(spec, next, batches);
   }
 
   WorkingTotals addBatch(Sums offsets) {
@@ -116,17 +159,32 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
   }
 
   boolean isPermittedBy(PublicationGuard guard) {
+    return IntStream.range(0, zones.size()).allMatch(index -> isZonePermittedBy(guard, index));
+  }
+
+  private boolean isZonePermittedBy(PublicationGuard guard, int index) {
     OpeningPolicy policy = spec.request().tree().toOpeningPolicy();
-    return IntStream.range(0, zones.size())
-        .allMatch(
-            index -> {
-              Zone zone = zones.get(index);
-              // The shifts of a result of ledger format 4 are in no sketch, but in this count.
-              long movedCount = Aggregate.getMovedCount(zone.total());
-              return (movedCount > 0 && movedCount < policy.minMovers())
-                  ? guard.hasSketch(index, zone.sketch())
-                  : guard.permitsSketch(policy, index, zone.sketch(), zone.previousSketch());
-            });
+    Zone zone = zones.get(index);
+    if (guard.hasSketch(index, zone.sketch())) {
+      return true;
+    }
+    // The shifts of a result of ledger format 4 are in no sketch, but in this count.
+    long movedCount = Aggregate.getMovedCount(zone.total());
+    return (movedCount <= 0 || movedCount >= policy.minMovers())
+        && hidesLookahead(index)
+        && hidesPart(index, DifferenceLayout.Part.UNFROZEN_SLOTS)
+        && guard.permitsSketch(policy, index, zone.sketch(), zone.previousSketch())
+        // Under other costs the homes choose at random, so no earlier totals predict this one.
+        && (!spec.request().search().objective().isSeparable()
+            || guard.permitsCombinations(policy, index, zone.sketch(), zone.previousSketch()));
+  }
+
+  boolean hidesLookahead(int zone) {
+    return hidesPart(zone, DifferenceLayout.Part.LOOKAHEAD);
+  }
+
+  private boolean hidesPart(int zone, DifferenceLayout.Part part) {
+    return zones.get(zone).differences().hidesPart(part, spec.request().tree().toOpeningPolicy());
   }
 
   RoundProposal createRound(

@@ -3,6 +3,7 @@ package org.treeplan.protocol.run;
 import java.util.BitSet;
 import java.util.List;
 import org.treeplan.core.grid.Grid;
+import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.topology.Roster;
 import org.treeplan.protocol.topology.RosterIndex;
 import org.treeplan.protocol.topology.ZoneIndex;
@@ -136,5 +137,18 @@ public record RunSpec(
 
   public RunSpec withLookaheadIncluded(boolean isIncluded) {
     return withRequest(request.withLookaheadIncluded(isIncluded));
+  }
+
+  /** Without ancestors, all totals of the date are equal in the frozen slots. */
+  public DifferenceLayout createDifferenceLayout() {
+    return createDifferenceLayout(request);
+  }
+
+  /** {@code polled} is this run's request with the horizon of an epoch. */
+  public DifferenceLayout createDifferenceLayout(RunRequest polled) {
+    return DifferenceLayout.create(
+        roster.getAgentCount(),
+        polled.getFrozenSlotCount() > 0 && !polled.getAncestors().isEmpty(),
+        polled.includesLookahead());
   }
 }

@@ -4,6 +4,7 @@ import java.util.stream.LongStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.SelectionSketch;
 
 /**
@@ -13,7 +14,11 @@ import org.treeplan.protocol.privacy.SelectionSketch;
  */
 public final class LinearChecksum {
   private static final long[] COEFFICIENTS =
-      LongStream.range(0, Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT) + SelectionSketch.WIDTH)
+      LongStream.range(
+              0,
+              Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT)
+                  + DifferenceLayout.WIDTH
+                  + SelectionSketch.WIDTH)
           .map(index -> SplitMix.mix(0, index) | 1)
           .toArray();
 

@@ -36,8 +36,14 @@ import org.treeplan.protocol.topology.Topology;
  * collector.
  */
 public final class Collector {
-  /** The approved proposals, and all that were offered for approval, without the frozen slots. */
-  public record Outcome(SealedContent.Report report, List<IterationOutcome.Proposal> offered) {}
+  /**
+   * The approved proposals in {@code report}, and all that were {@code received}. {@code offered}
+   * describes those without the frozen slots.
+   */
+  public record Outcome(
+      SealedContent.Report report,
+      List<IterationOutcome.Proposal> offered,
+      List<SealedContent.Proposal> received) {}
 
   /** The root's approval of moves. It needs the working total, so it stays at the root. */
   public interface RootApproval {
@@ -210,7 +216,8 @@ public final class Collector {
         offered.isEmpty()
             ? List.of()
             : selectGroups(root, offered).stream().map(this::mergeProposals).toList();
-    return new Outcome(new SealedContent.Report(approved, statistics, memberCount), offered);
+    return new Outcome(
+        new SealedContent.Report(approved, statistics, memberCount), offered, proposals);
   }
 
   private IterationOutcome.Proposal describeProposal(SealedContent.Proposal proposal) {

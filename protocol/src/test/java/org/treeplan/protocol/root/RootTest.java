@@ -57,7 +57,8 @@ class RootTest {
             List.of(joins), new long[ReplyLayout.STATISTICS_WIDTH], AGENT_COUNT);
 
     RoleResult.Decision decision =
-        root.decide(createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of())));
+        root.decide(
+            createTask(READY, 0), Optional.of(new Collector.Outcome(report, List.of(), List.of())));
 
     assertThat(decision.action()).isEqualTo(RoleResult.Action.RELOAD);
     assertThat(decision.approvedPools()).containsExactly(0, 1);

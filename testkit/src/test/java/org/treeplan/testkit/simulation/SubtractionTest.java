@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.privacy.PrivacyAudit;
 
@@ -59,9 +60,6 @@ class SubtractionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the guard counts the homes that differ in any slot",
-      withExceptions = AssertionError.class)
   void unfrozenSlotsDifferInMinMoversHomes() {
     createDate(agent -> createTwoLoads(agent, SLOT_COUNT, EVENING, NIGHT));
     PrivacyAudit audit = PrivacyAudit.observeCluster(date.cluster);
@@ -74,28 +72,88 @@ class SubtractionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the guard counts the homes that differ in any slot",
-      withExceptions = AssertionError.class)
   void lookaheadsDifferInMinMoversHomes() {
     createDate(agent -> createTwoLoads(agent, 144, 100, 116));
 
-    for (int expensiveSlot : new int[] {100, 116}) {
-      int[] prices = addLoad(addLoad(new int[144], MORNING, 8, 50), expensiveSlot, 8, 10);
-      Objective objective = Objective.of("price", Arrays.stream(prices).asLongStream().toArray());
-      date.executeRun(
-          date.createRequest(
-                  Objective.of("price", Arrays.copyOf(objective.curve(), SLOT_COUNT)), 300, true)
-              .withLookahead(48, objective));
-    }
+    executeNightRun(100, 50);
+    executeNightRun(116, 50);
 
     assertHidden(computeShift(), SLOT_COUNT);
   }
 
   @Test
+  void aWithheldLookaheadKeepsNoShortPlanFromMoving() {
+    createDate(
+        agent -> agent < 50 ? createTwoLoads(agent, 144, 100, 116) : createPlans(agent, EVENING));
+    executeNightRun(100, 0);
+    executeNightRun(116, 50);
+
+    assertHidden(computeShift(), SLOT_COUNT);
+    assertThat(date.getLatestRound().total()[EVENING]).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void homesReturnToAnEarlierResultInTheUnfrozenSlotsOnlyTogether(boolean isOffline) {
+    createDate(agent -> createTwoLoads(agent, SLOT_COUNT, EVENING, NIGHT, 4));
+    date.executeRun(createPrices(12, EVENING));
+    date.executeRun(createPrices(MORNING, NIGHT));
+    if (isOffline) {
+      disconnectHome();
+    }
+    date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(48));
+
+    assertHidden(computeShift(), 48);
+    assertThat(date.getLatestRound().total()[EVENING] > 0).isEqualTo(isOffline);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "the guard compares only pairs of totals",
+      value = "the lookahead is not compared with the earlier rounds of the same run",
       withExceptions = AssertionError.class)
+  void lookaheadsOfOneRunDifferInMinMoversHomes() {
+    int[][] loads = {{MORNING, 100}, {MORNING, 106}, {MORNING, 116}, {12, 106}};
+    IntFunction<PlanSet> plansByCount =
+        count ->
+            SimulatedDate.createPlans(
+                Arrays.stream(loads)
+                    .limit(count)
+                    .map(
+                        slots ->
+                            addLoad(addLoad(new int[144], slots[0], 4, 1000), slots[1], 4, 1000))
+                    .toArray(int[][]::new));
+    createDate(agent -> plansByCount.apply(2));
+    date.cluster.openRun(createNightRequest(100, 0, false), 0);
+    date.simulation.getEvents().runFor(40 * EventQueue.SECOND);
+    date.submitPlans(IntStream.range(0, AGENT_COUNT), agent -> plansByCount.apply(3));
+    date.simulation.getEvents().runFor(20 * EventQueue.SECOND);
+    date.submitPlans(IntStream.range(1, AGENT_COUNT), agent -> plansByCount.apply(4));
+    date.cluster.awaitFinalRuns();
+
+    assertHidden(addLoad(addLoad(new int[144], 116, 4, 1000), 106, 4, -1000), SLOT_COUNT);
+  }
+
+  private void executeNightRun(int expensiveSlot, int eveningPrice) {
+    date.executeRun(createNightRequest(expensiveSlot, eveningPrice, true));
+  }
+
+  private RunRequest createNightRequest(
+      int expensiveSlot, int eveningPrice, boolean finalizeWhenConverged) {
+    int[] prices =
+        addLoad(
+            addLoad(addLoad(new int[144], MORNING, 8, 50), expensiveSlot, 8, 10),
+            EVENING,
+            8,
+            eveningPrice);
+    Objective objective = Objective.of("price", Arrays.stream(prices).asLongStream().toArray());
+    return date.createRequest(
+            Objective.of("price", Arrays.copyOf(objective.curve(), SLOT_COUNT)),
+            300,
+            finalizeWhenConverged)
+        .withLookahead(48, objective);
+  }
+
+  @Test
   void fourTotalsIsolateNoHome() {
     createDate(agent -> createPlans(agent, agent % 2 == 0 ? MORNING : EVENING));
     // Each price in the first hours makes one half of the homes return to their default plans.
@@ -254,13 +312,19 @@ class SubtractionTest {
 
   /** Home 0 moves both loads or none. The others can also move only the morning's. */
   private static PlanSet createTwoLoads(int agent, int slotCount, int defaultSlot, int otherSlot) {
+    return createTwoLoads(agent, slotCount, defaultSlot, otherSlot, agent == 0 ? 2 : 3);
+  }
+
+  private static PlanSet createTwoLoads(
+      int agent, int slotCount, int defaultSlot, int otherSlot, int planCount) {
     int[] early = addLoad(new int[slotCount], 12, 4, 1000 + agent);
     int[][] watts = {
       addLoad(addLoad(new int[slotCount], MORNING, 4, 1000 + agent), defaultSlot, 4, 1500),
       addLoad(early, otherSlot, 4, 1500),
-      addLoad(early, defaultSlot, 4, 1500)
+      addLoad(early, defaultSlot, 4, 1500),
+      addLoad(addLoad(new int[slotCount], MORNING, 4, 1000 + agent), otherSlot, 4, 1500)
     };
-    return SimulatedDate.createPlans(Arrays.copyOf(watts, agent == 0 ? 2 : 3));
+    return SimulatedDate.createPlans(Arrays.copyOf(watts, planCount));
   }
 
   /** Each of {@code expensiveSlots} raises the price for two hours. */
