@@ -7,4 +7,15 @@ import java.util.List;
  *
  * @param proofs of the limits that cannot be met
  */
-public record StopReport(StopReason reason, List<LimitProof> proofs) {}
+public record StopReport(StopReason reason, List<LimitProof> proofs) {
+  /** Returns what remains true if homes have returned too late for another iteration. */
+  public StopReport withoutClaims() {
+    return new StopReport(
+        switch (reason) {
+          case OPTIMAL -> StopReason.STALLED;
+          case LIMIT_INFEASIBLE -> StopReason.DEADLINE;
+          case STALLED, BUDGET, DEADLINE -> reason;
+        },
+        List.of());
+  }
+}

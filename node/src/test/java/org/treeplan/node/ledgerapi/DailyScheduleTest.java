@@ -106,7 +106,8 @@ class DailyScheduleTest {
   void opensNoRepeatRunAfterRejectedJoins() {
     replica.advanceClock("2027-01-11T12:00:00+01:00");
     replica.advanceClock("2027-01-11T14:30:00+01:00");
-    replica.reportHealth(new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, new int[0], true));
+    replica.reportHealth(
+        new TreeHealth(0, new int[0], 2, 0, 0, 50, 0, 1, true, new int[0], true, false));
 
     replica.advanceClock("2027-01-11T14:40:00+01:00");
     replica.advanceClock("2027-01-11T15:00:00+01:00");

@@ -50,12 +50,24 @@ final class Attendance {
   /** The members that could not take part in a move, and have not answered since. */
   private final BitSet absentAgents = new BitSet();
 
+  /** The members that the root has been told of as active, and not as absent since. */
+  private final BitSet coveredAgents = new BitSet();
+
   private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
   private final Accusations accusations = new Accusations();
 
   /** The members that have announced other plans or another key since the last count. */
   private final BitSet changedAgents = new BitSet();
+
+  /**
+   * Rises with each count that has returns or changes. It starts ahead of {@link
+   * #committedRevision}, because the changes before this coordinator are unknown.
+   */
+  private int revision = 1;
+
+  /** The {@link #revision} on which the root has decided the latest committed round. */
+  private int committedRevision;
 
   Attendance(CoordinatedRun run, int agentCount) {
     this.run = run;
@@ -246,16 +258,19 @@ final class Attendance {
           absentAgents.clear(agent);
           returnedCount++;
         }
+        coveredAgents.set(agent, !absentAgents.get(agent));
       } else if ((isJoined || run.offsets.hasOffer(agent))
           && kind == IterationKind.MOVE
           && !isFaulty(agent)) {
         absentAgents.set(agent);
+        coveredAgents.clear(agent);
         settledAgents.set(agent, isReachable && settledAgents.get(agent));
       }
     }
     int arrivalCount = run.offsets.takeArrivalCount();
     int changedCount = changedAgents.cardinality();
     changedAgents.clear();
+    revision += returnedCount + arrivalCount + changedCount > 0 ? 1 : 0;
     return new MemberCounts(
         presentCount,
         joinedCount,
@@ -269,6 +284,27 @@ final class Attendance {
         changedCount,
         revisedCount,
         revisedDefaultCount);
+  }
+
+  int getRevision() {
+    return revision;
+  }
+
+  void recordCommit(int decidedRevision) {
+    committedRevision = decidedRevision;
+  }
+
+  /** Also counts the members that have reconnected, but have not been polled yet. */
+  boolean hasUncoveredChanges() {
+    long nowNanos = run.scheduler.getNanoTime();
+    return revision != committedRevision
+        || !changedAgents.isEmpty()
+        || IntStream.range(0, statuses.length)
+            .anyMatch(
+                agent ->
+                    !coveredAgents.get(agent)
+                        && statuses[agent].canMove()
+                        && isReachable(agent, nowNanos));
   }
 
   private void recordAnswer(int agent, Message.AnswerGroup group) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.treeplan.protocol.attendance.AgentCondition;
@@ -54,8 +55,12 @@ final class AttendanceRecorder {
     this.health = health;
   }
 
+  /** One update is due at the close, after which the coordinator is stopped. */
   void start() {
-    run.scheduler.schedule(INTERVAL_NANOS, this::commitChanges);
+    long untilCloseNanos = TimeUnit.MILLISECONDS.toNanos(run.getMillisUntilClose());
+    run.scheduler.schedule(
+        untilCloseNanos > 0 ? Math.min(INTERVAL_NANOS, untilCloseNanos) : INTERVAL_NANOS,
+        this::commitChanges);
   }
 
   /** Returns the command that brings the ledger up to date, unless it is. */

@@ -17,7 +17,8 @@ import org.treeplan.protocol.token.TokenTable;
 
 /** Adds the tokens to the root's rounds and commits them, one at a time, while iterations go on. */
 final class Committer {
-  private record Queued(long id, RoundNotice notice, WorkingTokens tokens) {}
+  private record Queued(
+      long id, RoundNotice notice, WorkingTokens tokens, int attendanceRevision) {}
 
   /** Asks the root for the round of a notice. */
   interface RoundSource {
@@ -96,7 +97,7 @@ final class Committer {
           case LAST_ROUND -> lastTokens;
         };
     lastTokens = shifts.withBatchesOf(working, notice.batchCount());
-    queued = new Queued(id, notice, lastTokens);
+    queued = new Queued(id, notice, lastTokens, run.attendance.getRevision());
     sendQueued();
   }
 
@@ -166,7 +167,11 @@ final class Committer {
                 round.checkpoint(),
                 round.stopReport(),
                 run.offsets.hasRecordedRevisedShift())
-            : new Command.CommitJoins(run.spec.key(), epoch, content));
+            : new Command.CommitJoins(run.spec.key(), epoch, content),
+        () -> {
+          run.attendance.recordCommit(next.attendanceRevision());
+          finishCommand();
+        });
     baseId = next.id();
     baseLimitWatts += content.addedLimitWatts();
     base = next.tokens();
@@ -193,12 +198,12 @@ final class Committer {
 
   private void execute(Command command) {
     isInFlight = true;
-    execute(
-        command,
-        () -> {
-          isInFlight = false;
-          sendQueued();
-        });
+    execute(command, this::finishCommand);
+  }
+
+  private void finishCommand() {
+    isInFlight = false;
+    sendQueued();
   }
 
   private void execute(Command command, Runnable onExecuted) {

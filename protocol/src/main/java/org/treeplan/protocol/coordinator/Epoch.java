@@ -175,7 +175,9 @@ final class Epoch {
       Optional.ofNullable(iteration).ifPresent(last -> last.recordApproval(approved));
     }
     decision.round().ifPresent(this::commitRound);
-    BitSet subtractedAgents = tokens.subtractBatchesAfter(decision.batchCount());
+    // The root's batch count omits round 0.
+    BitSet subtractedAgents =
+        hasRounds ? tokens.subtractBatchesAfter(decision.batchCount()) : new BitSet();
     if (!subtractedAgents.isEmpty()) {
       batchGate.recordSubtraction(subtractedAgents);
     }

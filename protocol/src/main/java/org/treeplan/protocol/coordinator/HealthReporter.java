@@ -50,6 +50,7 @@ final class HealthReporter {
         status.iterationCount(),
         status.isIdle(),
         run.attendance.streamFaulty().map(run::getAgentNumber).toArray(),
-        true);
+        true,
+        run.attendance.hasUncoveredChanges());
   }
 }

@@ -41,6 +41,7 @@ public record RunStatus(
     return phase == RunPhase.FINAL && !isReasonUnknown
         ? latestRound
             .flatMap(Round::stopReport)
+            .map(report -> health.hasUncoveredChanges() ? report.withoutClaims() : report)
             .or(() -> Optional.of(new StopReport(StopReason.DEADLINE, List.of())))
         : Optional.empty();
   }

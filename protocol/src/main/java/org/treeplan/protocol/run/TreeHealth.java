@@ -12,6 +12,8 @@ package org.treeplan.protocol.run;
  * @param faultyAgents the devices that are excluded
  * @param countsOffsets false in a report of ledger format 4, where only members that have not
  *     joined count as waiting
+ * @param hasUncoveredChanges whether a home has returned or changed its plans since the root
+ *     decided on the latest round
  */
 public record TreeHealth(
     int rootAgent,
@@ -24,7 +26,8 @@ public record TreeHealth(
     int iterationCount,
     boolean converged,
     int[] faultyAgents,
-    boolean countsOffsets) {
+    boolean countsOffsets,
+    boolean hasUncoveredChanges) {
   public static final TreeHealth UNKNOWN =
-      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false);
+      new TreeHealth(-1, new int[0], 0, 0, 0, 0, 0, 0, false, new int[0], false, false);
 }

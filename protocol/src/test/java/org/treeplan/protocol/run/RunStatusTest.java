@@ -14,7 +14,8 @@ class RunStatusTest {
   void reportsNoDeadlineForASearchOfLedgerFormat4(
       boolean countsOffsets, int iteration, StopReason expected) {
     var health =
-        new TreeHealth(0, new int[0], 2, 0, 0, 0, 0, iteration, false, new int[0], countsOffsets);
+        new TreeHealth(
+            0, new int[0], 2, 0, 0, 0, 0, iteration, false, new int[0], countsOffsets, false);
     var round =
         new Round(
             "run",

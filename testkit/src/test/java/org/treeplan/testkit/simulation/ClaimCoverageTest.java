@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
+import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AgentStatus;
 
 /** A bound, a proof and {@code optimal} hold for the latest plans of all connected homes. */
@@ -140,26 +141,21 @@ class ClaimCoverageTest {
         .isEqualTo(AgentStatus.INCOMPATIBLE);
   }
 
+  /** The homes have reconnected, but the root gets their first answers too late. */
   @Test
-  @ExpectedToFail(
-      value = "a proof stays if the root hears of returning homes only after the close",
-      withExceptions = AssertionError.class)
   void homesThatReturnJustBeforeTheCloseVoidAProof() {
-    SimulatedDate date = proveLimitWithoutHalf(60 * SECOND);
-    long absenceMillis =
-        date.cluster.getLatestRun().getSpec().getCloseAtMillis()
-            - date.simulation.getWallClockMillis()
-            - 1;
-    streamHalf()
-        .forEach(
-            agent ->
-                date.simulation
-                    .getAgentFaults()
-                    .crashAgent(agent, absenceMillis * EventQueue.MILLISECOND));
+    SimulatedDate date = reconnectHalfNearClose(200);
 
-    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+    assertThat(date.getStopReport()).isEqualTo(new StopReport(StopReason.DEADLINE, List.of()));
+    assertThat(countOfflineHomes(date)).isZero();
+  }
 
-    assertThat(date.getStopReport().proofs()).isEmpty();
+  @Test
+  void aProofStaysIfTheRunListsItsFixedHomesAsOffline() {
+    SimulatedDate date = reconnectHalfNearClose(-500);
+
+    assertThat(countOfflineHomes(date)).isEqualTo(AGENT_COUNT / 2);
+    assertThat(date.getStopReport().proofs()).isNotEmpty();
   }
 
   @Test
@@ -176,18 +172,51 @@ class ClaimCoverageTest {
     assertThat(date.getStopReport().reason()).isNotIn(StopReason.DEADLINE, StopReason.BUDGET);
   }
 
+  /**
+   * Returns the final run, whose search has proved a limit infeasible without half of the hosts.
+   */
+  private static SimulatedDate reconnectHalfNearClose(int millisBeforeClose) {
+    SimulatedDate date = new SimulatedDate(HOMES, 0);
+    date.startRun(createPeakWithLimit(computeEasyLimitWatts(date)), 90);
+    long absenceMillis =
+        date.cluster.getLatestRun().getSpec().getCloseAtMillis()
+            - date.simulation.getWallClockMillis()
+            - millisBeforeClose;
+    List<SimulatedHost> hosts = date.simulation.getHosts();
+    hosts
+        .subList(0, hosts.size() / 2)
+        .forEach(host -> host.killFor(absenceMillis * EventQueue.MILLISECOND));
+    waitForProof(date);
+    streamHalf()
+        .forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 2 * SECOND));
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+    return date;
+  }
+
+  private static int countOfflineHomes(SimulatedDate date) {
+    return date.simulation
+        .getLog()
+        .getCommittedState()
+        .getAttendance(date.cluster.getLatestRun().getId())
+        .countAgents(AgentStatus.OFFLINE);
+  }
+
   /** Returns once the search has proved a feasible limit infeasible for half of the homes. */
   private static SimulatedDate proveLimitWithoutHalf(long absenceNanos) {
     SimulatedDate date = new SimulatedDate(HOMES, 0);
     date.startRun(createPeakWithLimit(computeEasyLimitWatts(date)), 180);
     streamHalf().forEach(agent -> date.simulation.getAgentFaults().crashAgent(agent, absenceNanos));
+    waitForProof(date);
+    return date;
+  }
+
+  private static void waitForProof(SimulatedDate date) {
     date.waitUntil(
         () ->
             date.getLatestRound()
                 .stopReport()
                 .filter(report -> !report.proofs().isEmpty())
                 .isPresent());
-    return date;
   }
 
   private static SimulatedDate createDateWithSlowCars(long seed, long delayNanos) {
