@@ -45,13 +45,9 @@ public record MemberSignal(
     for (int slot = 0; slot < prices.length; slot++) {
       scaledPrices[slot] = (int) Math.round(scale * prices[slot]);
     }
-    int[] weights = signal.boundWeights().clone();
-    for (int slot = 0; slot < zone.boundWeights().length; slot++) {
-      weights[slot] += zone.boundWeights()[slot];
-    }
     return new MemberSignal(
         scaledPrices,
-        weights,
+        zone.addBoundWeights(signal),
         zone.rule().multiplyPrices(scale),
         signal.localCostPrices().multiplyPrices(scale),
         signal.total().length == 0

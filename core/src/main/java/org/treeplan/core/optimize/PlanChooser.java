@@ -5,9 +5,12 @@ import org.treeplan.core.plan.PlanSet;
 /** A member's choice among its own plans. Thread-safe. */
 public final class PlanChooser {
   /**
-   * The only statistic is the member's regret: the most by which it can lower its weighted load.
+   * The first statistic is the member's regret: the most by which it can lower its weighted load.
    */
-  public static final int STATISTIC_COUNT = 1;
+  public static final int STATISTIC_COUNT = 2;
+
+  /** The statistic that bounds how far an estimate overstates the member's weighted load. */
+  public static final int SLACK_INDEX = 1;
 
   /** A regret is reported in this unit, rounded up. */
   public static final int REGRET_UNIT = 1 << 10;
@@ -21,6 +24,11 @@ public final class PlanChooser {
         settings.isClassic()
             ? ClassicChooser.create(plans, settings.objective())
             : new PriceChooser(plans, settings.objective().weights());
+  }
+
+  /** Converts a weighted load to {@link #REGRET_UNIT}, rounding up. */
+  public static long toRegretUnits(long weightedLoad) {
+    return -Math.floorDiv(-weightedLoad, REGRET_UNIT);
   }
 
   /**

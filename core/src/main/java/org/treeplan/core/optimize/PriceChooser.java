@@ -165,7 +165,7 @@ final class PriceChooser implements MemberChooser {
       }
       plan = plan + 1 == localCosts.length ? 0 : plan + 1;
     } while (plan != workingIndex);
-    statistics[0] = -Math.floorDiv(-regret, PlanChooser.REGRET_UNIT);
+    statistics[0] = PlanChooser.toRegretUnits(regret);
     return bestIndex;
   }
 

@@ -15,4 +15,13 @@ public record ZoneSignal(float[] prices, int[] boundWeights, ChoiceRule rule, in
     return (prices.length == 0 || prices.length == slotCount)
         && (boundWeights.length == 0 || boundWeights.length == slotCount);
   }
+
+  /** Returns the weights of this zone's members: those of {@code signal} plus the zone's own. */
+  public int[] addBoundWeights(Signal signal) {
+    int[] weights = signal.boundWeights().clone();
+    for (int slot = 0; slot < boundWeights.length; slot++) {
+      weights[slot] += boundWeights[slot];
+    }
+    return weights;
+  }
 }

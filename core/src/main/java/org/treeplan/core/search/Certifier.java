@@ -27,9 +27,9 @@ import org.treeplan.core.plan.Aggregate;
  * for every total that meets the limits. With weights on one limit alone, and the sum over all
  * slots, a positive numerator proves that no total meets that limit.
  *
- * <p>Members that do not reply are fixed at their working plans. A total with estimates differs
- * from the sum of the homes' plans by unopened offsets, so it proves nothing. All arithmetic is in
- * integers, and regrets are rounded up. Not thread-safe.
+ * <p>Members that do not reply are fixed at their working plans. A member that the total counts by
+ * an estimate adds a slack to its regret, so the result holds for its real plans. All arithmetic is
+ * in integers, and regrets are rounded up. Not thread-safe.
  */
 final class Certifier {
   /**
@@ -116,7 +116,7 @@ final class Certifier {
   boolean needsAllReplies() {
     return !hasHeardAll
         || !(hasCompleteRegret || problem.settings().isClassic())
-        || (hasPeak && certificate.isEmpty() && !hasEstimates);
+        || (hasPeak && certificate.isEmpty());
   }
 
   /** Records the totals of the best cost, whose violations need proofs. */
@@ -180,10 +180,12 @@ final class Certifier {
 
   /** Records the answer to the last weights, which the members gave at {@code zoneTotals}. */
   void recordRegrets(List<long[]> zoneTotals, IterationOutcome outcome, boolean isLastAttempt) {
-    BigInteger regret = multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT);
+    BigInteger regret =
+        multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT)
+            .add(multiply(outcome.statistics()[PlanChooser.SLACK_INDEX], PlanChooser.REGRET_UNIT));
     if (testedLimit.isPresent()) {
-      recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete() && !hasEstimates);
-    } else if (hasPeak && !hasEstimates && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
+      recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete());
+    } else if (hasPeak && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {
       if (outcome.isComplete() || isLastAttempt) {
         computeBound(zoneTotals, regret)
             .ifPresent(
@@ -235,7 +237,7 @@ final class Certifier {
     if (shortfallWatts.isPresent() && isComplete) {
       proofs.add(new LimitProof(limit.nodeIndex(), shortfallWatts.get()));
     }
-    if (shortfallWatts.isEmpty() || hasEstimates) {
+    if (shortfallWatts.isEmpty()) {
       unprovableLimits.add(limit);
     }
   }

@@ -22,8 +22,8 @@ import org.treeplan.protocol.run.TreeSettings;
  * @param frozenSlotCount the first slots, which the run does not change and leaves out of its cost,
  *     bound and gap
  * @param waitingCount connected agents whose offset awaits a batch; 0 before round 0
- * @param offsetCount homes whose latest plans the latest round counts only by an estimate. The
- *     limits and the bound refer to those estimates
+ * @param offsetCount homes whose latest plans the latest round counts only by an estimate. The peak
+ *     and the limit violations refer to those estimates
  * @param baselinePeakWatts the peak of round 0
  * @param peakBeforeWatts the peak of the date without optimization; see {@link BaselineView}
  * @param certifiedGap (peak - lower bound) / (baseline peak - lower bound), with the peak cost of

@@ -793,13 +793,13 @@ components:
         agent_count: {type: integer}
         joined_count: {type: integer}
         waiting_count: {type: integer, description: Connected homes whose late or revised default plan awaits a batch. 0 before round 0.}
-        offset_count: {type: integer, description: "Homes whose latest plans the latest round counts only by an estimate. The limits and the bound refer to those estimates."}
+        offset_count: {type: integer, description: "Homes whose latest plans the latest round counts only by an estimate. The peak and the limit violations refer to those estimates."}
         latest_round: {type: [integer, "null"]}
         baseline_peak_watts: {type: [integer, "null"], format: int64, description: Of round 0.}
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
         peak_watts: {type: [integer, "null"], format: int64}
         lookahead_peak_watts: {type: [integer, "null"], format: int64}
-        lower_bound_watts: {type: [integer, "null"], format: int64, description: Null while a connected home is counted by an estimate.}
+        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds for the real plans of the connected homes, also those counted by an estimate."}
         certified_gap:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.

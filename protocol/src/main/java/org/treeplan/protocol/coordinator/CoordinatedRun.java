@@ -54,6 +54,7 @@ final class CoordinatedRun {
 
   final LookaheadPolicy lookaheadPolicy;
 
+  final ProfileSlack profileSlack = new ProfileSlack(this);
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
 

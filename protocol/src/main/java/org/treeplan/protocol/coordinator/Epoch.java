@@ -95,7 +95,8 @@ final class Epoch {
     askRoot(
         Optional.of(head.baseline()),
         run.attendance.countMembers(IterationKind.ROLL_CALL, getTokens(), 0, List.of()),
-        Optional.empty());
+        Optional.empty(),
+        0);
   }
 
   /** A deposed leader can still get an epoch granted, after which the relays ignore this one. */
@@ -129,7 +130,8 @@ final class Epoch {
   private void askRoot(
       Optional<RoleTask.Baseline> baseline,
       MemberCounts memberCounts,
-      Optional<RoleTask.Collect> sums) {
+      Optional<RoleTask.Collect> sums,
+      long profileSlack) {
     long nowMillis = run.environment.wallClockMillis().getAsLong();
     RoleTask.Decide task =
         new RoleTask.Decide(
@@ -137,7 +139,8 @@ final class Epoch {
             memberCounts,
             sums,
             run.spec.getStartAtMillis() - nowMillis,
-            run.getMillisUntilClose());
+            run.getMillisUntilClose(),
+            profileSlack);
     new DecisionCall(run, scheduler, calls, root, this::end)
         .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));
   }
@@ -353,7 +356,8 @@ final class Epoch {
         durationNanos / 1000,
         finished.countReleasedCohorts(),
         memberCounts);
-    askRoot(Optional.empty(), memberCounts, finished.findRootTask());
+    askRoot(
+        Optional.empty(), memberCounts, finished.findRootTask(), finished.computeProfileSlack());
   }
 
   private void handleRefusal(RefusedException refusal) {

@@ -108,6 +108,13 @@ final class Iteration {
     return lateReplyCount;
   }
 
+  /** Returns the {@link ProfileSlack} of a move's released pools, and otherwise 0. */
+  long computeProfileSlack() {
+    return getKind() == IterationKind.MOVE
+        ? run.profileSlack.computeSlack(context, releasedPools.values())
+        : 0;
+  }
+
   private void startWave(int height) {
     if (height > tree.getHeight(0)) {
       onFinished.run();

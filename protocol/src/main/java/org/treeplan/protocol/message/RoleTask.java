@@ -104,14 +104,26 @@ public sealed interface RoleTask {
    *
    * @param baseline present at first and after each {@link RoleResult.Action#RELOAD}
    * @param sums the root's input as the collector of cohort 0, if the iteration released any masks
+   * @param profileSlack what the standard profiles of the replying members add to the slack in
+   *     {@code sums}
    */
   record Decide(
       Optional<Baseline> baseline,
       MemberCounts memberCounts,
       Optional<Collect> sums,
       long millisUntilStart,
-      long millisUntilFinal)
+      long millisUntilFinal,
+      long profileSlack)
       implements RoleTask {
+    public Decide(
+        Optional<Baseline> baseline,
+        MemberCounts memberCounts,
+        Optional<Collect> sums,
+        long millisUntilStart,
+        long millisUntilFinal) {
+      this(baseline, memberCounts, sums, millisUntilStart, millisUntilFinal, 0);
+    }
+
     @Override
     public Stream<Sealed> streamSealed() {
       return sums.stream().flatMap(Collect::streamSealed);

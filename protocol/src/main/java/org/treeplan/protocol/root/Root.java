@@ -217,7 +217,7 @@ public final class Root {
         search.addRevisedShifts(approved);
       }
       case SEARCHING, CERTIFYING ->
-          outcome.ifPresent(sums -> search.applyMoves(sums, approved, task.memberCounts()));
+          outcome.ifPresent(sums -> search.applyMoves(sums, approved, task));
       case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
     }
     if (search.isInherited() && state != State.REVISING) {

@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.ChoiceRule;
+import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
@@ -52,8 +53,7 @@ final class Search {
 
   private Optional<Certificate> proposedBound;
 
-  /** Whether {@link #proposedBound} is for plans that a home no longer has. */
-  private boolean isProposedBoundVoid;
+  private RetainedBound retainedBound;
 
   private boolean isInherited;
 
@@ -66,6 +66,7 @@ final class Search {
     isInherited = baseline.state() == RunState.INHERITING;
     iterationCount = stopped.map(Search::getIterationCount).orElse(committed.iterationCount());
     proposedBound = committed.certificate();
+    retainedBound = stopped.map(search -> search.retainedBound).orElse(RetainedBound.NONE);
     proposedReport = committed.stopReport();
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
     totals =
@@ -87,7 +88,7 @@ final class Search {
     if (stopped.isEmpty() && baseline.state() == RunState.OPTIMIZING) {
       // Homes may have returned or changed their plans since the checkpoint, which only the earlier
       // root has learned.
-      discardProofs();
+      loop.recordPlanChange();
       loop.resume();
     }
 
@@ -152,17 +153,12 @@ final class Search {
   /** Voids the claims that do not cover the homes and plans of the latest iteration. */
   void recordMemberCounts(MemberCounts memberCounts) {
     loop.setHasEstimates(memberCounts.hasEstimates());
-    isProposedBoundVoid |= memberCounts.hasEstimates();
     if (memberCounts.changedCount() > 0) {
-      discardProofs();
+      loop.recordPlanChange();
+      retainedBound = retainedBound.addChanges(memberCounts.changedCount());
     } else if (memberCounts.returnedCount() > 0) {
       loop.recordReturn();
     }
-  }
-
-  private void discardProofs() {
-    loop.recordPlanChange();
-    isProposedBoundVoid = true;
   }
 
   void resume() {
@@ -259,8 +255,11 @@ final class Search {
   }
 
   void applyMoves(
-      Collector.Outcome sums, List<SealedContent.Proposal> moves, MemberCounts memberCounts) {
+      Collector.Outcome sums, List<SealedContent.Proposal> moves, RoleTask.Decide task) {
+    MemberCounts memberCounts = task.memberCounts();
     SealedContent.Report report = sums.report();
+    long[] statistics = ReplyLayout.getStatistics(report.statistics());
+    statistics[PlanChooser.SLACK_INDEX] += task.profileSlack();
     totals = totals.addSums(sumByZone(moves));
     iterationCount++;
     loop.recordOutcome(
@@ -269,7 +268,7 @@ final class Search {
             sums.offered(),
             report.memberCount(),
             ReplyLayout.getMoverCount(report.statistics()),
-            ReplyLayout.getStatistics(report.statistics()),
+            statistics,
             memberCounts.activeCount(),
             memberCounts.lateReplyCount() > 0,
             rounds.canPublish(totals)));
@@ -294,10 +293,10 @@ final class Search {
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
         loop.getCertificate().filter(proof -> !hasNewPlans && proof.lowerBoundWatts() <= peakWatts);
-    if (!advances && !isProposedBoundVoid) {
-      // The last round keeps its bound, which states its coverage, until there is a newer one.
-      certificate = certificate.or(() -> proposedBound);
+    if (advances || certificate.isPresent()) {
+      retainedBound = new RetainedBound(certificate, 0);
     }
+    certificate = retainedBound.findCertificate();
     Optional<StopReport> report =
         findStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
     if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
@@ -305,7 +304,7 @@ final class Search {
     }
     isInherited = false;
     proposedBound = certificate;
-    isProposedBoundVoid = false;
+
     proposedReport = report;
     return Optional.of(
         withheld.addRound(

@@ -35,8 +35,8 @@ class EstimatedHomesIT {
   }
 
   @Test
-  void withdrawsTheBoundAndQualifiesThePeak() throws Exception {
-    verifyQualification("", "no lower bound", " W before optimization)");
+  void qualifiesTheBound() throws Exception {
+    verifyQualification("", "homes", " W)");
   }
 
   @Test
@@ -128,9 +128,7 @@ class EstimatedHomesIT {
       browser.assertText("#tiles", tileText + ESTIMATES);
       browser.assertText("#run-warnings", "1 home waiting");
       browser.saveScreenshot("estimates");
-      assertThat(cluster.readOutput("status"))
-          .contains(statusText + ESTIMATES)
-          .doesNotContain("lower bound");
+      assertThat(cluster.readOutput("status")).contains(statusText + ESTIMATES);
       assertThat(cluster.readOutput("homes --status waiting").lines()).hasSize(2);
       assertThat(browser.scriptErrors).isEmpty();
     }

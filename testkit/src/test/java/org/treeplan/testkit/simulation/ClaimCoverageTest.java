@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
@@ -110,9 +111,6 @@ class ClaimCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no bound holds while a connected home's offset is unopened",
-      withExceptions = AssertionError.class)
   void aPeakRunWithAnEstimateHasABound() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 1);
     date.startRun(PEAK, 60);
@@ -120,7 +118,7 @@ class ClaimCoverageTest {
     date.submitPlans(IntStream.of(0), HOMES::get);
     date.cluster.awaitFinalRuns();
 
-    assertThat(date.getLatestRound().certificate()).isPresent();
+    assertBoundCoversRealPlans(date, 200, 10_000);
   }
 
   @Test
@@ -159,9 +157,6 @@ class ClaimCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an estimate rules out a proof, so the search uses all its time or iterations",
-      withExceptions = AssertionError.class)
   void anAmendmentWithAnEstimateStopsAtAnInfeasibleLimit() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
     date.executeRun(PEAK);
@@ -169,7 +164,52 @@ class ClaimCoverageTest {
 
     date.executeRun(createPeakWithLimit(date.getPeakWatts() / 2));
 
-    assertThat(date.getStopReport().reason()).isNotIn(StopReason.DEADLINE, StopReason.BUDGET);
+    assertThat(date.getStopReport().reason()).isEqualTo(StopReason.LIMIT_INFEASIBLE);
+  }
+
+  /** The slack of each revising home is 16 kW in the first case, and 1 kW in the others. */
+  @ParameterizedTest
+  @CsvSource({"-5000, 120000", "-990, 10000", "500, 25000"})
+  void aBoundHoldsForRevisionsThatTheTotalLacks(int addedWatts, long toleranceWatts) {
+    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.startRun(PEAK, 60);
+    date.waitUntilStopped();
+
+    date.raisePlans(IntStream.range(0, 10), addedWatts);
+    date.cluster.awaitFinalRuns();
+
+    assertThat(date.streamEstimatedAgents()).hasSize(10);
+    assertBoundCoversRealPlans(date, 200, toleranceWatts);
+  }
+
+  @Test
+  void aRunWithSlowHomesAndRevisionsUntilTheCloseHasABound() {
+    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.startRun(PEAK, 30);
+    IntStream.range(0, 20)
+        .forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 2 * SECOND));
+    SplittableRandom random = new SplittableRandom(1);
+    for (long nanos = 0; nanos < 30 * SECOND; nanos += SECOND / 10) {
+      date.simulation
+          .getEvents()
+          .schedule(nanos, () -> date.raisePlans(random.ints(1, 0, 200), random.nextInt(1, 100)));
+    }
+
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getLatestRound().certificate()).isPresent();
+  }
+
+  private static void assertBoundCoversRealPlans(
+      SimulatedDate date, int agentCount, long toleranceWatts) {
+    assertThat(date.getLatestRound().certificate())
+        .hasValueSatisfying(
+            bound -> {
+              double boundWatts = date.computeBoundWatts();
+              assertThat(bound.coveredAgentCount()).isEqualTo(agentCount);
+              assertThat((double) bound.lowerBoundWatts())
+                  .isBetween(boundWatts - toleranceWatts, 1.001 * boundWatts);
+            });
   }
 
   /**
