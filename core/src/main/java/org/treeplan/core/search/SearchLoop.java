@@ -26,6 +26,7 @@ public final class SearchLoop {
   private final Certifier certifier;
   private final PhaseSelector phases;
   private final SignalPolicy policy;
+  private final MinimumGain minimumGain;
   private List<long[]> zoneTotals;
   private SignalPolicy.@Nullable Step step;
   private boolean hasApproved;
@@ -39,6 +40,7 @@ public final class SearchLoop {
     long[] total = Aggregate.sum(zoneTotals);
     int slotCount = Aggregate.getSlotCount(total);
     limits = problem.listLimits(zoneTotals);
+    minimumGain = new MinimumGain(problem, zoneTotals);
     certifier =
         new Certifier(
             problem,
@@ -98,6 +100,11 @@ public final class SearchLoop {
     return problem.settings().isClassic() || problem.isSeparable() || phases.awaitsSlowHomes();
   }
 
+  /** Returns whether each home takes its cheapest plan, whatever the others do. */
+  public boolean isSeparable() {
+    return problem.isSeparable();
+  }
+
   /** Returns whether the next iteration should run on a newly drawn tree. */
   public boolean needsReshuffle() {
     return policy.needsReshuffle() && !isStopped();
@@ -107,6 +114,8 @@ public final class SearchLoop {
   public BitSet approveProposals(List<IterationOutcome.Proposal> proposals) {
     BitSet approved = getStep().approveProposals(proposals);
     hasApproved = !approved.isEmpty();
+    minimumGain.recordMoves(
+        approved.stream().map(index -> proposals.get(index).moverCount()).sum());
     return approved;
   }
 
@@ -186,6 +195,7 @@ public final class SearchLoop {
   /** Returns a stopped search to {@code committedTotals}, from which it will resume. */
   public void revertTotals(List<long[]> committedTotals) {
     zoneTotals = copyTotals(committedTotals);
+    minimumGain.revertTo(zoneTotals);
     ApproximateCost cost = problem.computeCost(zoneTotals);
     if (!cost.equals(phases.getProgress().best())) {
       certifier.discardProofs();
@@ -198,6 +208,7 @@ public final class SearchLoop {
   /** Continues with the current prices from totals that have changed without a move. */
   public void replaceTotals(List<long[]> newTotals) {
     zoneTotals = copyTotals(newTotals);
+    minimumGain.recordNewPlans();
     certifier.discardProofs();
     certifier.setBestTotals(zoneTotals);
     phases.restartAt(problem.computeCost(zoneTotals));
@@ -214,10 +225,14 @@ public final class SearchLoop {
     return StopPolicy.isWithinPollBudget(phases.getProgress(), elapsedShare);
   }
 
-  /** Returns false if {@code totals} make the worst slot of a violated limit worse. */
+  /**
+   * Returns false if {@code totals} make the worst slot of a violated limit worse, or lack the
+   * {@link MinimumGain}.
+   */
   public boolean permitsRound(List<long[]> totals) {
     return problem.settings().isClassic()
-        || limits.stream().allMatch(limit -> limit.permitsRound(totals));
+        || (limits.stream().allMatch(limit -> limit.permitsRound(totals))
+            && minimumGain.permitsRound(totals));
   }
 
   public boolean isStopped() {

@@ -41,9 +41,6 @@ class SearchQualityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an amendment commits any lower peak, however many homes that moves",
-      withExceptions = AssertionError.class)
   void liftingACapMovesFewHomesUnlessThePeakFallsByOnePercent() {
     LongStream.rangeClosed(1, 20).forEach(SearchQualityTest::assertFewHomesMove);
   }
