@@ -9,19 +9,34 @@ package org.treeplan.core.optimize;
  * @param threshold makes the probability of a move grow with its gain
  * @param damping per watt; it freezes the large changes
  * @param inheritedPlanPrice in an amendment, what a move from the inherited plan must gain
+ * @param abstentionProbability with which a member keeps its working plan, whatever it would gain
  */
-public record ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
+public record ChoiceRule(
+    float noise,
+    float threshold,
+    float damping,
+    float inheritedPlanPrice,
+    float abstentionProbability) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
   /** Keeps the working plan at any prices. */
   public static final ChoiceRule NO_MOVE = new ChoiceRule(0, Float.MAX_VALUE, 0, 0);
 
+  public ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
+    this(noise, threshold, damping, inheritedPlanPrice, 0);
+  }
+
+  public ChoiceRule withAbstention(float probability) {
+    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, probability);
+  }
+
   ChoiceRule multiplyPrices(double factor) {
     return new ChoiceRule(
         (float) (factor * noise),
         (float) (factor * threshold),
         (float) (factor * damping),
-        (float) (factor * inheritedPlanPrice));
+        (float) (factor * inheritedPlanPrice),
+        abstentionProbability);
   }
 }

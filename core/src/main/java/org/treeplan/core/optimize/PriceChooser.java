@@ -166,7 +166,7 @@ final class PriceChooser implements MemberChooser {
       plan = plan + 1 == localCosts.length ? 0 : plan + 1;
     } while (plan != workingIndex);
     statistics[0] = PlanChooser.toRegretUnits(regret);
-    return bestIndex;
+    return random.nextDouble() < rule.abstentionProbability() ? workingIndex : bestIndex;
   }
 
   private boolean hasSameWatts(int plan, int other) {

@@ -130,9 +130,13 @@ public final class Root {
     outcome.ifPresent(sums -> search.recordReplies(sums, task.memberCounts()));
     List<SealedContent.Proposal> approved =
         outcome.map(sums -> sums.report().proposals()).map(search::trimMoves).orElse(List.of());
+    boolean isMove = state == State.SEARCHING || state == State.CERTIFYING;
+    if (isMove && search.claimMoveRetry(approved, countMovers(outcome))) {
+      approved = List.of();
+    }
     clock.recordDecision(
         task.millisUntilFinal(),
-        state == State.SEARCHING || state == State.CERTIFYING,
+        isMove,
         state == State.CERTIFYING || search.getLoop().isSynchronous());
     approved = search.rejectExposedLookaheads(approved);
     List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
@@ -209,11 +213,7 @@ public final class Root {
         }
       }
       case REVISING -> {
-        revisions.recordAttempt(
-            outcome.stream()
-                .flatMap(sums -> sums.offered().stream())
-                .mapToInt(IterationOutcome.Proposal::moverCount)
-                .sum());
+        revisions.recordAttempt(countMovers(outcome));
         search.addRevisedShifts(approved);
       }
       case SEARCHING, CERTIFYING ->
@@ -226,6 +226,13 @@ public final class Root {
     return hasRounds && !revisions.isDue()
         ? search.proposeRound(reserve.updateShare(), withheld)
         : Optional.empty();
+  }
+
+  private static int countMovers(Optional<Collector.Outcome> outcome) {
+    return outcome.stream()
+        .flatMap(sums -> sums.offered().stream())
+        .mapToInt(IterationOutcome.Proposal::moverCount)
+        .sum();
   }
 
   private State selectSearchState(RoleTask.Decide task) {
@@ -332,8 +339,6 @@ public final class Root {
   }
 
   private List<ZoneSignal> createZoneSignals() {
-    return state == State.REVISING
-        ? search.createRevisionSignals()
-        : search.getLoop().getZoneSignals();
+    return state == State.REVISING ? search.createRevisionSignals() : search.createZoneSignals();
   }
 }

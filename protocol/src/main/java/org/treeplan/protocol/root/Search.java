@@ -2,6 +2,7 @@ package org.treeplan.protocol.root;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class Search {
 
   private final RoundSelector rounds;
   private final SearchLoop loop;
+  private final AbstentionPolicy abstention;
   private WorkingTotals totals;
 
   /** The totals with the latest batch, which may have been subtracted since. */
@@ -63,6 +65,7 @@ final class Search {
     RoundProposal committed = baseline.round();
     request = spec.request();
     cohorts = new ZoneCohorts(spec.createZoneIndex(), request.tree());
+    abstention = new AbstentionPolicy(request.tree().minMovers());
     isInherited = baseline.state() == RunState.INHERITING;
     iterationCount = stopped.map(Search::getIterationCount).orElse(committed.iterationCount());
     proposedBound = committed.certificate();
@@ -177,13 +180,21 @@ final class Search {
   List<ZoneSignal> createRevisionSignals() {
     // Under a separable cost they take their cheapest plans at once, since later they may be too
     // few.
+    return mapRules(rule -> rule.equals(ChoiceRule.NONE) ? rule : ChoiceRule.NO_MOVE);
+  }
+
+  List<ZoneSignal> createZoneSignals() {
+    return mapRules(rule -> rule.withAbstention(abstention.getProbability()));
+  }
+
+  private List<ZoneSignal> mapRules(UnaryOperator<ChoiceRule> mapping) {
     return loop.getZoneSignals().stream()
         .map(
             zone ->
                 new ZoneSignal(
                     zone.prices(),
                     zone.boundWeights(),
-                    zone.rule().equals(ChoiceRule.NONE) ? zone.rule() : ChoiceRule.NO_MOVE,
+                    mapping.apply(zone.rule()),
                     zone.poolMoverCount()))
         .toList();
   }
@@ -252,6 +263,19 @@ final class Search {
         .filter(kept -> rounds.canCommit(totals.addSums(sumByZone(kept))))
         .findFirst()
         .orElse(moves);
+  }
+
+  /** Returns whether {@code moves} are rejected, to be repeated without some of their homes. */
+  boolean claimMoveRetry(List<SealedContent.Proposal> moves, int moverCount) {
+    boolean retries =
+        loop.isSeparable()
+            && !moves.isEmpty()
+            && !rounds.canPublish(totals.addSums(sumByZone(moves)))
+            && abstention.claimRetry(moverCount);
+    if (!retries) {
+      abstention.recordApproval();
+    }
+    return retries;
   }
 
   void applyMoves(

@@ -176,10 +176,6 @@ class RevisedShiftTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a whole pool stays behind if the result would be within min_movers homes of an earlier round",
-      withExceptions = AssertionError.class)
   void oneOfflineHomeKeepsFewHomesFromReturningToAnEarlierResult() {
     int[] zero = new int[SLOT_COUNT];
     SimulatedDate date =
