@@ -269,7 +269,7 @@ final class PhaseSelector {
         && progress.isWithinShare(progress.computeGap(), 2 * StopPolicy.GOOD_GAP)) {
       return schedule.advanceShare(attendance, countRemaining());
     }
-    return progress.totalIterationCount() > CYCLE.length() ? RESUMED_CYCLE : CYCLE;
+    return CYCLE;
   }
 
   private Schedule endCycle() {
