@@ -14,6 +14,11 @@ final class IterationClock {
   /** The same for moves that await every home, each of which takes as long as the bound. */
   private static final int CLOSING_AWAITED_COUNT = 2;
 
+  /** The last bound can follow the subtraction of a batch, and its round takes two commits. */
+  private static final long MAX_CLOSING_MILLIS = 2_000;
+
+  private static final int WINDOW_PER_CLOSING_TIME = 20;
+
   private static final int SAMPLE_COUNT = 15;
 
   /** The median of fewer durations can be that of a single stalled move. */
@@ -21,7 +26,12 @@ final class IterationClock {
 
   private final Deque<Long> moveMillis = new ArrayDeque<>();
   private final Deque<Long> awaitedMillis = new ArrayDeque<>();
+  private final long minClosingMillis;
   private long millisUntilFinal;
+
+  IterationClock(long windowMillis) {
+    minClosingMillis = Math.min(MAX_CLOSING_MILLIS, windowMillis / WINDOW_PER_CLOSING_TIME);
+  }
 
   /** {@code wasAwaited} says whether the move before this decision has awaited every home. */
   void recordDecision(long newMillisUntilFinal, boolean followsMove, boolean wasAwaited) {
@@ -42,7 +52,11 @@ final class IterationClock {
     if (sorted.length < MIN_SAMPLE_COUNT) {
       return Integer.MAX_VALUE;
     }
-    return (int) ((double) millisUntilFinal / Math.max(1, sorted[(sorted.length - 1) / 2]))
-        - (isAwaited ? CLOSING_AWAITED_COUNT : CLOSING_MOVE_COUNT);
+    long medianMillis = Math.max(1, sorted[(sorted.length - 1) / 2]);
+    long closingCount =
+        Math.max(
+            isAwaited ? CLOSING_AWAITED_COUNT : CLOSING_MOVE_COUNT,
+            minClosingMillis / medianMillis);
+    return (int) ((double) millisUntilFinal / medianMillis) - (int) closingCount;
   }
 }

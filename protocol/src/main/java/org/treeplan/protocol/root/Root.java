@@ -77,7 +77,7 @@ public final class Root {
   private final BatchPolicy batches;
   private final RevisionPolicy revisions;
   private final ReservePolicy reserve;
-  private final IterationClock clock = new IterationClock();
+  private final IterationClock clock;
   private final WithheldRounds withheld = new WithheldRounds();
   private State state = State.LOADING;
   private Search search;
@@ -89,6 +89,7 @@ public final class Root {
   public Root(RunSpec spec, RoleTask.Baseline baseline) {
     this.spec = spec;
     start = new StartPolicy(spec);
+    clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
     resumption = new ResumptionPolicy(spec);
     batches = new BatchPolicy(spec, baseline.round().iterationCount() > 0);
     revisions = new RevisionPolicy(spec.request().tree().minMovers());

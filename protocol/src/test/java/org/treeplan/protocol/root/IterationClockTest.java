@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class IterationClockTest {
-  private final IterationClock clock = new IterationClock();
+  private final IterationClock clock = new IterationClock(0);
 
   @Test
   void oneStalledMoveDoesNotEndTheSearch() {
@@ -16,6 +16,16 @@ class IterationClockTest {
     clock.recordDecision(59_900, true, false);
 
     assertThat(clock.estimateRemainingCount(false)).isEqualTo(599 - 5);
+  }
+
+  @Test
+  void fastMovesLeaveTwoSecondsForTheLastBound() {
+    IterationClock fastClock = new IterationClock(300_000);
+    fastClock.recordDecision(2_030, false, false);
+    fastClock.recordDecision(2_020, true, false);
+    fastClock.recordDecision(2_010, true, false);
+
+    assertThat(fastClock.estimateRemainingCount(false)).isOne();
   }
 
   @Test
