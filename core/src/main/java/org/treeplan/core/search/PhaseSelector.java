@@ -32,6 +32,9 @@ final class PhaseSelector {
 
   private static final Schedule REPEATED_CYCLE = new Schedule(Phase.REFINEMENT, 0, 58);
 
+  /** A small roster has few proposals per iteration, so its loads must freeze more slowly. */
+  private static final Schedule SLOW_CYCLE = new Schedule(Phase.REFINEMENT, 0, 3 * CYCLE.length());
+
   /** With the prices of an earlier cycle, a refinement starts later and is faster. */
   private static final Schedule RESUMED_CYCLE = new Schedule(Phase.REFINEMENT, 0.25, 28);
 
@@ -71,6 +74,7 @@ final class PhaseSelector {
   private Optional<StopReason> reason;
   private int timeLimitCount = Integer.MAX_VALUE;
   private int unmovedCount;
+  private boolean hasRefinementGained;
   private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
   PhaseSelector(SearchProblem problem, Certifier certifier, State state) {
@@ -163,6 +167,8 @@ final class PhaseSelector {
   void recordIteration(Measurement measurement) {
     double previousCost = progress.best().value();
     boolean isJump = recordProgress(measurement);
+    hasRefinementGained |=
+        schedule.phase() == Phase.REFINEMENT && progress.best().value() < previousCost;
     if (slowHomes == SlowHomes.NONE_MISSED && schedule.isSearching() && !measurement.isComplete()) {
       slowHomes = SlowHomes.MISSED;
     }
@@ -286,7 +292,12 @@ final class PhaseSelector {
   private Schedule repeatCycle() {
     progress = progress.endCycle();
     reason = Optional.empty();
-    return REPEATED_CYCLE;
+    boolean needsSlowCycle =
+        hasRefinementGained
+            && progress.best().meetsLimits()
+            && StopPolicy.isWithinPollBudget(progress, 1)
+            && !progress.isWithinShare(progress.computeGap(), StopPolicy.GOOD_GAP);
+    return needsSlowCycle ? SLOW_CYCLE : REPEATED_CYCLE;
   }
 
   private Schedule endProbe() {

@@ -45,6 +45,22 @@ class SearchQualityTest {
     LongStream.rangeClosed(1, 20).forEach(SearchQualityTest::assertFewHomesMove);
   }
 
+  @Test
+  void sixHundredHomesEndWithinOnePercent() {
+    assertThat(LongStream.rangeClosed(1, 10).mapToObj(SearchQualityTest::computeGap))
+        .allMatch(gap -> gap < 0.01);
+  }
+
+  private static double computeGap(long seed) {
+    List<PlanSet> homes = generateHomes(seed);
+    long[] initial = new long[Aggregate.getWidth(SLOT_COUNT)];
+    homes.forEach(home -> home.addTo(initial, home.getDefaultIndex(), 1));
+    double boundWatts = PeakBound.computeBound(homes.stream().map(Workload::listWatts).toList());
+    long peakWatts =
+        Aggregate.getPeakWatts(solvePlans(homes, Limits.NONE, seed).getCommittedTotal());
+    return (peakWatts - boundWatts) / (Aggregate.getPeakWatts(initial) - boundWatts);
+  }
+
   private static void assertLimitIsMet(long seed) {
     List<PlanSet> homes = new ArrayList<>(generateHomes(seed));
     SplittableRandom random = new SplittableRandom(seed);
