@@ -1,5 +1,6 @@
 package org.treeplan.protocol.admission;
 
+import java.util.OptionalLong;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.run.RunSpec;
 
@@ -9,7 +10,15 @@ import org.treeplan.protocol.run.RunSpec;
  * (journal/0621-search-delay.md).
  */
 final class SearchDelay {
-  /** The search can converge before a stream of arrivals shows, so it awaits this much silence. */
+  /**
+   * A small roster converges within a second, long before a stream of revisions shows. So the
+   * search waits for an eighth of the window, up to this time, even if nothing arrives.
+   */
+  private static final long MAX_INITIAL_WAIT_MILLIS = 40_000;
+
+  private static final int WINDOW_PER_INITIAL_WAIT = 8;
+
+  /** The search awaits this much silence after each arrival. */
   private static final long MAX_SILENCE_MILLIS = 3_000;
 
   private static final int WINDOW_PER_SILENCE = 50;
@@ -19,24 +28,29 @@ final class SearchDelay {
 
   private final long windowMillis;
   private final long firstThirdMillis;
+  private final long initialWaitMillis;
   private boolean isActive;
 
-  /** In milliseconds until the run closes. The first member counts are taken as an arrival. */
-  private long lastArrivalMillis = Long.MAX_VALUE;
+  /** In milliseconds until the run closes; empty before the first member counts. */
+  private OptionalLong waitEndMillis = OptionalLong.empty();
 
   SearchDelay(RunSpec spec, boolean isActive) {
     windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     firstThirdMillis = (spec.request().cutoffMillis() - spec.getStartAtMillis()) / 3;
+    initialWaitMillis = Math.min(MAX_INITIAL_WAIT_MILLIS, windowMillis / WINDOW_PER_INITIAL_WAIT);
     this.isActive = isActive;
   }
 
   void recordMemberCounts(MemberCounts counts, long millisUntilClose, boolean expectsArrivals) {
-    if (counts.arrivalCount() > 0 || lastArrivalMillis == Long.MAX_VALUE) {
-      lastArrivalMillis = millisUntilClose;
+    long endMillis = waitEndMillis.orElse(millisUntilClose - initialWaitMillis);
+    if (counts.arrivalCount() > 0) {
+      endMillis =
+          Math.min(
+              endMillis,
+              millisUntilClose - Math.min(MAX_SILENCE_MILLIS, windowMillis / WINDOW_PER_SILENCE));
     }
-    boolean isSilent =
-        lastArrivalMillis - millisUntilClose
-            >= Math.min(MAX_SILENCE_MILLIS, windowMillis / WINDOW_PER_SILENCE);
+    waitEndMillis = OptionalLong.of(endMillis);
+    boolean isSilent = millisUntilClose <= endMillis;
     boolean expectsRevisions =
         counts.revisedDefaultCount() > COMMON_REVISION_SHARE * counts.joinedCount()
             && windowMillis - millisUntilClose < firstThirdMillis;

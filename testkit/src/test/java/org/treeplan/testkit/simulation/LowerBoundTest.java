@@ -22,6 +22,9 @@ class LowerBoundTest {
   private static final int SITE_COUNT = 10;
   private static final int SITE_FACTOR = 300;
 
+  /** An eighth of the window, for which the search waits after round 0. */
+  private static final long SEARCH_DELAY_NANOS = 13 * SECOND;
+
   private final WorkloadRun run = new WorkloadRun(createHomes(), 8, agent -> 1);
   private final AgentFaultTable faults = run.simulation.getAgentFaults();
 
@@ -41,14 +44,16 @@ class LowerBoundTest {
           @Override
           public void onCommit(Command command, Reply reply, byte[] entry) {
             if (command instanceof Command.CommitJoins) {
-              IntStream.range(0, SITE_COUNT).forEach(site -> faults.crashAgent(site, 15 * SECOND));
+              IntStream.range(0, SITE_COUNT)
+                  .forEach(site -> faults.crashAgent(site, SEARCH_DELAY_NANOS + 15 * SECOND));
             }
           }
         });
 
     RunTruth truth = run.executeRun(0);
 
-    assertValidBounds(truth, truth.getRounds().get(0).commitNanos() + 20 * SECOND);
+    assertValidBounds(
+        truth, truth.getRounds().get(0).commitNanos() + SEARCH_DELAY_NANOS + 20 * SECOND);
   }
 
   /** Requires that each bound is true or states its omissions, and omits nobody after a time. */

@@ -45,11 +45,19 @@ class RisingForecastTest {
   }
 
   @Test
+  void countsARiseThatBeginsAfterASilence() {
+    scheduleRevisions(30, 5, 250);
+
+    assertLatestPlansAreCountedAndOptimal();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a rise that begins after the optimum is committed needs an amendment",
       withExceptions = AssertionError.class)
-  void countsARiseThatBeginsAfterASilence() {
-    scheduleRevisions(30, 5, 250);
+  void countsARiseThatBeginsAfterTheSearch() {
+    date.waitUntilStopped();
+    scheduleRevisions(1, 5, 250);
 
     assertLatestPlansAreCountedAndOptimal();
   }
