@@ -283,7 +283,23 @@ final class Attendance {
         batches.stream().anyMatch(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize()),
         changedCount,
         revisedCount,
-        revisedDefaultCount);
+        revisedDefaultCount,
+        (int) streamUncounted(tokens).count());
+  }
+
+  /** Returns the connected members that have lost their counted plans, or withhold newer ones. */
+  IntStream streamUncounted(TokenTable tokens) {
+    long nowNanos = run.scheduler.getNanoTime();
+    return IntStream.range(0, statuses.length)
+        .filter(
+            agent ->
+                statuses[agent] == MemberStatus.UNRESOLVED
+                    || statuses[agent] == MemberStatus.REFUSING)
+        .filter(
+            agent ->
+                tokens.isJoined(agent)
+                    && announcements[agent] != null
+                    && isReachable(agent, nowNanos));
   }
 
   int getRevision() {
@@ -313,6 +329,9 @@ final class Attendance {
     if (group.status() == MemberStatus.FAULTY) {
       excludeFaulty(agent, "its secret is not the enrolled one, or its answer is damaged");
     } else if (group.status() != MemberStatus.UNKNOWN && !isFaulty(agent)) {
+      if (statuses[agent].canMove() && !group.status().canMove()) {
+        changedAgents.set(agent);
+      }
       statuses[agent] = group.status();
       settledAgents.set(agent);
     }

@@ -54,7 +54,7 @@ final class CoordinatedRun {
 
   final LookaheadPolicy lookaheadPolicy;
 
-  final ProfileSlack profileSlack = new ProfileSlack(this);
+  final PublicSlack publicSlack = new PublicSlack(this);
   final RootLease lease = new RootLease();
   final ReplyValidity replyValidity = new ReplyValidity();
 

@@ -131,7 +131,7 @@ final class Epoch {
       Optional<RoleTask.Baseline> baseline,
       MemberCounts memberCounts,
       Optional<RoleTask.Collect> sums,
-      long profileSlack) {
+      long publicSlack) {
     long nowMillis = run.environment.wallClockMillis().getAsLong();
     RoleTask.Decide task =
         new RoleTask.Decide(
@@ -140,7 +140,7 @@ final class Epoch {
             sums,
             run.spec.getStartAtMillis() - nowMillis,
             run.getMillisUntilClose(),
-            profileSlack);
+            publicSlack);
     new DecisionCall(run, scheduler, calls, root, this::end)
         .start(task, hasRounds, uncommittedNanos, result -> handleResult(task, result));
   }
@@ -356,8 +356,7 @@ final class Epoch {
         durationNanos / 1000,
         finished.countReleasedCohorts(),
         memberCounts);
-    askRoot(
-        Optional.empty(), memberCounts, finished.findRootTask(), finished.computeProfileSlack());
+    askRoot(Optional.empty(), memberCounts, finished.findRootTask(), finished.computePublicSlack());
   }
 
   private void handleRefusal(RefusedException refusal) {

@@ -108,10 +108,10 @@ final class Iteration {
     return lateReplyCount;
   }
 
-  /** Returns the {@link ProfileSlack} of a move's released pools, and otherwise 0. */
-  long computeProfileSlack() {
+  /** Returns the {@link PublicSlack} of a move's released pools, and otherwise 0. */
+  long computePublicSlack() {
     return getKind() == IterationKind.MOVE
-        ? run.profileSlack.computeSlack(context, releasedPools.values())
+        ? run.publicSlack.computeSlack(context, releasedPools.values())
         : 0;
   }
 

@@ -16,6 +16,8 @@ package org.treeplan.protocol.message;
  * @param revisedCount active members whose working shift was none of their latest plans' before
  *     this iteration
  * @param revisedDefaultCount those of {@code waitingCount} whose anchor is a default plan
+ * @param uncountedCount connected members that have lost their counted plans, or withhold newer
+ *     ones
  */
 public record MemberCounts(
     int presentCount,
@@ -29,11 +31,13 @@ public record MemberCounts(
     boolean hasExposedBatch,
     int changedCount,
     int revisedCount,
-    int revisedDefaultCount) {
-  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0);
+    int revisedDefaultCount,
+    int uncountedCount) {
+  public static final MemberCounts EMPTY =
+      new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
 
-  /** Returns whether the working total counts an active member at none of its latest plans. */
+  /** Returns whether the working total counts a connected member at none of its latest plans. */
   public boolean hasEstimates() {
-    return waitingCount > 0 || revisedCount > 0;
+    return waitingCount > 0 || revisedCount > 0 || uncountedCount > 0;
   }
 }

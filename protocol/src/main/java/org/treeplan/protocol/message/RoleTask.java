@@ -104,8 +104,7 @@ public sealed interface RoleTask {
    *
    * @param baseline present at first and after each {@link RoleResult.Action#RELOAD}
    * @param sums the root's input as the collector of cohort 0, if the iteration released any masks
-   * @param profileSlack what the standard profiles of the replying members add to the slack in
-   *     {@code sums}
+   * @param publicSlack what the coordinator adds to the slack in {@code sums}
    */
   record Decide(
       Optional<Baseline> baseline,
@@ -113,7 +112,7 @@ public sealed interface RoleTask {
       Optional<Collect> sums,
       long millisUntilStart,
       long millisUntilFinal,
-      long profileSlack)
+      long publicSlack)
       implements RoleTask {
     public Decide(
         Optional<Baseline> baseline,

@@ -58,6 +58,7 @@ final class Search {
   private RetainedBound retainedBound;
 
   private boolean isInherited;
+  private boolean hasUncountedHomes;
 
   /** Continues with the loop of {@code stopped}, if that is present. */
   Search(RunSpec spec, RoleTask.Baseline baseline, Optional<Search> stopped) {
@@ -156,6 +157,7 @@ final class Search {
   /** Voids the claims that do not cover the homes and plans of the latest iteration. */
   void recordMemberCounts(MemberCounts memberCounts) {
     loop.setHasEstimates(memberCounts.hasEstimates());
+    hasUncountedHomes = memberCounts.uncountedCount() > 0;
     if (memberCounts.changedCount() > 0) {
       loop.recordPlanChange();
       retainedBound = retainedBound.addChanges(memberCounts.changedCount());
@@ -283,7 +285,7 @@ final class Search {
     MemberCounts memberCounts = task.memberCounts();
     SealedContent.Report report = sums.report();
     long[] statistics = ReplyLayout.getStatistics(report.statistics());
-    statistics[PlanChooser.SLACK_INDEX] += task.profileSlack();
+    statistics[PlanChooser.SLACK_INDEX] += task.publicSlack();
     totals = totals.addSums(sumByZone(moves));
     iterationCount++;
     loop.recordOutcome(
@@ -317,6 +319,8 @@ final class Search {
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
         loop.getCertificate().filter(proof -> !hasNewPlans && proof.lowerBoundWatts() <= peakWatts);
+    // The power limits of such homes can outweigh the whole total.
+    certificate = certificate.filter(proof -> !hasUncountedHomes || proof.lowerBoundWatts() > 0);
     if (advances || certificate.isPresent()) {
       retainedBound = new RetainedBound(certificate, 0);
     }

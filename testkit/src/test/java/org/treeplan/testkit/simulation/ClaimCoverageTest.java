@@ -167,6 +167,30 @@ class ClaimCoverageTest {
     assertThat(date.getStopReport().reason()).isEqualTo(StopReason.LIMIT_INFEASIBLE);
   }
 
+  @Test
+  void homesThatHaveLostTheirCountedPlansAreNotTakenAsFixed() {
+    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.executeRun(PEAK);
+    SimulatedHost host = date.simulation.getHosts().get(0);
+    host.killFor(SECOND);
+    host.getDisk().dropVersions(1);
+    date.simulation.getEvents().runFor(5 * SECOND);
+    date.submitPlans(
+        host.streamAgents(),
+        agent -> createPlans(addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, -2000)));
+    long limitWatts = computeEasyLimitWatts(date);
+
+    date.cluster.openRun(date.createRequest(createPeakWithLimit(limitWatts), 60, true), 0);
+    date.waitUntil(
+        () ->
+            date.cluster.getRounds().getRuns().size() == 2
+                && date.cluster.getLatestRun().isFinal());
+
+    assertThat(date.getStopReport().proofs()).isEmpty();
+    assertThat(date.getLatestRound().certificate().stream())
+        .allMatch(bound -> bound.lowerBoundWatts() <= limitWatts);
+  }
+
   /** The slack of each revising home is 16 kW in the first case, and 1 kW in the others. */
   @ParameterizedTest
   @CsvSource({"-5000, 120000", "-990, 10000", "500, 25000"})
