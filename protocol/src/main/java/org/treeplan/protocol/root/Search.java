@@ -17,7 +17,6 @@ import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
-import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -326,7 +325,7 @@ final class Search {
     }
     certificate = retainedBound.findCertificate();
     Optional<StopReport> report =
-        findStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
+        loop.getStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
     if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }
@@ -339,16 +338,6 @@ final class Search {
             rounds.createProposal(iterationCount, certificate, report),
             shifts.orElse(RoundNotice.Shifts.LAST_ROUND),
             rounds.getLastTotals()));
-  }
-
-  /** A cost that has the price of a morning twice has another optimum than the homes' bills. */
-  private Optional<StopReport> findStopReport() {
-    return loop.getStopReport()
-        .map(
-            report ->
-                report.reason() == StopReason.OPTIMAL && request.pricesMorningTwice()
-                    ? new StopReport(StopReason.STALLED, report.proofs())
-                    : report);
   }
 
   private WorkingTotals.Sums sumByZone(List<SealedContent.Proposal> proposals) {
