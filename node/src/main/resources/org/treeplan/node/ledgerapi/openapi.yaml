@@ -702,8 +702,7 @@ components:
             Plans the whole day from the default plans, including elapsed slots. Otherwise the run, whose cost, curves,
             weights, limits and lookahead then default to those of the earlier run, amends the
             date's result, if it has one. Classic runs and runs for past dates are always fresh.
-            With enrolled homes, a fresh run keeps the default plans that the result counts. It gets 409 after the
-            zones or the slot count have changed, for a result of ledger format 4 or older, and while a run for the date is unfinished.
+            With enrolled homes, a fresh run keeps the default plans that the result counts. It gets 409 if it would change elapsed or frozen slots or the next day's result, after the zones or the slot count have changed, for a result of ledger format 4 or older, and while a run for the date is unfinished.
         no_limits:
           type: boolean
           default: false
