@@ -20,10 +20,12 @@ Only slower freezing helps.
 **Fix.**
 - If a refinement has gained and still leaves a proven gap above 1.2%, the next is three times as long. On seeds 1000-1039, 1 run ends above 1% instead of 9, and the worst at 1.05% instead of 1.24%.
   Ten runs of 1,200 homes are unchanged.
-- A `peak` search stops after a refinement that proves 0.5%. Six runs of 4,096 homes take 59 polls instead of 118, at a median gap of 0.27% instead of 0.26%.
 - A descent is always followed by a whole refinement. The short one assumes prices that the descent has discarded. `MassReturnTest` showed that once 0761 had reordered its events: the short refinement gained nothing, and the run ended 1.06% above the undisturbed one.
 
-**Tests.** `SearchQualityTest.sixHundredHomesEndWithinOnePercent` and `SearchModelTest.stopsOnASmallRosterWithinSeventyFivePolls`.
+**Built and undone: a stop after a refinement that proves 0.5%.** Six runs of 4,096 homes took 59 polls instead of 118, at a median gap of 0.27% instead of 0.26%, and the test of 75 polls passed.
+On the seven workloads at 3,000 homes, the excess rose by up to 0.07 points. But two other tests of `SearchModelTest` failed: the bound ended 0.44% below the optimum where 0.3% is required, and the peak
+with slow homes 0.68% above it where 0.4% is. The polls stay an expected failure.
 
-**Cost.** 600 homes take 183 polls instead of 118. On the seven workloads at 3,000 homes (seed 9801, three runs each), the early stop raised the excess by up to 0.07 points on `mixed` and 0.05 on `flexible`, and left
-`inflexible`, `measured`, `few_flexible` and `duplicates` unchanged. `heavy_tail` takes 196-200 polls instead of 175-176, for an excess of 1.9-2.7% instead of 2.1-2.8%.
+**Tests.** `SearchQualityTest.sixHundredHomesEndWithinOnePercent`.
+
+**Cost.** 600 homes take 183 polls instead of 118. `heavy_tail` at 3,000 homes (seed 9801, three runs) takes 196-200 polls instead of 175-176, for an excess of 1.9-2.7% instead of 2.1-2.8%.

@@ -17,9 +17,6 @@ record StopPolicy(SearchProblem problem) {
   /** A search that ends a cycle at a smaller gap is optimal. */
   private static final double OPTIMAL_GAP = 0.0015;
 
-  /** Half of the target of 1%. Below it, a repeated refinement doubles the polls for little. */
-  private static final double SUFFICIENT_PEAK_GAP = 0.005;
-
   /** Nobody notices a smaller change of the gap, nor this excess of the peak over its bound. */
   private static final double NEGLIGIBLE_SHARE = 0.001;
 
@@ -92,12 +89,6 @@ record StopPolicy(SearchProblem problem) {
 
   /** The first cycle after a resumption has only to restore the earlier gap. */
   private boolean isStalled(Progress progress) {
-    Objective objective = problem.getObjective();
-    if (objective.getCostFunction().isPeak()
-        && objective.weights().isZero()
-        && progress.isWithinShare(progress.computeGap(), SUFFICIENT_PEAK_GAP)) {
-      return true;
-    }
     if (progress.cycleCount() == 0) {
       return progress.cycleEndGap() > 0 && !hasGapGrown(progress);
     }

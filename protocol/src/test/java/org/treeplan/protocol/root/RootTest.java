@@ -137,7 +137,11 @@ class RootTest {
     var later =
         new RoleTask.Decide(
             Optional.empty(), JOINED, Optional.empty(), -3_000, MILLIS_UNTIL_FINAL - 3_000);
-    assertThat(decideKind(later)).isEqualTo(IterationKind.MOVE);
+    assertThat(decideKind(later)).isEqualTo(IterationKind.ROLL_CALL);
+    var afterWait =
+        new RoleTask.Decide(
+            Optional.empty(), JOINED, Optional.empty(), -40_000, MILLIS_UNTIL_FINAL - 40_000);
+    assertThat(decideKind(afterWait)).isEqualTo(IterationKind.MOVE);
   }
 
   private void assertRefused(RoleTask.Decide task) {
