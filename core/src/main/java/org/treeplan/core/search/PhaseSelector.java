@@ -354,7 +354,7 @@ final class PhaseSelector {
     if (problem.cohortCount() >= MIN_DESCENT_COHORT_COUNT) {
       return DESCENT;
     }
-    return schedule.share() > RESUMED_CYCLE.share() ? RESUMED_CYCLE : schedule;
+    return schedule.phase() == Phase.DESCENT ? schedule : CYCLE;
   }
 
   private Optional<StopReason> selectReason() {
