@@ -26,6 +26,9 @@ class LateAdmissionTest {
   private static final int AGENT_COUNT = 600;
   private static final int LATE_COUNT = 150;
 
+  /** Late plans must follow the search, which waits for an eighth of the window. */
+  private static final long SEARCH_DELAY_NANOS = 10 * SECOND;
+
   private final CheckedCluster cluster =
       new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, 96, LinkModel.DATA_CENTER));
   private final Simulation simulation = cluster.getSimulation();
@@ -40,7 +43,9 @@ class LateAdmissionTest {
   @Test
   void countsASmallRemainderThatReturnsLastByItsShifts() {
     IntStream.range(0, 20)
-        .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 45 * SECOND));
+        .forEach(
+            agent ->
+                simulation.getAgentFaults().crashAgent(agent, SEARCH_DELAY_NANOS + 45 * SECOND));
     startRun(() -> cluster.submitPlans(request, IntStream.range(0, LATE_COUNT), 0));
 
     cluster.awaitFinalRuns();
@@ -79,7 +84,7 @@ class LateAdmissionTest {
     simulation
         .getEvents()
         .schedule(
-            45 * SECOND,
+            SEARCH_DELAY_NANOS + 45 * SECOND,
             () ->
                 IntStream.range(LATE_COUNT, endAgent)
                     .forEach(agent -> simulation.submitPlans(agent, request.date(), withoutLoad)));
@@ -180,7 +185,7 @@ class LateAdmissionTest {
 
   private void startRun(IntPredicate isLate, Runnable submitLatePlans) {
     cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT).filter(isLate.negate()), 0);
-    simulation.getEvents().schedule(30 * SECOND, submitLatePlans);
+    simulation.getEvents().schedule(SEARCH_DELAY_NANOS + 30 * SECOND, submitLatePlans);
     cluster.openRun(request, 0);
     simulation.startMachines();
   }
