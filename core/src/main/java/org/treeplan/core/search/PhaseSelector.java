@@ -152,7 +152,8 @@ final class PhaseSelector {
   /** Continues from a total of {@code cost} that no move has led to. */
   void restartAt(ApproximateCost cost) {
     resume();
-    progress = progress.restartAt(progress.iterationCount(), cost);
+    progress =
+        progress.restartAt(problem.settings().isClassic() ? progress.iterationCount() : 0, cost);
     reason = Optional.empty();
     if (schedule.phase() != Phase.DESCENT && schedule.share() > RESUMED_CYCLE.share()) {
       schedule = RESUMED_CYCLE;

@@ -60,6 +60,18 @@ class SearchLoopTest {
   }
 
   @Test
+  void aBatchGetsAllIterations() {
+    loop = createLoop(PEAK, Grid.NONE, 30, 2 * PEAK_WATTS);
+    for (int iteration = 0; iteration < 28; iteration++) {
+      runIteration(PEAK_WATTS, AGENT_COUNT, 5000);
+    }
+
+    loop.replaceTotals(createTotals(PEAK_WATTS));
+
+    assertThat(runUntilStopped(PEAK_WATTS, AGENT_COUNT, 5000)).isEqualTo(30);
+  }
+
+  @Test
   void awaitsAllHomesForABoundAtTheDeadlineAndKeepsThatBound() {
     runIteration(PEAK_WATTS, 900, 5000);
     loop.setTimeLimit(0);
