@@ -45,12 +45,14 @@ public final class BatchPolicy {
   private long exposedRetryMillis = Long.MAX_VALUE;
 
   /** {@code hasSearchRound} tells whether the run has committed a round of its search. */
-  public BatchPolicy(RunSpec spec, boolean hasSearchRound) {
+  public BatchPolicy(RunSpec spec, boolean hasRoundZero, boolean hasSearchRound) {
     long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     isAwaited = spec.request().finalizeWhenConverged() || spec.request().findBase().isPresent();
     delay =
         new SearchDelay(
-            spec, !isAwaited && !hasSearchRound && !spec.request().search().isClassic());
+            spec,
+            !isAwaited && !hasSearchRound && !spec.request().search().isClassic(),
+            hasRoundZero);
     scheduledMillis =
         new long[] {
           windowMillis / 3,

@@ -29,12 +29,15 @@ final class SearchDelay {
   private final long windowMillis;
   private final long firstThirdMillis;
   private final long initialWaitMillis;
+  private final boolean isTakenOver;
   private boolean isActive;
 
   /** In milliseconds until the run closes; empty before the first member counts. */
   private OptionalLong waitEndMillis = OptionalLong.empty();
 
-  SearchDelay(RunSpec spec, boolean isActive) {
+  /** {@code isTakenOver} tells whether an earlier root has committed round 0. */
+  SearchDelay(RunSpec spec, boolean isActive, boolean isTakenOver) {
+    this.isTakenOver = isTakenOver;
     windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     firstThirdMillis = (spec.request().cutoffMillis() - spec.getStartAtMillis()) / 3;
     initialWaitMillis = Math.min(MAX_INITIAL_WAIT_MILLIS, windowMillis / WINDOW_PER_INITIAL_WAIT);
@@ -42,8 +45,8 @@ final class SearchDelay {
   }
 
   void recordMemberCounts(MemberCounts counts, long millisUntilClose, boolean expectsArrivals) {
-    long endMillis = waitEndMillis.orElse(millisUntilClose - initialWaitMillis);
-    if (counts.arrivalCount() > 0) {
+    long endMillis = waitEndMillis.orElseGet(() -> computeInitialWaitEnd(millisUntilClose));
+    if (counts.arrivalCount() > 0 || waitEndMillis.isEmpty()) {
       endMillis =
           Math.min(
               endMillis,
@@ -56,6 +59,16 @@ final class SearchDelay {
             && windowMillis - millisUntilClose < firstThirdMillis;
     isActive &=
         millisUntilClose > windowMillis / 2 && (expectsArrivals || expectsRevisions || !isSilent);
+  }
+
+  /**
+   * A new root does not know the time of round 0, so it counts from the start if that has passed.
+   */
+  private long computeInitialWaitEnd(long millisUntilClose) {
+    if (!isTakenOver) {
+      return millisUntilClose - initialWaitMillis;
+    }
+    return millisUntilClose > windowMillis ? millisUntilClose : windowMillis - initialWaitMillis;
   }
 
   /** Returns whether the search waits. Once this is false, it stays so. */

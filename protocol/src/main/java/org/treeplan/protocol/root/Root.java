@@ -91,7 +91,9 @@ public final class Root {
     start = new StartPolicy(spec);
     clock = new IterationClock(spec.getCloseAtMillis() - spec.getStartAtMillis());
     resumption = new ResumptionPolicy(spec);
-    batches = new BatchPolicy(spec, baseline.round().iterationCount() > 0);
+    batches =
+        new BatchPolicy(
+            spec, baseline.state() != RunState.JOINING, baseline.round().iterationCount() > 0);
     revisions = new RevisionPolicy(spec.request().tree().minMovers());
     reserve = new ReservePolicy(spec, batches);
     search = new Search(spec, baseline, Optional.empty());

@@ -13,7 +13,7 @@ import org.treeplan.protocol.run.TestSpecs;
 class BatchPolicyTest {
   private final RunSpec spec = TestSpecs.createSpec(false);
   private final long windowSeconds = (spec.getCloseAtMillis() - spec.getStartAtMillis()) / 1000;
-  private final BatchPolicy policy = new BatchPolicy(spec, true);
+  private final BatchPolicy policy = new BatchPolicy(spec, true, true);
 
   @Test
   void opensASteadyStreamOnlyAtTheFixedTimes() {
