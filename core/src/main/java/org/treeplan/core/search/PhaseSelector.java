@@ -74,6 +74,7 @@ final class PhaseSelector {
   private Optional<StopReason> reason;
   private int timeLimitCount = Integer.MAX_VALUE;
   private int unmovedCount;
+  private boolean hasResumedTowardCost;
   private boolean hasRefinementGained;
   private SlowHomes slowHomes = SlowHomes.NONE_MISSED;
 
@@ -151,6 +152,7 @@ final class PhaseSelector {
 
   /** Continues from a total of {@code cost} that no move has led to. */
   void restartAt(ApproximateCost cost) {
+    hasResumedTowardCost = false;
     resume();
     progress =
         progress.restartAt(problem.settings().isClassic() ? progress.iterationCount() : 0, cost);
@@ -158,6 +160,24 @@ final class PhaseSelector {
     if (schedule.phase() != Phase.DESCENT && schedule.share() > RESUMED_CYCLE.share()) {
       schedule = RESUMED_CYCLE;
     }
+  }
+
+  /** Returns whether a stopped search goes on, because one more cycle might reach {@code cost}. */
+  boolean resumeToward(ApproximateCost cost) {
+    boolean resumes =
+        !problem.isSeparable()
+            && !problem.settings().isClassic()
+            && progress.best().meetsLimits()
+            && progress.lowerBound() < cost.value()
+            && cost.value() < progress.best().value()
+            && countRemaining() > CYCLE.length()
+            && !hasResumedTowardCost;
+    if (resumes) {
+      hasResumedTowardCost = true;
+      reason = Optional.empty();
+      schedule = SLOW_CYCLE;
+    }
+    return resumes;
   }
 
   /** Stays stopped at a total of {@code cost}, for which the bounds do not hold. */

@@ -192,6 +192,15 @@ public final class SearchLoop {
     step = null;
   }
 
+  /**
+   * Resumes a stopped search once per batch, if its bound leaves room to undercut {@code
+   * committedTotals}. Returns whether it has.
+   */
+  public boolean resumeToward(List<long[]> committedTotals) {
+    step = null;
+    return phases.resumeToward(problem.computeCost(committedTotals));
+  }
+
   /** Returns a stopped search to {@code committedTotals}, from which it will resume. */
   public void revertTotals(List<long[]> committedTotals) {
     zoneTotals = copyTotals(committedTotals);

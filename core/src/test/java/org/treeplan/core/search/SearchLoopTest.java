@@ -60,6 +60,16 @@ class SearchLoopTest {
   }
 
   @Test
+  void resumesOnceTowardACommittedPeakThatItsBoundPermits() {
+    runUntilStopped(PEAK_WATTS, AGENT_COUNT, 5000);
+
+    assertThat(loop.resumeToward(createTotals(PEAK_WATTS - 6000))).isFalse();
+    assertThat(loop.resumeToward(createTotals(PEAK_WATTS - 4000))).isTrue();
+    assertThat(runUntilStopped(PEAK_WATTS, AGENT_COUNT, 5000)).isGreaterThan(46);
+    assertThat(loop.resumeToward(createTotals(PEAK_WATTS - 4000))).isFalse();
+  }
+
+  @Test
   void aBatchGetsAllIterations() {
     loop = createLoop(PEAK, Grid.NONE, 30, 2 * PEAK_WATTS);
     for (int iteration = 0; iteration < 28; iteration++) {

@@ -214,7 +214,11 @@ final class Search {
    * on. Returns whether there were any.
    */
   boolean subtractUnfitBatches() {
-    boolean isUnfit = isConverged() && !isDeferred() && rounds.hasNewBatches(totals);
+    boolean isUnfit =
+        isConverged()
+            && !isDeferred()
+            && rounds.hasNewBatches(totals)
+            && !loop.resumeToward(rounds.getLastTotals().copyUnfrozenSlots());
     if (isUnfit) {
       totals = totals.withBatchesOf(rounds.getLastTotals());
       rounds.discardDeferredRound();
