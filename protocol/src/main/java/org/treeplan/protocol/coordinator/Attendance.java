@@ -258,7 +258,10 @@ final class Attendance {
           absentAgents.clear(agent);
           returnedCount++;
         }
-        coveredAgents.set(agent, !absentAgents.get(agent));
+        if (!coveredAgents.get(agent) && !absentAgents.get(agent)) {
+          coveredAgents.set(agent);
+          revision++;
+        }
       } else if ((isJoined || run.offsets.hasOffer(agent))
           && kind == IterationKind.MOVE
           && !isFaulty(agent)) {
@@ -270,7 +273,7 @@ final class Attendance {
     int arrivalCount = run.offsets.takeArrivalCount();
     int changedCount = changedAgents.cardinality();
     changedAgents.clear();
-    revision += returnedCount + arrivalCount + changedCount > 0 ? 1 : 0;
+    revision += changedCount > 0 ? 1 : 0;
     return new MemberCounts(
         presentCount,
         joinedCount,

@@ -42,7 +42,10 @@ public final class Root {
     WARMING_UP,
     /** The default plans of round 0. */
     JOINING,
-    /** A roll call before the start of an amendment, or between the attempts of its batch. */
+    /**
+     * A roll call before the start of an amendment, between the attempts of its batch, or before
+     * the end.
+     */
     AWAITING_MEMBERS,
     SEARCHING,
     /** A batch of offsets. */
@@ -84,6 +87,12 @@ public final class Root {
   private boolean hasRounds;
 
   private boolean idlesAfterLoading;
+
+  /**
+   * Whether only a roll call with the committed tokens remains, which updates the homes' statuses.
+   */
+  private boolean isClosing;
+
   private long pauseNanos;
 
   public Root(RunSpec spec, RoleTask.Baseline baseline) {
@@ -146,7 +155,9 @@ public final class Root {
     Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
     State next;
 
-    if (hasRounds) {
+    if (isClosing) {
+      next = state == State.LOADING ? State.AWAITING_MEMBERS : State.FINISHED;
+    } else if (hasRounds) {
       if (search.subtractUnfitBatches()) {
         batches.recordSubtraction();
       }
@@ -180,13 +191,16 @@ public final class Root {
             (state == State.IDLE && !search.isDeferred() && !isSearchDelayed(task))
                 || state == State.FINISHED),
         offsets,
-        search.getBatchCount());
+        isClosing && state != State.LOADING ? 0 : search.getBatchCount());
   }
 
   private Optional<RoundNotice> applyOutcome(
       RoleTask.Decide task,
       Optional<Collector.Outcome> outcome,
       List<SealedContent.Proposal> approved) {
+    if (isClosing) {
+      return Optional.empty();
+    }
     search.getLoop().setTimeLimit(clock.estimateRemainingCount(search.getLoop().isSynchronous()));
     if (hasRounds) {
       batches.recordMemberCounts(
@@ -273,7 +287,8 @@ public final class Root {
       return State.IDLE;
     }
     if (spec.request().finalizeWhenConverged() && !batches.isPending()) {
-      return State.FINISHED;
+      isClosing = search.hasUncommittedRevisions() && state.canPrecede(State.LOADING);
+      return isClosing ? State.LOADING : State.FINISHED;
     }
     // A home that leaves an idle run follows its committed plan, so the search must resume from
     // that.

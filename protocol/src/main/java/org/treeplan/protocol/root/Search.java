@@ -17,6 +17,7 @@ import org.treeplan.core.search.IterationOutcome;
 import org.treeplan.core.search.SearchLoop;
 import org.treeplan.core.search.SearchProblem;
 import org.treeplan.core.search.SearchState;
+import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.message.ReplyLayout;
@@ -58,6 +59,7 @@ final class Search {
 
   private boolean isInherited;
   private boolean hasUncountedHomes;
+  private boolean hasUncommittedRevisions;
 
   /** Continues with the loop of {@code stopped}, if that is present. */
   Search(RunSpec spec, RoleTask.Baseline baseline, Optional<Search> stopped) {
@@ -71,6 +73,7 @@ final class Search {
     proposedBound = committed.certificate();
     retainedBound = stopped.map(search -> search.retainedBound).orElse(RetainedBound.NONE);
     proposedReport = committed.stopReport();
+    hasUncommittedRevisions = stopped.filter(Search::hasUncommittedRevisions).isPresent();
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
     totals =
         WorkingTotals.createFromRound(
@@ -136,6 +139,14 @@ final class Search {
     return !totals.hasTotalsOf(rounds.getLastTotals());
   }
 
+  /**
+   * Returns whether the last round may count a plan that a home has withdrawn, even if the working
+   * total does not.
+   */
+  boolean hasUncommittedRevisions() {
+    return hasUncommittedRevisions;
+  }
+
   SearchLoop getLoop() {
     return loop;
   }
@@ -157,6 +168,7 @@ final class Search {
   void recordMemberCounts(MemberCounts memberCounts) {
     loop.setHasEstimates(memberCounts.hasEstimates());
     hasUncountedHomes = memberCounts.uncountedCount() > 0;
+    hasUncommittedRevisions |= memberCounts.changedCount() > 0 || memberCounts.revisedCount() > 0;
     if (memberCounts.changedCount() > 0) {
       loop.recordPlanChange();
       retainedBound = retainedBound.addChanges(memberCounts.changedCount());
@@ -318,18 +330,32 @@ final class Search {
     boolean mayRaiseCost = isInherited() && hasNewPlans && isConverged();
     Optional<RoundNotice.Shifts> shifts = rounds.offerTotals(totals, mayRaiseCost, reserveShare);
     boolean advances = shifts.isPresent();
+    hasUncommittedRevisions &= !shifts.equals(Optional.of(RoundNotice.Shifts.WORKING));
     long peakWatts = Aggregate.getPeakWatts(rounds.getLastTotals().sumUnfrozenSlots());
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
         loop.getCertificate().filter(proof -> !hasNewPlans && proof.lowerBoundWatts() <= peakWatts);
     // The power limits of such homes can outweigh the whole total.
     certificate = certificate.filter(proof -> !hasUncountedHomes || proof.lowerBoundWatts() > 0);
-    if (advances || certificate.isPresent()) {
+    // A gap would be meaningless, since the revised plans provably cannot reach the round's peak.
+    boolean isPeakObsolete =
+        hasUncommittedRevisions
+            && !hasNewPlans
+            && loop.getCertificate()
+                .filter(proof -> proof.lowerBoundWatts() > peakWatts)
+                .isPresent();
+    if (advances || certificate.isPresent() || isPeakObsolete) {
       retainedBound = new RetainedBound(certificate, 0);
     }
     certificate = retainedBound.findCertificate();
     Optional<StopReport> report =
-        loop.getStopReport().filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals));
+        loop.getStopReport()
+            .filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals))
+            .map(
+                found ->
+                    hasUncommittedRevisions && found.reason() == StopReason.OPTIMAL
+                        ? found.withoutClaims()
+                        : found);
     if (!advances && certificate.equals(proposedBound) && report.equals(proposedReport)) {
       return Optional.empty();
     }

@@ -11,8 +11,10 @@ import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -22,6 +24,7 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
 
 /** A bound, a proof and {@code optimal} hold for the latest plans of all connected homes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -189,6 +192,55 @@ class ClaimCoverageTest {
     assertThat(date.getStopReport().proofs()).isEmpty();
     assertThat(date.getLatestRound().certificate().stream())
         .allMatch(bound -> bound.lowerBoundWatts() <= limitWatts);
+  }
+
+  /** The opt-outs raise the optimum, so no later round commits. */
+  @Test
+  void aRunThatEndsAtConvergenceReportsTheRevisionsThatItHasNotCommitted() {
+    SimulatedDate date = new SimulatedDate(HOMES, 0);
+    date.cluster.openRun(date.createRequest(PEAK, 120, true), 0);
+    date.waitUntil(
+        () ->
+            !date.cluster.getRounds().getRuns().isEmpty()
+                && date.getStatus().health().iterationCount() >= 70);
+    int roundNumber = date.getLatestRound().number();
+
+    date.submitPlans(IntStream.range(0, 150), agent -> createPlans(HOMES.get(agent).getWatts(0)));
+    date.submitPlans(
+        IntStream.range(150, 300),
+        agent ->
+            WorkloadRun.replaceWatts(
+                HOMES.get(agent),
+                index ->
+                    HOMES
+                        .get(agent)
+                        .getWatts(
+                            index
+                                    == date.cluster
+                                        .getLatestRun()
+                                        .getRounds()
+                                        .get(roundNumber)
+                                        .planIndexes()[agent]
+                                ? 0
+                                : index),
+                Optional.empty()));
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    RunAttendance attendance =
+        date.simulation
+            .getLog()
+            .getCommittedState()
+            .getAttendance(date.cluster.getLatestRun().getId());
+    SoftAssertions.assertSoftly(
+        softly -> {
+          softly.assertThat(date.getStopReport().reason()).isNotEqualTo(StopReason.OPTIMAL);
+          softly
+              .assertThat(date.getLatestRound().certificate().stream())
+              .noneMatch(bound -> bound.lowerBoundWatts() > 0.99 * date.getPeakWatts());
+          softly
+              .assertThat(date.streamEstimatedAgents().mapToObj(attendance::getStatus).distinct())
+              .containsExactly(AgentStatus.WAITING);
+        });
   }
 
   /** The slack of each revising home is 16 kW in the first case, and 1 kW in the others. */
