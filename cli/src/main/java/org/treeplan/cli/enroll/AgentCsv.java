@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.cli.csv.CsvTable;
@@ -61,12 +62,21 @@ public final class AgentCsv {
     if (agents.isEmpty()) {
       throw new IllegalArgumentException(file + " has no rows below its header");
     }
-    if (agents.size() > 1 && agents.keySet().stream().allMatch(id -> id.matches("\\d+[.,]00?"))) {
-      throw new IllegalArgumentException(
-          "%s: every agent_id was saved as a decimal number, such as '%s'; save that column as text"
-              .formatted(file, agents.keySet().iterator().next()));
-    }
+    checkNotSavedAsDecimals(file, agents.keySet());
     return List.copyOf(agents.values());
+  }
+
+  /** An id such as 1.0 is a formatted integer, unless another has a fraction, as 1.1 does. */
+  private static void checkNotSavedAsDecimals(Path file, Set<String> agentIds) {
+    List<String> decimalIds =
+        agentIds.stream()
+            .filter(id -> DecimalSeparator.isNumberInAnyNotation(id) && id.matches(".*[.,].*"))
+            .toList();
+    if (!decimalIds.isEmpty() && decimalIds.stream().allMatch(id -> id.matches(".*[.,]0+"))) {
+      throw new IllegalArgumentException(
+          "%s: agent_id '%s' was saved as a decimal number; save that column as text"
+              .formatted(file, decimalIds.get(0)));
+    }
   }
 
   static String readText(Path file) throws IOException {

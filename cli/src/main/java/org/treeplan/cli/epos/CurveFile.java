@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.treeplan.node.series.CsvDocument;
 import org.treeplan.node.series.CsvRow;
+import org.treeplan.node.series.DecimalSeparator;
 import org.treeplan.node.series.InputErrors;
 import org.treeplan.node.series.InputText;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -36,8 +38,13 @@ public final class CurveFile {
     return readRows(
         file,
         text ->
-            CsvDocument.parseMatching(text, row -> row.cells().size() > 1)
-                .or(() -> splitAtCommas(text)));
+            CsvDocument.parseRows(text, ',', CurveFile::isFullySplit)
+                .or(() -> CsvDocument.parseMatching(text, CsvRow::hasContent)));
+  }
+
+  /** A tab beside a comma is padding, which the cells no longer have. */
+  private static boolean isFullySplit(CsvRow row) {
+    return row.hasContent() && row.cells().stream().noneMatch(cell -> cell.matches(".*[;\t|].*"));
   }
 
   private static Optional<CsvDocument> splitAtCommas(String text) {
@@ -53,19 +60,33 @@ public final class CurveFile {
                 () ->
                     new IllegalArgumentException(
                         file + " is empty or malformed, expected comma-separated numbers"));
+    ToDoubleFunction<String> numberParser =
+        hasDecimalCommas(document) ? DecimalSeparator.COMMA::parseNumber : InputText::parseNumber;
     return document.rows().stream()
         .filter(row -> !row.cells().isEmpty())
-        .map(row -> parseCells(file + ", " + row.describeLine(), row.cells()))
+        .map(row -> parseCells(file + ", " + row.describeLine(), row.cells(), numberParser))
         .toList();
   }
 
-  static double[] parseRow(String location, String text) {
-    return parseCells(location, List.of(text.split(",", -1)));
+  /** Requires a comma that cannot separate thousands. */
+  private static boolean hasDecimalCommas(CsvDocument document) {
+    return document.rows().stream()
+        .flatMap(row -> row.cells().stream())
+        .anyMatch(
+            cell ->
+                cell.contains(",")
+                    && DecimalSeparator.COMMA.isNumber(cell)
+                    && !DecimalSeparator.POINT.isNumber(cell));
   }
 
-  private static double[] parseCells(String location, List<String> cells) {
+  static double[] parseRow(String location, String text) {
+    return parseCells(location, List.of(text.split(",", -1)), InputText::parseNumber);
+  }
+
+  private static double[] parseCells(
+      String location, List<String> cells, ToDoubleFunction<String> numberParser) {
     try {
-      return cells.stream().mapToDouble(InputText::parseNumber).toArray();
+      return cells.stream().mapToDouble(numberParser).toArray();
     } catch (RefusedException e) {
       throw new IllegalArgumentException(
           location + ": " + e.getMessage() + "; expected comma-separated numbers without a header",

@@ -93,6 +93,20 @@ class AgentCsvTest {
     assertThat(readAgents("agent_id,daily_kwh\n1.0,9\n1.1,8", null)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "8017.000000 8018.000000",
+        "7017.000 7018.000",
+        "6.017,00 6.018,00",
+        "3017.0 3018.0 3019 shop",
+        "2017.0"
+      })
+  void refusesIntegerIdsInAnyDecimalFormat(String ids) {
+    String text = "agent_id;daily_kwh\n" + ids.replace(" ", ";9\n") + ";8";
+    assertThatThrownBy(() -> readAgents(text, null)).hasMessageContaining("as text");
+  }
+
   @Test
   void appliesExplicitDecimalSeparator() throws IOException {
     assertThat(readAgents("agent_id;annual_kwh\na;3.650", DecimalSeparator.COMMA))

@@ -40,6 +40,28 @@ class EposExperimentTest {
         .containsExactly(90_000_000, 80_000_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9.5,\t8.125\n1,\t3",
+        "9.5\t,8.125\n1\t,3",
+        "9,5;8,125\n1;3",
+        "9,5\t8,125\n1\t3",
+        "9.500;8.125\n1;3"
+      })
+  void distinguishesDecimalCommasFromDelimiters(String text) throws IOException {
+    writeFile("hard-constraints-plans.csv", text);
+    assertThat(readExperiment("constraint=HARD_PLANS").createSettings(0).upperLimitWatts)
+        .containsExactly(95_000_000, 81_250_000);
+  }
+
+  @Test
+  void refusesCommasThatMaySeparateThousands() throws IOException {
+    writeFile("hard-constraints-plans.csv", "9,500;8,125\n1;3");
+    assertThatThrownBy(() -> readExperiment("constraint=HARD_PLANS").createSettings(0))
+        .hasMessageContaining("9,500");
+  }
+
   @Test
   void translatesSettingsPlansBetasAndLimits() throws IOException {
     writeFile("behaviours.csv", "0,0.1,0.7\n");

@@ -71,13 +71,13 @@ public enum DecimalSeparator {
     return InputText.parseNumber(normalizeNumber(cell));
   }
 
-  static boolean isNumberInAnyNotation(String cell) {
+  public static boolean isNumberInAnyNotation(String cell) {
     return cell.chars().anyMatch(Character::isDigit)
         && Character.toLowerCase(cell.charAt(0)) != 'e'
         && (POINT.isNumber(cell) || COMMA.isNumber(cell));
   }
 
-  private boolean isNumber(String cell) {
+  public boolean isNumber(String cell) {
     return number.matcher(cell).matches();
   }
 }
