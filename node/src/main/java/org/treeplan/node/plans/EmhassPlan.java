@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
@@ -44,6 +46,14 @@ record EmhassPlan(
       Pattern.compile("(?i)P_deferrable\\d+|P_(batt|PV_curtailment)(_\\d+)?");
 
   private static final Pattern COMPONENT_COLUMN = Pattern.compile(SETPOINT_COLUMN + "|P_PV|P_Load");
+
+  private static final Pattern POWER_UNIT_STATEMENT =
+      Pattern.compile("(?i)(?<=\\bin |[(\\[])[km]?w(?![\\w/]| h\\b)");
+
+  /** A unit after a number or within a quotient is not that of the columns. */
+  private static final Pattern AMOUNT_OR_QUOTIENT =
+      Pattern.compile(
+          "(?i)(?<![\\w.,/-]|\\d:)\\d[\\d.,]*+[ ;]*[km]?(wh?|va)\\b|(/|\\bp(er|ro)) ?[km]wh\\b|\\b[km]?wh?/m");
 
   EmhassPlan {
     for (int slot = 0; slot < rows.size(); slot++) {
@@ -86,11 +96,13 @@ record EmhassPlan(
   /** Unless a header or {@code requestedUnit} states a unit, the powers are in watts. */
   static EmhassPlan fromTable(
       SeriesTable table, DeliveryDay day, Optional<SeriesUnit> requestedUnit) {
-    SeriesUnit unit = resolveUnit(table, requestedUnit);
+    List<Column> columns = listOriginalColumns(table);
+    SeriesUnit unit =
+        resolveUnit(table.withTitle(extractUnitStatement(table.title())), columns, requestedUnit);
     var rows = new ArrayList<Map<String, String>>();
     for (CsvRow row : table.rows()) {
       var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
-      table.columns().stream()
+      columns.stream()
           .takeWhile(column -> column.index() < row.cells().size())
           .forEach(column -> cells.put(formatKey(column), row.getCell(column.index())));
       rows.add(cells);
@@ -102,11 +114,34 @@ record EmhassPlan(
         rows, table.createTimeline(day), cell -> decimal.parseNumber(cell) * unit.watts());
   }
 
+  /** Omits converted copies, such as "P_grid (kW)" beside "P_grid". */
+  private static List<Column> listOriginalColumns(SeriesTable table) {
+    var originalKeys = new TreeSet<String>(String.CASE_INSENSITIVE_ORDER);
+    table.columns().stream()
+        .filter(EmhassPlan::lacksUnit)
+        .map(EmhassPlan::formatKey)
+        .forEach(originalKeys::add);
+    return table.columns().stream()
+        .filter(column -> lacksUnit(column) || !originalKeys.contains(formatKey(column)))
+        .toList();
+  }
+
+  private static boolean lacksUnit(Column column) {
+    return column.getName().equals(column.header());
+  }
+
+  /** Returns the part of {@code title} that may state the unit of the powers. */
+  private static String extractUnitStatement(String title) {
+    Matcher statement = POWER_UNIT_STATEMENT.matcher(title);
+    return statement.find() ? statement.group() : AMOUNT_OR_QUOTIENT.matcher(title).replaceAll("");
+  }
+
   /** Returns the one unit of the grid column and the setpoints. */
-  private static SeriesUnit resolveUnit(SeriesTable table, Optional<SeriesUnit> requestedUnit) {
+  private static SeriesUnit resolveUnit(
+      SeriesTable table, List<Column> columns, Optional<SeriesUnit> requestedUnit) {
     SeriesUnit watts = SeriesUnit.parse("W");
     List<SeriesUnit> units =
-        table.columns().stream()
+        columns.stream()
             .filter(
                 column ->
                     formatKey(column).equalsIgnoreCase(GRID_COLUMN)

@@ -2,9 +2,14 @@ package org.treeplan.node.plans;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.node.series.Column;
 import org.treeplan.node.series.FlowDirection;
 import org.treeplan.node.series.InputErrors;
@@ -22,7 +27,14 @@ final class MeterColumns {
   /** L1 to L3 are the standard names of the line conductors. */
   private static final Pattern PHASE_NAME =
       Pattern.compile(
-          "((?<!\\p{L})l|(?<!\\p{Lu})L)[123](?!\\d)|(?i)(ph|f)ase[ _-]?[123abcrst](?!\\p{L})");
+          "((?<!\\p{L})l|(?<!\\p{Lu})P?L)[123](?!\\d)|(?i)(ph|f)ase[ _-]?[123abcrst](?!\\p{L})");
+
+  /** The characters that enumerate three phases. OBIS codes begin with 2, 4 and 6. */
+  private static final Set<String> PHASE_ENUMERATIONS = Set.of("123", "abc", "rst", "uvw", "246");
+
+  private static final Pattern PLAN_NAME =
+      Pattern.compile(
+          "(?i)plan|opti[oe]|variant|s[cz]enario|alt(ernati|\\P{L})|candidate|choice|schedule|profi|strateg|program|case|mode|run");
 
   private static final Pattern MEASUREMENT_NAME =
       Pattern.compile("(?i)power|energ|leistung|vermogen|channel|kana+l|circuit");
@@ -58,42 +70,58 @@ final class MeterColumns {
   }
 
   /**
-   * Refuses a meter's register, which falls only at its daily reset. If {@code isDeclaredPlan}, it
-   * must have no reset and rise in most steps.
+   * Refuses a meter's register, which falls only at its daily reset or during a dropout. If {@code
+   * isDeclaredPlan}, it must never fall, and rise in most steps.
    */
   static void checkNotCumulative(double[] energies, boolean isDeclaredPlan) {
     int riseCount = 0;
     int consecutiveRiseCount = 0;
     boolean hasRamp = false;
-    boolean allowsReset = !isDeclaredPlan;
+    boolean hasReset = false;
+    int dropoutEnd = 0;
     for (int step = 1; step < energies.length; step++) {
       if (energies[step] < energies[step - 1]) {
-        if (!allowsReset || !isReset(energies, step)) {
+        OptionalInt recoveryStep = findRecoveryStep(energies, step);
+        if (isDeclaredPlan || (recoveryStep.isEmpty() && (hasReset || !isReset(energies, step)))) {
           return;
         }
-        allowsReset = false;
+        hasReset |= recoveryStep.isEmpty();
+        dropoutEnd = recoveryStep.orElse(dropoutEnd);
       }
-      boolean rises = energies[step] > energies[step - 1];
+      boolean rises = step > dropoutEnd && energies[step] > energies[step - 1];
       riseCount += rises ? 1 : 0;
       consecutiveRiseCount = rises ? consecutiveRiseCount + 1 : 0;
       hasRamp |= consecutiveRiseCount > MAX_CONSECUTIVE_RISE_COUNT;
     }
     boolean risesInMostSteps = 2 * riseCount > energies.length;
     if (risesInMostSteps || (!isDeclaredPlan && (hasRamp || riseCount > MAX_RISE_COUNT))) {
+      boolean hasFall = hasReset || dropoutEnd > 0;
       throw InputErrors.createError(
           "the values rise like cumulative meter readings; expected the energy per step, or mean power"
-              + (risesInMostSteps ? "" : "; add a cost row if the column is a plan"));
+              + (risesInMostSteps && !hasFall ? "" : "; add a cost row if the column is a plan"));
     }
   }
 
+  /** Returns the step after the zeros from {@code fallStep}, if it regains the earlier reading. */
+  private static OptionalInt findRecoveryStep(double[] energies, int fallStep) {
+    return IntStream.range(fallStep, energies.length)
+        .dropWhile(step -> energies[step] == 0)
+        .limit(1)
+        .filter(step -> energies[step] >= energies[fallStep - 1])
+        .findFirst();
+  }
+
   /**
-   * A plan's only peak falls back to the base load, but a reset falls below both ends of the day.
+   * A plan's only peak falls back to the base load and stays there. A reset falls below both ends
+   * of the day: to zero, or to the first reading of a load that then raises it further.
    */
   private static boolean isReset(double[] energies, int step) {
     int lastStep = energies.length - 1;
+    double reading = energies[step];
     return step == lastStep
-        ? energies[step] == 0 || energies[step] < energies[0]
-        : energies[step] < Math.min(energies[0], energies[lastStep]) && energies[step] >= 0;
+        ? reading == 0 || reading < energies[0]
+        : reading < Math.min(energies[0], energies[lastStep])
+            && (reading == 0 || (reading > 0 && energies[step + 1] > reading));
   }
 
   private static Optional<String> findCause(Series plan, List<Series> others) {
@@ -104,11 +132,11 @@ final class MeterColumns {
       return Optional.of("and another may be the import and the export of one plan");
     }
     String name = plan.column.getName();
-    long siblingCount =
+    List<Series> siblings =
         others.stream()
             .filter(other -> differsByOneCharacter(name, other.column.getName()))
-            .count();
-    if (siblingCount > 0 && PHASE_NAME.matcher(name).find()) {
+            .toList();
+    if (!siblings.isEmpty() && PHASE_NAME.matcher(name).find()) {
       return Optional.of("names one of several phases");
     }
     // Alternatives have the same base load, or move the same energy.
@@ -118,7 +146,7 @@ final class MeterColumns {
                 sharesBaseLoad(plan, other) || hasSimilarEnergy(plan, other, ROUNDING_TOLERANCE))) {
       return Optional.empty();
     }
-    if (siblingCount == PHASE_COUNT - 1 && MEASUREMENT_NAME.matcher(name).find()) {
+    if (mayBePhase(plan, siblings)) {
       return Optional.of(
           "may be one of three phases, since it shares neither load nor energy with another");
     }
@@ -132,6 +160,36 @@ final class MeterColumns {
         ? Optional.of(
             "has no unit in its header and another magnitude than the others, so not all may be plans")
         : Optional.empty();
+  }
+
+  /**
+   * Phases are enumerated, and unlike the plans of one device, they have load for most of the day.
+   */
+  private static boolean mayBePhase(Series plan, List<Series> siblings) {
+    String name = plan.column.getName();
+    if (siblings.size() != PHASE_COUNT - 1 || PLAN_NAME.matcher(name).find()) {
+      return false;
+    }
+    int index = Arrays.mismatch(name.toCharArray(), siblings.get(0).column.getName().toCharArray());
+    String enumeration =
+        Stream.concat(Stream.of(plan), siblings.stream())
+            .map(series -> series.column.getName().substring(index, index + 1))
+            .sorted()
+            .collect(Collectors.joining());
+    long activeCount = streamSteps(plan).filter(step -> plan.watts[step] != 0).count();
+    return MEASUREMENT_NAME.matcher(name).find()
+        || (PHASE_ENUMERATIONS.contains(enumeration.toLowerCase(Locale.ROOT))
+            && 2 * activeCount > plan.watts.length
+            && siblings.stream().noneMatch(other -> isScaledCopy(plan, other)));
+  }
+
+  private static boolean isScaledCopy(Series plan, Series other) {
+    double factor = sumMagnitudes(other) / sumMagnitudes(plan);
+    double error =
+        streamSteps(plan)
+            .mapToDouble(step -> Math.abs(factor * plan.watts[step] - other.watts[step]))
+            .sum();
+    return error < ROUNDING_TOLERANCE * sumMagnitudes(other);
   }
 
   /** Returns whether both have the same load in a quarter of the steps. */

@@ -36,8 +36,7 @@ public final class Curve {
     this.resampling = resampling;
     unreadColumns = UnreadColumns.find(table, column.column(), selection);
     if (resampling.isLimit()) {
-      unreadColumns.refuseRowLabels(
-          table.rows().stream().filter(row -> !column.isBlank(row)).toList());
+      unreadColumns.refuseRowLabels(column);
     }
   }
 

@@ -78,8 +78,23 @@ record CurveColumn(
       throw InputErrors.createError(
           "the positive values of %s may be the largest export or the lowest import; name the column export limit or lower limit"
               .formatted(InputErrors.quoteText(column.header())));
+    } else if (resampling.isLimit() && listSigns(column, table.rows()).equals(List.of(1))) {
+      checkTitleSide(table, column, resampling);
     }
     return new CurveColumn(column, table.resolveDecimalSeparator(List.of(column)), unit, isExport);
+  }
+
+  private static void checkTitleSide(SeriesTable table, Column column, Resampling side) {
+    LimitHeader name = readHeader(table, new Column(column.index(), column.getName()));
+    for (String cell : table.title().split(" ; ", -1)) {
+      // The title of a table without times includes its headers.
+      if (table.columns().stream().noneMatch(other -> other.header().startsWith(cell))
+          && name.mayBeOtherSideBelow(cell, side)) {
+        throw InputErrors.createError(
+            "the title %s may name the limit of the other direction; name the column import limit, export limit, upper limit or lower limit"
+                .formatted(InputErrors.quoteText(cell)));
+      }
+    }
   }
 
   boolean isBlank(CsvRow row) {

@@ -13,6 +13,7 @@ record LimitHeader(String text) {
       Pattern.compile("(?i)(?<!\\p{L})(min(im\\p{L}*|dest\\p{L}*)?)(?!\\p{L})");
   private static final Pattern LOWER =
       Pattern.compile("(?i)lower|(unter|onder)(gren|limi|(e[mnrs]?|ste)?(?-i:(?!\\p{Ll})))");
+  private static final Pattern UPPER = Pattern.compile("(?i)upper|(ober|boven)gren");
   private static final Pattern LOWER_LIMIT = Pattern.compile("(?i)min(imum)?|lower([ _]limit)?");
   private static final Pattern MAXIMUM = Pattern.compile("(?i)limi|max|cap|gren[sz]|upper");
 
@@ -22,21 +23,54 @@ record LimitHeader(String text) {
           "(?iu)(leistungs|vermogens)?(limi|gren[sz])\\p{L}*|power|total|load|demand|net|value"
               + "|grid|feeder|site|low(est)?|floor|bottom|inférieure?|min|in");
 
+  private static final Pattern PARTICIPLE = Pattern.compile("(?i)(im|ex)port(ed|iert|eerd)");
+
+  /**
+   * The phrases in which "export" is known to describe the file. Elsewhere it may be a direction.
+   */
   private static final Pattern PROVENANCE_WORD =
-      Pattern.compile("(?i)(im|ex)port(ed|iert|eerd)|(data|daten|csv|excel).?export");
+      Pattern.compile(
+          "(?i)(?<!(power|energy|max|maximum) )"
+              + PARTICIPLE
+              + "(?=:|\\W+(\\d|(from|by|on|at|with|via|data|to excel|to csv|von|vom|am|aus|op|uit|door)\\b))"
+              + "|(data|daten|csv|excel).?export|export.?dat(e|um)|^export(?=\\W+\\d+[-./]\\d+[-./])");
 
   /** Distinguishes a title above the header "kW" from a header such as "export limit". */
   boolean mayBeTitle() {
-    int wordCount = text.split(" +", -1).length;
+    int wordCount = countWords();
+    boolean mayDescribeFile =
+        PARTICIPLE.matcher(text).find() || PROVENANCE_WORD.matcher(text).find();
     return namesBound()
-        ? wordCount > 2 && PROVENANCE_WORD.matcher(text).find()
-        : wordCount > (mentionsDirection() ? 1 : 2) || PROVENANCE_WORD.matcher(text).find();
+        ? wordCount > 2 && mayDescribeFile
+        : wordCount > (mentionsDirection() ? 1 : 2) || mayDescribeFile;
   }
 
   /** Returns whether {@code title} may give a direction that this header leaves open. */
   boolean mayBeExportBelow(String title) {
-    return !namesLowerBound()
-        && FlowDirection.EXPORT.isMentionedIn(PROVENANCE_WORD.matcher(title).replaceAll(""));
+    return !namesLowerBound() && FlowDirection.EXPORT.isMentionedIn(parseTitle(title).text);
+  }
+
+  /**
+   * Returns whether {@code titleCell} may name the values in place of this header, and would be
+   * refused for {@code side} as their header.
+   */
+  boolean mayBeOtherSideBelow(String titleCell, Resampling side) {
+    LimitHeader title = parseTitle(titleCell);
+    boolean statesSide =
+        mentionsDirection() || LOWER.matcher(text).find() || UPPER.matcher(text).find();
+    boolean mayNameValues =
+        text.isEmpty()
+            || title.namesBound()
+            || (title.countWords() <= 2 && FlowDirection.EXPORT.isNamedBy(title.text));
+    return !statesSide && mayNameValues && title.mentionsDirection() && !title.permitsSide(side);
+  }
+
+  private static LimitHeader parseTitle(String title) {
+    return new LimitHeader(PROVENANCE_WORD.matcher(title).replaceAll(""));
+  }
+
+  private int countWords() {
+    return text.split(" +", -1).length;
   }
 
   boolean namesLimit() {

@@ -161,6 +161,11 @@ public record SeriesTable(
     }
   }
 
+  public SeriesTable withTitle(String newTitle) {
+    return new SeriesTable(
+        delimiter, notation, newTitle, timeHeaders, columns, rows, periods, costRow);
+  }
+
   SeriesTable filterRows(Predicate<CsvRow> isSelected) {
     return new SeriesTable(
         delimiter,

@@ -2,7 +2,6 @@ package org.treeplan.node.series;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.treeplan.node.series.Column.Quantity;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -19,6 +18,10 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       Pattern.compile("(?i)((morning|(after)?noon|(mid)?day|evening|night|off|peak)\\P{L}*){1,3}");
   private static final Pattern CANCELLATION =
       Pattern.compile("(?i)cancell?ed|withdrawn|revoked|storniert|geannuleerd");
+
+  private static final Pattern FLAG = Pattern.compile("(-?[01]([.,]0+)?)?");
+  private static final Pattern ROW_ID_HEADER =
+      Pattern.compile("(?i)(row.?)?(id|idx|no\\.?|number)|row|unnamed: 0");
 
   static UnreadColumns find(SeriesTable table, Column valueColumn, CurveSelection selection) {
     return new UnreadColumns(
@@ -41,17 +44,18 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
   }
 
   /**
-   * Refuses labels such as a node or a weekday, without which the limits in {@code limitRows} would
-   * apply too widely.
+   * Refuses labels such as a node or a weekday, without which {@code limit} would apply too widely.
+   * The label of a blank limit counts too, since that row may be the one that applies.
    */
-  void refuseRowLabels(List<CsvRow> limitRows) {
+  void refuseRowLabels(CurveColumn limit) {
+    List<CsvRow> limitRows = table.rows().stream().filter(row -> !limit.isBlank(row)).toList();
     for (Column column : columns) {
       if (column.isNote()) {
         continue;
       }
-      List<String> values = column.listValues(limitRows);
+      List<String> values = column.listValues(isStatus(column) ? limitRows : table.rows());
       if (values.stream().anyMatch(value -> !value.equalsIgnoreCase(values.get(0)))
-          && isLabel(column, values)) {
+          && (isLabel(column, values) || isFlag(column, values, limit.column()))) {
         throw InputErrors.createError(
             describeLabels(column) + ", or name the column notes to apply every row");
       }
@@ -81,8 +85,25 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
           && !(column.isIndex() && countsRows)
           && !values.stream().allMatch(TIME_OF_DAY.asMatchPredicate());
     }
-    boolean isFlag = isUnspecified && !countsRows && Set.of("0", "1").containsAll(values);
-    return isFlag || LABEL_HEADER.matcher(column.header()).matches();
+    return LABEL_HEADER.matcher(column.header()).matches();
+  }
+
+  /** Returns whether {@code values} are booleans, unless the header gives them another meaning. */
+  private static boolean isFlag(Column column, List<String> values, Column limit) {
+    boolean isOtherLimit = lacksOwnUnit(limit) && new LimitHeader(column.header()).namesLimit();
+    return (lacksOwnUnit(column) || isStatus(column))
+        && !isOtherLimit
+        && !ROW_ID_HEADER.matcher(column.getName()).matches()
+        && values.stream().allMatch(FLAG.asMatchPredicate());
+  }
+
+  private static boolean lacksOwnUnit(Column column) {
+    return column.getQuantity() == Quantity.UNSPECIFIED || column.hasSharedUnit();
+  }
+
+  /** A status says whether its own row applies, which is irrelevant for a blank limit. */
+  private static boolean isStatus(Column column) {
+    return column.header().equalsIgnoreCase("status");
   }
 
   /** Adds the column that separates rows with equal timestamps, if any, to {@code refusal}. */
