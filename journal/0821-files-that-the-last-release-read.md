@@ -32,4 +32,4 @@ Of 720 valid files with three plans that share no base load, 25b67d8 read all, 1
 | "Time series for feeder WEST" | A name, or Western European Summer Time |
 | `P_grid` with `unit=kW` | EMHASS's watts with a wrong parameter, or a converted file |
 
-**Tests.** Cases in `MeterColumnsTest` and `AmbiguousCurveTest`; with those of journal 0820, 34 failed before. **Cost:** three phases named `P1` to `P3` are plans again, as in 25b67d8.
+**Tests.** Cases in `MeterColumnsTest` and `AmbiguousCurveTest`; with those of journal 0820, 34 failed before. **Cost:** three phases named `P1` to `P3` were plans again, until journal 0829.
