@@ -7,3 +7,6 @@ lost disk, the host took those slots of the backup for what it had served, and t
 that the selections still add up to the total. A backup of an amendment grows by 4 bytes per frozen slot, equally for all homes.
 
 Test: `LostDiskTest.aRevisedLoadThatRanBeforeTheAmendmentIsNotRepeated`, seen failing.
+
+**Left.** A model tester of this fix showed that an opt-out which no round has counted is lost with the disk, so the backup's plan can repeat a load. The ledger accepts one backup per token, and
+a host that is offline sends none. Backing up every request would narrow this to the time offline; it was not built. Test: `LostDiskTest.anUncountedOptOutRepeatsNoLoad`, an expected failure.

@@ -18,6 +18,10 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       Pattern.compile("(?i)((morning|(after)?noon|(mid)?day|evening|night|off|peak)\\P{L}*){1,3}");
   private static final Pattern CANCELLATION =
       Pattern.compile("(?i)cancell?ed|withdrawn|revoked|storniert|geannuleerd");
+  private static final Pattern ACTIVE_HEADER =
+      Pattern.compile("(?i)active|enabled|valid|aktiv|actief");
+  private static final Pattern FALSE =
+      Pattern.compile("(?i)0([.,]0+)?|false|no?|falsch|nein|onwaar|nee");
 
   private static final Pattern FLAG = Pattern.compile("(-?[01]([.,]0+)?)?");
   private static final Pattern ROW_ID_HEADER =
@@ -61,13 +65,21 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
       }
       for (CsvRow row : limitRows) {
         String cell = row.getCell(column.index());
-        if (CANCELLATION.matcher(cell).matches()) {
+        if (cancelsRow(column, cell)) {
           throw InputErrors.createError(
               "%s: the column %s marks the row as %s; leave its limit blank"
                   .formatted(row.describeLine(), InputErrors.quoteText(column.header()), cell));
         }
       }
     }
+  }
+
+  private static boolean cancelsRow(Column column, String cell) {
+    String name = column.header().replaceFirst("(?i)^is[ _]?", "");
+    return FALSE.matcher(cell).matches()
+        ? ACTIVE_HEADER.matcher(name).matches()
+        : CANCELLATION.matcher(cell).matches()
+            || (!cell.isEmpty() && CANCELLATION.matcher(name).matches());
   }
 
   /** Returns whether {@code values} may restrict a row in a way that its times do not state. */

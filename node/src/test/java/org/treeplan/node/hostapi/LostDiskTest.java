@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests at a host that follows the ledger's backup of its plan. */
 class LostDiskTest extends HomeRoutesFixture {
@@ -70,6 +71,21 @@ class LostDiskTest extends HomeRoutesFixture {
 
     assertThat(getInstruction(TODAY).at("/values/32").asInt()).isEqualTo(CAR_WATTS);
     putPlans(TODAY, -1, 8, 19);
+    assertThat(listScheduledHours()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the lost disk had the opt-out, since no round counted it",
+      withExceptions = AssertionError.class)
+  void anUncountedOptOutRepeatsNoLoad() throws IOException {
+    putPlans(TODAY, -1, 8, 21);
+    commitPlan(1);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    setHour(12);
+
+    readBackup();
+
     assertThat(listScheduledHours()).isEmpty();
   }
 
