@@ -113,8 +113,24 @@ final class BatchGate {
   /** Returns whether round 0 should be attempted again instead of opening {@code checked}. */
   boolean postponesFirstBatch(IterationContext context, List<Batch> checked) {
     return (checked.size() < MIN_FIRST_COHORT_SHARE * context.layout().getTree().getCohortCount()
-            || !findDayOnlyZones().equals(context.poll().fixedLookaheadZones()))
+            || !findDayOnlyZones().equals(context.poll().fixedLookaheadZones())
+            || omitsFewMembers(context, checked))
         && claimFirstRetry(context.startNanos());
+  }
+
+  /**
+   * Returns whether {@code checked} lacks reachable members of a zone that are too few for a later
+   * batch.
+   */
+  private boolean omitsFewMembers(IterationContext context, List<Batch> checked) {
+    BitSet omitted = (BitSet) plannedAgents.clone();
+    checked.forEach(batch -> Arrays.stream(batch.sum().agents()).forEach(omitted::clear));
+    long nowNanos = context.scheduler().getNanoTime();
+    return listOffersByZone(
+            agent -> omitted.get(agent) && run.attendance.isReachable(agent, nowNanos))
+        .values()
+        .stream()
+        .anyMatch(offers -> offers.getSize() < run.openingPolicy.minMovers());
   }
 
   /** Ends the epoch unless it has the horizon that round 0 needs. Returns whether it has. */

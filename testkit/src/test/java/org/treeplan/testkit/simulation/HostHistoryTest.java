@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Admission;
@@ -198,8 +200,27 @@ class HostHistoryTest {
     run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
     run.waitUntil(() -> run.cluster.getRounds().getRuns().size() == 2);
 
-    assertThat(checkAdmission(AGENT, run.submitConstantPlan(AGENT, 1)))
+    assertThat(checkAdmission(run, AGENT, run.submitConstantPlan(AGENT, 1)))
         .isEqualTo(Admission.IF_COST_ALLOWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void aHomeThatLosesAnswersAtTheStartIsCountedAsItsReceiptSays(int delaySeconds) {
+    TestRun homes = TestRun.createForHomes(1).openRun();
+    PlanSet plans = homes.submitConstantPlan(AGENT, 500);
+    homes.runForSeconds(5);
+    assertThat(checkAdmission(homes, AGENT, plans)).isEqualTo(Admission.AT_START);
+    homes
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (from, to, message) ->
+                from == homes.getHost(AGENT).getPeer() && message instanceof Message.MemberAnswer,
+            (homes.request.startAtMillis() - homes.simulation.getWallClockMillis()) * SECOND / 1000
+                + delaySeconds * SECOND);
+    homes.cluster.awaitFinalRuns();
+    assertThat(checkAdmission(homes, AGENT, plans)).isEqualTo(Admission.COUNTED);
   }
 
   @Test
@@ -231,7 +252,7 @@ class HostHistoryTest {
               round.request());
       assertThat(reader.resolve(token, 0).kind()).isEqualTo(Selection.Kind.PLAN);
     }
-    assertThat(checkAdmission(agent, revised)).isEqualTo(Admission.COUNTED);
+    assertThat(checkAdmission(run, agent, revised)).isEqualTo(Admission.COUNTED);
   }
 
   @Test
@@ -278,7 +299,7 @@ class HostHistoryTest {
     return plans;
   }
 
-  private Admission checkAdmission(int agent, PlanSet plans) {
+  private static Admission checkAdmission(TestRun run, int agent, PlanSet plans) {
     var admission = run.getHost(agent).getNode().checkAdmission(agent, run.request.date(), plans);
     run.waitUntil(admission::isDone);
     return admission.join();
