@@ -236,7 +236,8 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
         || followed.streamDeferrableLoads().findAny().isEmpty()) {
       return LoadChanges.UNKNOWN;
     }
-    int slotCount = Math.max(getSlotCount(), followed.getSlotCount());
+    int followedSlotCount = followed.getSlotCount();
+    int slotCount = Math.max(getSlotCount(), followedSlotCount);
     // A plan that starts later is stored with the instruction's power, but without its setpoints.
     // It can be read and sent again in that form, unless a battery could explain the equal power.
     IntPredicate isFilled =
@@ -253,7 +254,9 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
       int[] changes = new int[slotCount];
       for (int slot : comparedSlots) {
         double change = getValue(name, slot) - followed.getValue(name, slot);
-        if (isLoad && !(isCarried.test(name, slot) && getValue(name, slot) == 0)) {
+        // An instruction that continues a backup has power past the end of its setpoints.
+        boolean isUnknown = slot >= followedSlotCount && slot < followedWatts.length;
+        if (isLoad && !isUnknown && !(isCarried.test(name, slot) && getValue(name, slot) == 0)) {
           changes[slot] = (int) change;
         } else if (change != 0) {
           otherSlots.set(slot);

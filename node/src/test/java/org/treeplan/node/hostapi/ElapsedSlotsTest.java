@@ -327,6 +327,22 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertChargingHours(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"36,30", "24,18"})
+  void anAmendmentSkipsReservedPlansThatMoveTheLoadOfAFinalNight(int endHour, int chargingHour)
+      throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 36, 26))).isEqualTo(200);
+    commitPlan(0);
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, endHour, chargingHour)))
+        .isEqualTo(200);
+    putPlans(TOMORROW, 2, 19);
+    setHour(16);
+
+    storeRound(ledger.openRun(now, true).createRound(now, List.of()));
+
+    assertChargingHours(26, 43);
+  }
+
   private void loseRun(long run) {
     rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(run)));
     rounds.close();

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -658,23 +659,26 @@ class HomeScheduleTest {
             .filter(unused -> round.request().amendment().orElseThrow().freezesNextDay()));
   }
 
-  /** Returns those plans that are nearest in the fixed slots, if they run the device once. */
+  /** Of the plans that run the device once, returns the nearest in the fixed slots. */
   private static int[] findContinuingPlans(Day day, PlanSet plans, FixedLoad fixed) {
-    long minDistance =
-        fixed.computeDistanceWatts(
-            plans.getWatts(plans.findNearestPlan(fixed.watts(), fixed::isFixed)));
-    return IntStream.range(0, plans.getPlanCount())
-        .filter(index -> fixed.computeDistanceWatts(plans.getWatts(index)) == minDistance)
-        .filter(
-            index ->
-                !crossesBoundary(
-                    fixed, findHour(day, fixed.watts()), findHour(day, plans.getWatts(index))))
+    int[] indexes =
+        IntStream.range(0, plans.getPlanCount())
+            .filter(
+                index ->
+                    !crossesBoundary(
+                        fixed, findHour(day, fixed.watts()), findHour(day, plans.getWatts(index))))
+            .toArray();
+    IntToLongFunction computeDistance = index -> fixed.computeDistanceWatts(plans.getWatts(index));
+    long minDistance = Arrays.stream(indexes).mapToLong(computeDistance).min().orElse(0);
+    return Arrays.stream(indexes)
+        .filter(index -> computeDistance.applyAsLong(index) == minDistance)
         .toArray();
   }
 
   private static boolean crossesBoundary(FixedLoad fixed, int fromHour, int toHour) {
-    return IntStream.of(fixed.elapsedSlotCount(), fixed.nextDaySlot().orElse(0))
-        .anyMatch(boundary -> (fromHour < boundary) != (toHour < boundary));
+    return (fromHour < fixed.elapsedSlotCount()) != (toHour < fixed.elapsedSlotCount())
+        || (fromHour != toHour
+            && Math.max(fromHour, toHour) >= fixed.nextDaySlot().orElse(Integer.MAX_VALUE));
   }
 
   private static int findHour(Day day, int[] watts) {

@@ -137,6 +137,19 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void anAmendmentTakesTheReservedPlanWhoseLoadIsYetToRun() throws IOException {
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 21))).isEqualTo(200);
+    commitPlan(0);
+    assertThat(submitPlans(TODAY, "?next_run=true", createSolarPlan(10), createSolarPlan(19)))
+        .isEqualTo(200);
+    setHour(13);
+
+    storeRound(ledger.openRun(now, false).createRound(now, List.of()));
+
+    assertThat(listActiveHours(TODAY, DEVICE)).containsExactly(19);
+  }
+
+  @Test
   void aForecastOfAnySizeIsNoMoveBesideNamedLoads() throws IOException {
     assertThat(
             submitPlans(TODAY, "", createForecastPlan(TODAY, 24, hour -> hour < 6 ? 2500 : 300, 2)))

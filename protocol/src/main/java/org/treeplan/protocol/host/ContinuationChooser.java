@@ -1,11 +1,13 @@
 package org.treeplan.protocol.host;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.member.LoadChanges;
 import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.ServedPlan;
@@ -50,7 +52,8 @@ record ContinuationChooser(
         .filter(index -> index < plans.getPlanCount())
         .boxed()
         .min(
-            compareByDistance(served.toFixedLoad())
+            compareByLoads()
+                .thenComparing(compareByDistance(served.toFixedLoad()))
                 .thenComparingLong(
                     index ->
                         differenceCounts.computeIfAbsent(
@@ -59,6 +62,22 @@ record ContinuationChooser(
                 .thenComparing(compareByDistance(atRound))
                 .thenComparingDouble(index -> computeShiftDistance(index, watts, defaultWatts)))
         .orElseThrow();
+  }
+
+  /** If no candidate has the served power, their forecast differs, so the named loads decide. */
+  private Comparator<Integer> compareByLoads() {
+    FixedLoad elapsed = served.toFixedLoad();
+    long[] distances = new long[plans.getPlanCount()];
+    if (IntStream.range(0, distances.length)
+        .allMatch(index -> elapsed.computeDistanceWatts(plans.getWatts(index)) > 0)) {
+      Arrays.setAll(
+          distances,
+          index -> {
+            LoadChanges loads = setpoints.compareLoads(index, served);
+            return loads.computeDistanceWatts(elapsed) + loads.computeDistanceWatts(atRound);
+          });
+    }
+    return Comparator.comparingLong(index -> distances[index]);
   }
 
   private Comparator<Integer> compareByDistance(FixedLoad load) {

@@ -1,6 +1,9 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -59,18 +62,24 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
    * any slot from {@code firstSlot} to the end of the elapsed ones.
    */
   boolean permitsNearestPlan(PlanSet plans, IntFunction<LoadChanges> compareLoads, int firstSlot) {
-    long minDistance =
-        followed.computeDistanceWatts(
-            plans.getWatts(plans.findNearestPlan(followed.watts(), followed::isFixed)));
-    return IntStream.range(0, plans.getPlanCount())
-        .filter(index -> followed.computeDistanceWatts(plans.getWatts(index)) == minDistance)
-        .anyMatch(
-            index -> permitsPlan(plans.getWatts(index), compareLoads.apply(index), firstSlot));
+    List<Integer> indexes = IntStream.range(0, plans.getPlanCount()).boxed().toList();
+    List<LoadChanges> loads = indexes.stream().map(compareLoads::apply).toList();
+    Comparator<Integer> byDistance =
+        Comparator.<Integer>comparingLong(index -> loads.get(index).computeDistanceWatts(followed))
+            .thenComparingLong(index -> followed.computeDistanceWatts(plans.getWatts(index)));
+    int nearest = Collections.min(indexes, byDistance);
+    return indexes.stream()
+        .filter(index -> byDistance.compare(index, nearest) == 0)
+        .anyMatch(index -> permitsPlan(plans.getWatts(index), loads.get(index), firstSlot));
   }
 
   private boolean permitsPlan(int[] plan, LoadChanges loads, int firstSlot) {
     int lastSlot = Math.min(followed.elapsedSlotCount(), followed.watts().length);
-    return computeNextDayWattHours(plan, loads) == 0
+    // No alignment overwrites the next day of such a plan, so a load must not move within it
+    // either.
+    int endSlot = Math.max(plan.length, followed.watts().length);
+    return IntStream.range(followed.nextDaySlot().orElse(endSlot), endSlot)
+            .allMatch(start -> computeMovedWattHours(plan, loads, slot -> slot >= start) == 0)
         && IntStream.rangeClosed(Math.min(firstSlot, lastSlot), lastSlot)
             .allMatch(count -> computeElapsedWattHours(plan, loads, count) == 0);
   }

@@ -2,6 +2,9 @@ package org.treeplan.protocol.member;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.core.plan.FixedLoad;
 
 /**
  * How the setpoints of a plan differ from those of an instruction.
@@ -15,5 +18,26 @@ public record LoadChanges(List<int[]> wattsByDevice, BitSet otherSlots) {
 
   public boolean isKnown() {
     return !wattsByDevice.isEmpty();
+  }
+
+  /**
+   * Returns the sum over the devices of each one's absolute change in the elapsed slots and in the
+   * next day of {@code fixed}.
+   */
+  public long computeDistanceWatts(FixedLoad fixed) {
+    return sumChanges(slot -> slot < fixed.elapsedSlotCount())
+        + sumChanges(slot -> slot >= fixed.nextDaySlot().orElse(Integer.MAX_VALUE));
+  }
+
+  private long sumChanges(IntPredicate isFixed) {
+    return wattsByDevice.stream()
+        .mapToLong(
+            watts ->
+                Math.abs(
+                    IntStream.range(0, watts.length)
+                        .filter(isFixed)
+                        .mapToLong(slot -> watts[slot])
+                        .sum()))
+        .sum();
   }
 }
