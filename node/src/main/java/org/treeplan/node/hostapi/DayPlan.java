@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -66,14 +67,33 @@ record DayPlan(
             .filter(Optional::isPresent)
             .map(included -> setpoints.updateRepeatedLoads(Setpoints.parseSeries(included), loads))
             .orElse(setpoints);
+    BiPredicate<String, Integer> isRemoved =
+        carried
+            .map(this::findRemovedLoads)
+            .orElseGet(
+                () ->
+                    new CarriedLoads(loads, previous.getWattsAfterMidnight(), setpoints, watts)
+                        .findRemovedLoads(true));
+    int carriedSlotCount = previous.getWattsAfterMidnight().length;
     return new DayPlan(
         day,
         instruction,
         round,
         version,
         continued,
-        new CarriedLoads(loads, previous.getWattsAfterMidnight(), own, continued)
-            .mergeSetpoints(carryOver.map(CarryOver::mayRemoveLoads).orElse(version.isEmpty())));
+        own.addLoads(loads, isRemoved.or((name, slot) -> slot >= carriedSlotCount)));
+  }
+
+  private BiPredicate<String, Integer> findRemovedLoads(PlanVersion stored) {
+    int[] submittedWatts =
+        stored
+            .getSubmitted()
+            .plans()
+            .getWatts(stored.toSubmittedIndex(instruction.plan().planIndex()));
+    return stored
+        .findCarryOver()
+        .map(carryOver -> carryOver.findRemovedLoads(setpoints, submittedWatts))
+        .orElse((name, slot) -> false);
   }
 
   /** Returns this plan with the power and the setpoints of {@code served} in its elapsed slots. */

@@ -182,7 +182,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     if (version.getAlignedSlotCount() <= followed.elapsedSlotCount().orElse(0)) {
       return version.clearFixedLoad().continueFrom(followed);
     }
-    PlanVersion released = version.clearFixedLoad().clearAlignment();
+    PlanVersion released = version.clearFixedLoad().clearAlignment(followed);
     try {
       checkNearestPlan(followed, released, version.getAlignedSlotCount(), carryOver);
       return released.continueFrom(followed);

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Gives a plan the setpoints of the deferrable loads that the previous day's instruction runs after
- * midnight. A plan includes such a load in its power and leaves its setpoint at 0, so only the
- * power shows that the home has removed it. All slots count from that midnight.
+ * Finds the deferrable loads after midnight of the previous day's instruction that a plan has
+ * removed. A plan includes such a load in its power and leaves its setpoint at 0, so only the power
+ * shows a removal. All slots count from that midnight.
  */
 public final class CarriedLoads {
   /** The share of a load that the power must lack. The rest allows for a new forecast. */
@@ -41,14 +43,14 @@ public final class CarriedLoads {
   }
 
   /**
-   * Returns the plan's setpoints with each carried interval that its power has room for.
+   * Returns by device and slot whether the plan's power has fallen by a carried load.
    *
-   * @param mayRemoveLoads whether an interval is also omitted if the power has fallen by its load
+   * @param mayRemoveLoads whether that also counts if the power still has room for the load
    */
-  public Setpoints mergeSetpoints(boolean mayRemoveLoads) {
+  public BiPredicate<String, Integer> findRemovedLoads(boolean mayRemoveLoads) {
     List<Interval> intervals = listIntervals();
     if (intervals.isEmpty()) {
-      return own;
+      return (name, slot) -> false;
     }
     var power = new UnnamedPower(intervals);
     List<Interval> kept = new ArrayList<>(intervals);
@@ -64,14 +66,11 @@ public final class CarriedLoads {
       kept.remove(removed.get());
       power.addExpectedLoad(removed.get(), -1);
     }
-    return own.addLoads(
-        carried,
-        intervals.stream().map(Interval::name).distinct().toList(),
-        (name, slot) ->
-            kept.stream()
-                .anyMatch(
-                    load ->
-                        load.name.equals(name) && load.startSlot <= slot && slot < load.endSlot));
+    intervals.removeAll(kept);
+    return (name, slot) ->
+        intervals.stream()
+            .anyMatch(
+                load -> load.name.equals(name) && load.startSlot <= slot && slot < load.endSlot);
   }
 
   private List<Interval> listIntervals() {
@@ -103,9 +102,30 @@ public final class CarriedLoads {
 
   /** The power of both plans that their setpoints do not account for, by slot. */
   private final class UnnamedPower {
-    private final double[] previousBase = carried.subtractDevices(carriedWatts, own);
-    private final double[] actual = own.subtractDevices(ownWatts, carried);
+    private final double[] previousBase = subtractDevices(carried, carriedWatts, slot -> 0);
+
+    // A plan without a battery setpoint may still rely on the previous plan's discharge.
+    private final double[] actual =
+        subtractDevices(
+            own,
+            ownWatts,
+            slot -> Math.max(0, carried.findTotal(Setpoints.BATTERY, slot).orElse(0)));
     private final double[] expected = previousBase.clone();
+
+    private double[] subtractDevices(
+        Setpoints setpoints, int[] watts, IntToDoubleFunction assumedBatteryWatts) {
+      int[] loads = setpoints.sumDeferrableLoads(0, slotCount).orElse(new int[slotCount]);
+      return IntStream.range(0, slotCount)
+          .mapToDouble(
+              slot ->
+                  (double) watts[slot]
+                      - loads[slot]
+                      + setpoints
+                          .findTotal(Setpoints.BATTERY, slot)
+                          .orElseGet(() -> assumedBatteryWatts.applyAsDouble(slot))
+                      - setpoints.findTotal(Setpoints.CURTAILMENT, slot).orElse(0))
+          .toArray();
+    }
 
     UnnamedPower(List<Interval> loads) {
       loads.forEach(load -> addExpectedLoad(load, 1));
@@ -122,7 +142,9 @@ public final class CarriedLoads {
           && load.streamSlots()
               .allMatch(
                   slot ->
-                      previousBase[slot] >= 0
+                      expected[slot] - actual[slot]
+                              >= MIN_MISSING_SHARE * carried.getValue(load.name, slot)
+                          && previousBase[slot] >= 0
                           && actual[slot] >= 0
                           && expected[slot] - previousBase[slot] - actual[slot]
                               > (1 - MIN_MISSING_SHARE) * carried.getValue(load.name, slot));

@@ -101,7 +101,13 @@ public record CarryOver(
     int[] devices = new int[includedDeviceWatts.length];
     Arrays.setAll(devices, slot -> Math.max(0, includedDeviceWatts[slot] - missing[slot]));
     return new CarryOver(
-        included, missingWatts, powerLimitWatts, hasInstruction, devices, includedLoads, false);
+        included,
+        missingWatts,
+        powerLimitWatts,
+        hasInstruction,
+        devices,
+        includedLoads.filter(unused -> Arrays.equals(included, includedWatts)),
+        false);
   }
 
   /** Returns by device and slot whether a plan's power may have a load of the previous day. */
@@ -109,6 +115,16 @@ public record CarryOver(
     Setpoints included = Setpoints.parseSeries(includedLoads);
     return (name, slot) ->
         included.getValue(name, slot) != 0 || (slot < addedWatts.length && addedWatts[slot] > 0);
+  }
+
+  /**
+   * Compares a plan as it was submitted with the instruction of that time, so that no later change
+   * of the previous day counts as a removal.
+   */
+  public BiPredicate<String, Integer> findRemovedLoads(Setpoints setpoints, int[] submittedWatts) {
+    return new CarriedLoads(
+            Setpoints.parseSeries(includedLoads), includedWatts, setpoints, submittedWatts)
+        .findRemovedLoads(mayRemoveLoads);
   }
 
   /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */

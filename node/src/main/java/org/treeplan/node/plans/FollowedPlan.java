@@ -3,6 +3,7 @@ package org.treeplan.node.plans;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -52,6 +53,30 @@ public record FollowedPlan(
   int[] fillSlots(int[] plan, int slotCount) {
     System.arraycopy(watts, 0, plan, 0, Math.min(slotCount, watts.length));
     return plan;
+  }
+
+  /**
+   * Returns the annotations of {@code submission} with this instruction's setpoints in the slots
+   * before {@code endSlot} that have yet to elapse and that a plan has omitted.
+   */
+  List<Submission.Annotation> fillAnnotations(Submission submission, int endSlot) {
+    Setpoints current = parseSetpoints();
+    return IntStream.range(0, submission.annotations().size())
+        .mapToObj(
+            index -> {
+              Setpoints own = submission.parseSetpoints(index, day.getSlotCount());
+              int[] plan = submission.plans().getWatts(index);
+              return new Submission.Annotation(
+                  submission.getAnnotation(index).id(),
+                  own.keepSlots(
+                          current,
+                          slot ->
+                              slot >= elapsedSlotCount.orElse(0)
+                                  && slot < endSlot
+                                  && own.mayBeFilled(slot, plan, watts))
+                      .payload());
+            })
+        .toList();
   }
 
   Setpoints parseSetpoints() {
@@ -111,7 +136,7 @@ public record FollowedPlan(
         submission,
         reference,
         describeConflict(0, wattHours, "the current instruction")
-            .map(cause -> cause + " (add the load to that day's plans first)"));
+            .map(cause -> cause + " (add the load and its setpoint to that day's plans first)"));
   }
 
   private double computeAddedWattHours(Submission submission, int index) {

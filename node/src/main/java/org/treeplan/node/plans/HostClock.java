@@ -37,9 +37,14 @@ public final class HostClock {
         () -> Math.max(localClock.millis(), findLowerBoundMillis().orElse(Long.MIN_VALUE)));
   }
 
-  /** Stores the lower bound for the next process in the background, if there is one. */
+  /**
+   * Stores the lower bound for the next process in the background, if there is one. It is a time
+   * that both clocks have reached, so one fast clock does not raise it.
+   */
   public void storeTime(OptionalLong ledgerMillis) {
-    (ledgerMillis.isPresent() ? ledgerMillis : findLowerBoundMillis())
+    (ledgerMillis.isPresent()
+            ? OptionalLong.of(Math.min(ledgerMillis.getAsLong(), getMillis(OptionalLong.empty())))
+            : findLowerBoundMillis())
         .ifPresent(
             millis ->
                 writer.execute(

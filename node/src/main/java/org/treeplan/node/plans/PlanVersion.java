@@ -131,8 +131,9 @@ public final class PlanVersion {
   /**
    * Returns this version with its own values in the slots that it has taken from an instruction.
    */
-  public PlanVersion clearAlignment() {
-    return withAdjustments(adjustments.clearAlignment());
+  public PlanVersion clearAlignment(FollowedPlan followed) {
+    return withAnnotations(followed.fillAnnotations(submitted, getAlignedSlotCount()))
+        .withAdjustments(adjustments.clearAlignment());
   }
 
   public PlanVersion withRequestMillis(long millis) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -40,9 +41,9 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
   private static final Pattern DEFERRABLE_LOAD = Pattern.compile("(?i)P_deferrable\\d+");
 
   /** Positive while the battery discharges. */
-  private static final String BATTERY = "P_batt";
+  static final String BATTERY = "P_batt";
 
-  private static final String CURTAILMENT = "P_PV_curtailment";
+  static final String CURTAILMENT = "P_PV_curtailment";
 
   /** Stands for a slot without a setpoint, which is {@code null} in JSON. */
   private static final Number GAP = Double.NaN;
@@ -156,14 +157,20 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return withSeries(merged);
   }
 
-  /** Like {@link #formatSeries}, for the deferrable loads that run. */
+  /**
+   * Like {@link #formatSeries}, for the power setpoints that are not all 0. Empty unless a
+   * deferrable load runs.
+   */
   public Optional<String> formatLoads() {
-    var loads = new TreeMap<>(seriesByName);
-    loads
-        .keySet()
-        .retainAll(
-            streamDeferrableLoads().filter(name -> sumValues(name, slot -> true) != 0).toList());
-    return new Setpoints(Optional.empty(), loads).formatSeries();
+    var running = new TreeMap<>(seriesByName);
+    running
+        .entrySet()
+        .removeIf(
+            series ->
+                !isPower(series.getKey())
+                    || series.getValue().stream().allMatch(value -> value.doubleValue() == 0));
+    var devices = new Setpoints(Optional.empty(), running);
+    return devices.streamDeferrableLoads().findAny().flatMap(unused -> devices.formatSeries());
   }
 
   /**
@@ -182,7 +189,10 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
                     slot -> {
                       double includedWatts = included.getValue(name, slot);
                       double change = current.getValue(name, slot) - includedWatts;
-                      if (includedWatts == 0 || change == 0 || getValue(name, slot) == 0) {
+                      if (includedWatts == 0
+                          || change == 0
+                          || getValue(name, slot) == 0
+                          || !DEFERRABLE_LOAD.matcher(name).matches()) {
                         return series.get(slot);
                       }
                       return (int) Math.max(0, Math.round(getValue(name, slot) + change));
@@ -191,33 +201,44 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return withSeries(updated);
   }
 
-  /** Takes the values of {@code other} for the loads {@code names} where {@code isAdded} holds. */
-  Setpoints addLoads(Setpoints other, List<String> names, BiPredicate<String, Integer> isAdded) {
+  /**
+   * Adds the deferrable loads of {@code other} where this plan leaves the device off, unless {@code
+   * isRemoved} holds.
+   */
+  public Setpoints addLoads(Setpoints other, BiPredicate<String, Integer> isRemoved) {
     var merged = new TreeMap<>(seriesByName);
-    for (String name : names) {
+    for (String name :
+        other
+            .streamDeferrableLoads()
+            .filter(load -> other.sumValues(load, slot -> true) != 0)
+            .toList()) {
       List<Number> added = Objects.requireNonNull(other.seriesByName.get(name));
       List<Number> own =
           merged.getOrDefault(
               name, Collections.nCopies(seriesByName.isEmpty() ? added.size() : getSlotCount(), 0));
-      merged.put(name, replaceValues(own, added, slot -> isAdded.test(name, slot)));
+      merged.put(
+          name,
+          replaceValues(
+              own,
+              added,
+              slot ->
+                  getValue(name, slot) == 0
+                      && other.getValue(name, slot) != 0
+                      && !isRemoved.test(name, slot)));
     }
     return withSeries(merged);
   }
 
   /**
-   * Returns the power {@code watts} without the deferrable loads, the battery and the curtailment.
-   * If this plan has no setpoint for one of the latter two, that of {@code other} applies.
+   * Returns the setpoint {@code name}, or else the sum of those per unit, such as {@code P_batt_1}.
    */
-  double[] subtractDevices(int[] watts, Setpoints other) {
-    int[] loads = sumDeferrableLoads(0, watts.length).orElse(new int[watts.length]);
-    return IntStream.range(0, watts.length)
-        .mapToDouble(
-            slot ->
-                (double) watts[slot]
-                    - loads[slot]
-                    + (hasValue(BATTERY, slot) ? this : other).getValue(BATTERY, slot)
-                    - (hasValue(CURTAILMENT, slot) ? this : other).getValue(CURTAILMENT, slot))
-        .toArray();
+  OptionalDouble findTotal(String name, int slot) {
+    return hasValue(name, slot)
+        ? OptionalDouble.of(getValue(name, slot))
+        : seriesByName.keySet().stream()
+            .filter(unit -> unit.startsWith(name + "_") && hasValue(unit, slot))
+            .mapToDouble(unit -> getValue(unit, slot))
+            .reduce(Double::sum);
   }
 
   /**
@@ -242,9 +263,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     // It can be read and sent again in that form, unless a battery could explain the equal power.
     IntPredicate isFilled =
         slot ->
-            slot < Math.min(watts.length, followedWatts.length)
-                && watts[slot] == followedWatts[slot]
-                && seriesByName.keySet().stream().allMatch(name -> getValue(name, slot) == 0)
+            mayBeFilled(slot, watts, followedWatts)
                 && (slot < filledSlotCount || !followed.runsOtherDevice(slot));
     int[] comparedSlots = IntStream.range(0, slotCount).filter(isFilled.negate()).toArray();
     var wattsByDevice = new ArrayList<int[]>();
@@ -267,6 +286,13 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
       }
     }
     return new LoadChanges(wattsByDevice, otherSlots);
+  }
+
+  /** Returns whether {@code slot} has the instruction's power and no setpoint but 0. */
+  boolean mayBeFilled(int slot, int[] watts, int[] followedWatts) {
+    return slot < Math.min(watts.length, followedWatts.length)
+        && watts[slot] == followedWatts[slot]
+        && seriesByName.keySet().stream().allMatch(name -> getValue(name, slot) == 0);
   }
 
   private boolean runsOtherDevice(int slot) {

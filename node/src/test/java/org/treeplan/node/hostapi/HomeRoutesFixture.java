@@ -42,6 +42,7 @@ abstract class HomeRoutesFixture {
   final TestRounds ledger = new TestRounds(AGENT, TODAY);
   @TempDir Path directory;
   Instant now;
+  volatile Duration localClockError = Duration.ZERO;
   PlanStore store;
   RoundFiles rounds;
   TestServer server;
@@ -65,7 +66,8 @@ abstract class HomeRoutesFixture {
     store = new PlanStore(directory.resolve("plans"));
     rounds =
         new RoundFiles(
-            directory.resolve("rounds"), () -> Instant.now().plus(host.ledgerClockOffset));
+            directory.resolve("rounds"),
+            () -> Instant.now().plus(host.ledgerClockOffset).plus(localClockError));
     api =
         new HostApi(
             new HostConfig(1, 0, "home", cluster, null, unused, "host-token", List.of(AGENT)),

@@ -695,7 +695,10 @@ class HomeScheduleTest {
 
   private void startHost() throws IOException {
     store = new PlanStore(directory.resolve("plans"));
-    rounds = new RoundFiles(directory.resolve("rounds"), () -> Instant.EPOCH);
+    rounds =
+        new RoundFiles(
+            directory.resolve("rounds"),
+            () -> host.hasLedgerTime ? Instant.now().plus(host.ledgerClockOffset) : Instant.EPOCH);
     Endpoint unused = Endpoint.createLoopback(1);
     var cluster =
         new ClusterConfig(List.of(new ClusterConfig.Replica(unused, unused, unused)), ZONE, 3600);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,7 +252,7 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   @CsvSource({"0,0", "4000,0", "0,3500", "4000,3500"})
   void simultaneousNightLoadsAreCancelledSeparately(int carWatts, int boilerWatts)
       throws IOException {
-    int[] boiler = Arrays.stream(createSeries(26)).map(load -> Math.min(load, 3500)).toArray();
+    int[] boiler = createLoad(26, 3500);
     var plan = new HashMap<>(createForecastPlan(TODAY, 36, hour -> boiler[4 * hour], 26));
     plan.put("payload", Map.of(DEVICE, createSeries(26), "P_deferrable1", boiler));
     finalizeNextDay(plan);
@@ -268,6 +269,52 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
         sendRequest("GET", "schedule?date=" + TOMORROW.date(), "").at("/slots/8/setpoints");
     assertThat(setpoints.get(DEVICE).asInt()).isEqualTo(carWatts);
     assertThat(setpoints.get("P_deferrable1").asInt()).isEqualTo(boilerWatts);
+  }
+
+  /** Each battery power is that during the night charge; an empty one stands for no setpoint. */
+  @ParameterizedTest
+  @CsvSource({
+    "P_batt,0,0,4000",
+    "P_batt,-3500,-3500,0",
+    "P_batt,-3500,,-3500",
+    "P_batt_1,0,4000,0",
+    "P_batt_1,-3500,0,-3500",
+    "unknown,0,1500,0"
+  })
+  void aBatteryCancelsNoNightCharge(
+      String name, int firstWatts, @Nullable Integer nextDayWatts, int revisedWatts)
+      throws IOException {
+    assertThat(submitPlans(TODAY, "", createNightBatteryPlan(name, firstWatts))).isEqualTo(200);
+    int suppliedWatts = nextDayWatts == null ? 0 : nextDayWatts;
+    for (int baseWatts : new int[] {0, 10}) {
+      var plan =
+          new HashMap<>(
+              createForecastPlan(
+                  TOMORROW, 36, hour -> baseWatts + (hour == 2 ? CAR_WATTS - suppliedWatts : 0)));
+      plan.put(
+          "payload", nextDayWatts == null ? Map.of() : Map.of(name, createLoad(2, suppliedWatts)));
+      assertThat(submitPlans(TOMORROW, "", plan)).isEqualTo(200);
+    }
+
+    assertThat(submitPlans(TODAY, "", createNightBatteryPlan(name, revisedWatts))).isEqualTo(200);
+
+    assertThat(listActiveHours(TOMORROW, DEVICE)).containsExactly(2);
+  }
+
+  @Test
+  void aLaterRunOfTheNextDayHidesNoNewLoadInItsNight() throws IOException {
+    finalizeNextDay(createCarPlan(TODAY, 0, 36));
+    putPlans(TOMORROW, -1, 18);
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 16, 36, 26))).isEqualTo(400);
+  }
+
+  @Test
+  void aRevisionThatEndsAtMidnightCannotTakeTheLoadOfAFinalNight() throws IOException {
+    finalizeNightCharge();
+
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 16, 24, 21))).isEqualTo(400);
+    assertChargingHours(26, 43);
   }
 
   @Test
@@ -318,6 +365,17 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
         startHour,
         Arrays.stream(load).map(unused -> baseWatts).toArray(),
         Map.of(DEVICE, load, "P_batt", load));
+  }
+
+  private static Map<String, Object> createNightBatteryPlan(String name, int suppliedWatts) {
+    var plan =
+        new HashMap<>(createForecastPlan(TODAY, 36, hour -> hour == 26 ? -suppliedWatts : 0, 26));
+    plan.put("payload", Map.of(DEVICE, createSeries(26), name, createLoad(26, suppliedWatts)));
+    return plan;
+  }
+
+  private static int[] createLoad(int hour, int watts) {
+    return Arrays.stream(createSeries(hour)).map(load -> load == 0 ? 0 : watts).toArray();
   }
 
   private static Map<String, Object> createForecastPlan(

@@ -3,6 +3,7 @@ package org.treeplan.node.hostapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,30 @@ class WrongClockTest extends HomeRoutesFixture {
 
     assertChargingHours(18);
     assertThat(store.hasPersistentOptOut(0, TODAY.date().toString())).isTrue();
+  }
+
+  @Test
+  void aCorrectionKeepsTheSetpointsBeforeTheStartOfThePlan() throws IOException {
+    putPlans(TODAY, -1, 17);
+    commitPlan(0);
+    restartOffline(20);
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 20, 24))).isEqualTo(200);
+
+    connectHost(16);
+
+    assertChargingHours(17);
+  }
+
+  @Test
+  void aFastLedgerClockDoesNotOutlastARestart() throws IOException {
+    putPlans(TODAY, -1, 17);
+    localClockError = Duration.ofHours(-7);
+    connectHost(23);
+    localClockError = Duration.ZERO;
+
+    restartOffline(16);
+
+    assertThat(listScheduledHours()).containsExactly(17);
   }
 
   private void reviseUnderAFastClock() throws IOException {

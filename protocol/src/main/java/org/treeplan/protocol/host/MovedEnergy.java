@@ -41,7 +41,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
   public double computeNextDayWattHours(int[] plan, LoadChanges loads) {
     return followed.nextDaySlot().isEmpty()
         ? 0
-        : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount && slot < plan.length);
+        : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount);
   }
 
   /** Returns the watt-hours of a load that {@code plan} adds in a next day that is final, or 0. */
@@ -54,7 +54,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     Arrays.setAll(changes, slot -> changes[slot] - baseRiseWatts);
     return findSignificantWattHours(
         loads.isKnown() ? loads.wattsByDevice().stream() : Stream.of(dropSmallChanges(changes)),
-        watts -> Math.max(0, sumWatts(watts, slot -> slot >= daySlotCount)));
+        watts -> Math.max(0, sumWatts(watts, slot -> slot >= daySlotCount && slot < plan.length)));
   }
 
   /**
