@@ -336,6 +336,10 @@ public final class HostNode implements HostQueries {
         reply instanceof Reply.Spec loaded
             ? RestDays.findRestingAgents(environment, identities, loaded.spec())
                 .thenCombine(loadDate(loaded.spec()), (agents, unused) -> agents)
+                // A round of the previous day carries its load over to this date's plans as it is
+                // stored.
+                .thenCombine(
+                    environment.rounds().runAfterUpdates(() -> {}), (agents, unused) -> agents)
                 .thenCombine(
                     synchronizer.loadBase(loaded.spec().request()), (agents, unused) -> agents)
             : CompletableFuture.completedFuture(Set.of());

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.PlanSet;
@@ -22,6 +23,7 @@ public final class PlanDisk implements PlanSource, RoundStore {
   private final Map<PlanSet, int[]> carriedWattsByPlans = new HashMap<>();
   private EnrolledKeys enrolledKeys = EnrolledKeys.NONE;
   private final Map<Key, ServedPlan> servedPlans = new HashMap<>();
+  private CompletableFuture<?> pendingUpdate = CompletableFuture.completedFuture(true);
   private boolean damaged;
   private long requestMillis;
 
@@ -68,6 +70,16 @@ public final class PlanDisk implements PlanSource, RoundStore {
   @Override
   public ServedPlan getServedPlan(int agent, String date) {
     return servedPlans.getOrDefault(new Key(agent, date), ServedPlan.NONE);
+  }
+
+  @Override
+  public CompletableFuture<?> runAfterUpdates(Runnable reader) {
+    return pendingUpdate.thenRun(reader);
+  }
+
+  /** Makes {@link #runAfterUpdates} wait for {@code update}. */
+  void setPendingUpdate(CompletableFuture<?> update) {
+    pendingUpdate = update;
   }
 
   void storeServedPlan(String date, ServedPlan plan) {
