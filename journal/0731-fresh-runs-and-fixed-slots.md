@@ -14,4 +14,4 @@ Turning the request into an amendment would silently do something else than it a
 
 **Tests.** `FreshRunTest`; its four refusals failed before. `ContinuedRunTest.keepsSlotsFrozenOnlyIfTheyLackARevision` asserted the wrong freeze, and now expects the refusal.
 
-**Cost.** Those requests get 409.
+**Cost.** Those requests get 409. So the tester's script for A5 with `--fresh` now stops in its set-up.

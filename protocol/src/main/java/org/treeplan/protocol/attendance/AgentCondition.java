@@ -29,6 +29,14 @@ public enum AgentCondition {
         : UNREACHABLE;
   }
 
+  AgentCondition withoutRevision() {
+    return switch (this) {
+      case HAS_REVISION -> HAS_PLANS;
+      case UNREACHABLE_WITH_REVISION -> UNREACHABLE;
+      default -> this;
+    };
+  }
+
   public boolean isUnreachable() {
     return this == UNREACHABLE || this == UNREACHABLE_WITH_REVISION;
   }

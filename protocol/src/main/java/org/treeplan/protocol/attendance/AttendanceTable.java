@@ -2,6 +2,7 @@ package org.treeplan.protocol.attendance;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.protocol.run.TreeHealth;
@@ -96,6 +97,23 @@ public record AttendanceTable(
             counts);
     update.changes().forEach(change -> next.applyChange(change, nowMillis));
     return next;
+  }
+
+  /**
+   * Returns the table once a round counts {@code agents}. Its revision voids the earlier updates.
+   */
+  public AttendanceTable clearRevisions(BitSet agents) {
+    if (agents.isEmpty()) {
+      return this;
+    }
+    byte[] next = conditions.clone();
+    agents.stream()
+        .filter(agent -> agent < next.length)
+        .forEach(
+            agent ->
+                next[agent] = (byte) CONDITIONS.indexOf(getCondition(agent).withoutRevision()));
+    return new AttendanceTable(
+        revision + 1, next, lastSeenSeconds, versionNumbers, versions, health, counts);
   }
 
   public AgentCondition getCondition(int agent) {

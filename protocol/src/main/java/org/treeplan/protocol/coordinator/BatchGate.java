@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -13,6 +14,7 @@ import org.treeplan.protocol.admission.BatchRule;
 import org.treeplan.protocol.admission.CarryOverRule;
 import org.treeplan.protocol.admission.LostBatchRule;
 import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
@@ -67,6 +69,33 @@ final class BatchGate {
       batches = selectBatches(agent -> !lackedAgents.get(agent));
     }
     return batches.isEmpty() && !lackedAgents.isEmpty() ? selectBatches(agent -> true) : batches;
+  }
+
+  /**
+   * Returns one of {@code stored} in which most members still make the same offer, but are in no
+   * batch.
+   */
+  Optional<SubtractedBatch> findBlockedBatch(List<SubtractedBatch> stored) {
+    return stored.stream().filter(this::isBlocked).findFirst();
+  }
+
+  private boolean isBlocked(SubtractedBatch stored) {
+    BitSet selectedNumbers = new BitSet();
+    selectBatches().forEach(batch -> Arrays.stream(batch.agents()).forEach(selectedNumbers::set));
+    OfferTable earlier = stored.offers();
+    OfferTable current =
+        run.offsets.listOffers(
+            Arrays.stream(earlier.agents()).map(run.rosterPolicy.roster()::findIndex));
+    long blockedCount =
+        earlier
+            .streamRows()
+            .filter(
+                row ->
+                    run.offsets.hasOffer(current.agents()[row])
+                        && current.ids()[row] == earlier.ids()[row]
+                        && !selectedNumbers.get(earlier.agents()[row]))
+            .count();
+    return 2 * blockedCount > earlier.getSize();
   }
 
   /** Offsets that have not fitted before must not keep out later ones, so those go next, alone. */

@@ -1,11 +1,14 @@
 package org.treeplan.protocol.coordinator;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoundNotice;
@@ -43,6 +46,7 @@ final class Committer {
   private WorkingTokens lastTokens;
 
   private WorkingTokens deferredTokens;
+  private final List<SubtractedBatch> unstoredBatches = new ArrayList<>();
   private long[] recordedSketches = {};
   private @Nullable Queued queued;
   private @Nullable Runnable onIdle;
@@ -81,10 +85,26 @@ final class Committer {
   }
 
   void recordRelease(List<OfferTable> batches, Runnable onRecorded) {
+    executeWhenIdle(new Command.ReleaseBatches(run.spec.key(), epoch, batches), onRecorded);
+  }
+
+  /**
+   * Stores {@code batches} before the next action of {@link #whenIdle}, which may close the run.
+   */
+  void storeBatches(List<SubtractedBatch> batches) {
+    unstoredBatches.addAll(batches);
+    sendQueued();
+  }
+
+  void addStoredBatch(SubtractedBatch batch, Runnable onAdded) {
+    executeWhenIdle(new Command.AddStoredBatch(run.spec.key(), epoch, batch), onAdded);
+  }
+
+  private void executeWhenIdle(Command command, Runnable onExecuted) {
     whenIdle(
         () -> {
-          execute(new Command.ReleaseBatches(run.spec.key(), epoch, batches));
-          whenIdle(onRecorded);
+          execute(command);
+          whenIdle(onExecuted);
         });
   }
 
@@ -135,6 +155,10 @@ final class Committer {
       recordSketches(
           next.notice().sketches(),
           () -> root.requestRound(next.notice(), round -> sendRound(next, round)));
+    } else if (!isInFlight && !unstoredBatches.isEmpty()) {
+      List<SubtractedBatch> batches = List.copyOf(unstoredBatches);
+      unstoredBatches.clear();
+      execute(new Command.StoreBatches(run.spec.key(), epoch, batches));
     } else if (!isInFlight && action != null) {
       onIdle = null;
       action.run();
@@ -166,7 +190,8 @@ final class Committer {
                 round.certificate(),
                 round.checkpoint(),
                 round.stopReport(),
-                run.offsets.hasRecordedRevisedShift())
+                run.offsets.hasRecordedRevisedShift(),
+                findCountedRevisions(next.tokens().getTable()))
             : new Command.CommitJoins(run.spec.key(), epoch, content),
         () -> {
           run.attendance.recordCommit(next.attendanceRevision());
@@ -175,6 +200,15 @@ final class Committer {
     baseId = next.id();
     baseLimitWatts += content.addedLimitWatts();
     base = next.tokens();
+  }
+
+  private BitSet findCountedRevisions(TokenTable next) {
+    return IntStream.range(0, next.getSize())
+        .filter(
+            agent ->
+                run.offsets.isEstimated(agent, base.getTable().get(agent), next.get(agent))
+                    && !run.offsets.isEstimated(agent, next.get(agent), next.get(agent)))
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   private Command.RoundContent createContent(RoundProposal round, WorkingTokens next) {

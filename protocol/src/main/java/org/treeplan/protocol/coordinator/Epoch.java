@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.SignedGrant;
 import org.treeplan.protocol.ledger.RunHead;
@@ -50,6 +51,10 @@ final class Epoch {
   private final Runnable onEnded;
   private Layout layout;
   private WorkingTokens tokens;
+
+  /** Empty once the root has proposed a round. */
+  private List<SubtractedBatch> storedBatches = List.of();
+
   private boolean hasRounds;
   private long lastId;
   private long uncommittedNanos;
@@ -89,6 +94,7 @@ final class Epoch {
   void load(RunHead head) {
     tokens = new WorkingTokens(run, head.tokens());
     hasRounds = head.baseline().state() != RunState.JOINING;
+    storedBatches = head.storedBatches();
     committer.setBase(head);
     iteration = null;
     run.attendance.unsettleAll();
@@ -178,7 +184,8 @@ final class Epoch {
       Optional.ofNullable(iteration).ifPresent(last -> last.recordApproval(approved));
     }
     decision.round().ifPresent(this::commitRound);
-    // The root's batch count omits round 0.
+    committer.storeBatches(tokens.listSmallBatchesAfter(decision.batchCount()));
+// The root's batch count omits round 0.
     BitSet subtractedAgents =
         hasRounds ? tokens.subtractBatchesAfter(decision.batchCount()) : new BitSet();
     if (!subtractedAgents.isEmpty()) {
@@ -231,6 +238,7 @@ final class Epoch {
   }
 
   private void commitRound(RoundNotice notice) {
+    storedBatches = List.of();
     uncommittedNanos = 0;
     lastIterationNanos = 0;
     committer.commitRound(++lastId, notice, tokens);
@@ -281,6 +289,14 @@ final class Epoch {
         && order.kind() != IterationKind.ROLL_CALL
         && !run.spec.request().includesLookahead()
         && !batchGate.checkHorizon()) {
+      return;
+    }
+    Optional<SubtractedBatch> blocked =
+        order.kind() == IterationKind.ROLL_CALL
+            ? Optional.empty()
+            : batchGate.findBlockedBatch(storedBatches);
+    if (blocked.isPresent()) {
+      committer.addStoredBatch(blocked.get(), () -> end("the total now includes a stored batch"));
       return;
     }
     if (order.redraws() || layout.needsRedraw()) {

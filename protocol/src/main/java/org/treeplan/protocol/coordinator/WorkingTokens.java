@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.admission.Offer;
+import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -20,7 +24,8 @@ final class WorkingTokens {
   /** The offset of one agent in a batch, and the anchor that it replaces. */
   private record AddedOffset(int agent, Token offset, long previousAnchor, long checksumChange) {}
 
-  private record AddedBatch(List<AddedOffset> offsets, Map<Integer, long[]> sumsByZone) {}
+  private record AddedBatch(
+      List<AddedOffset> offsets, OfferTable offers, Map<Integer, long[]> sumsByZone) {}
 
   private final CoordinatedRun run;
   private final TokenTable tokens;
@@ -93,11 +98,47 @@ final class WorkingTokens {
         }
       }
     }
-    applyBatch(new AddedBatch(added, sumsByZone));
+    applyBatch(
+        new AddedBatch(
+            added,
+            run.offsets.listOffers(added.stream().mapToInt(AddedOffset::agent)),
+            sumsByZone));
     for (AddedOffset offset : added) {
       run.offsets.recordOffset(offset.agent(), true);
       run.offsets.recordAnchor(offset.agent(), tokens.get(offset.agent()).getAnchorDigest());
     }
+  }
+
+  /**
+   * Returns each zone's part of the batches after {@code batchCount} that is too small to be split.
+   */
+  List<SubtractedBatch> listSmallBatchesAfter(int batchCount) {
+    return batches.stream()
+        .skip(batchCount)
+        .flatMap(
+            batch ->
+                batch.sumsByZone().keySet().stream()
+                    .sorted()
+                    .map(zone -> describeBatch(batch, zone)))
+        .filter(
+            batch ->
+                batch.offers().getSize() < 2 * run.openingPolicy.minMovers()
+                    && batch.offers().countTrait(Offer.IS_EXPOSED) < batch.offers().getSize())
+        .toList();
+  }
+
+  private SubtractedBatch describeBatch(AddedBatch batch, int zone) {
+    List<AddedOffset> members =
+        batch.offsets().stream().filter(added -> run.zones.getZone(added.agent()) == zone).toList();
+    return new SubtractedBatch(
+        batch
+            .offers()
+            .filterRows(row -> run.zones.getZone(batch.offers().agents()[row]) == zone)
+            .mapAgents(run::getAgentNumber),
+        members.stream().mapToLong(AddedOffset::previousAnchor).toArray(),
+        members.stream().mapToLong(added -> added.offset().getAnchorDigest()).toArray(),
+        Objects.requireNonNull(batch.sumsByZone().get(zone)),
+        run.spec.request().getFrozenSlotCount());
   }
 
   /** Returns the members of the subtracted batches. */

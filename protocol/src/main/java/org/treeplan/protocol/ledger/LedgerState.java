@@ -461,6 +461,10 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       }
     } else if (command instanceof Command.RecordSketches sketches) {
       run.recordSketches(sketches.sketches(), lifecycle.usesFormat6());
+    } else if (command instanceof Command.StoreBatches store) {
+      run.storeBatches(store.batches());
+    } else if (command instanceof Command.AddStoredBatch add) {
+      run.addStoredBatch(add.batch());
     } else if (command instanceof Command.OpenJoins) {
       run.recordJoinOpening();
     } else if (command instanceof Command.CommitJoins commit) {

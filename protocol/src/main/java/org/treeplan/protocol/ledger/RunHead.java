@@ -1,5 +1,7 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.List;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -10,6 +12,7 @@ import org.treeplan.protocol.token.TokenTable;
  * @param hasUnrecordedRelease whether a sum of this date's default plans may have been opened whose
  *     members the ledger does not know
  * @param limitWatts the sum of the joined agents' power limits, as the ledger knows it
+ * @param storedBatches those that can be added before the first round
  */
 public record RunHead(
     RoleTask.Baseline baseline,
@@ -18,4 +21,5 @@ public record RunHead(
     long homeSeedShare,
     boolean includesLookahead,
     boolean hasUnrecordedRelease,
-    long limitWatts) {}
+    long limitWatts,
+    List<SubtractedBatch> storedBatches) {}

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
@@ -37,6 +39,7 @@ import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.token.TokenUpdate;
 import org.treeplan.protocol.topology.Roster;
+import org.treeplan.protocol.topology.RosterIndex;
 
 /**
  * The replicated state of one run. A method that throws {@link RefusedException} changes nothing.
@@ -64,7 +67,8 @@ final class RunRecord {
       Optional<Inheritance> inheritance,
       Anchors anchors,
       PlanLengths planLengths,
-      RevealedSketches revealedSketches) {
+      RevealedSketches revealedSketches,
+      List<SubtractedBatch> subtractedBatches) {
     RunState getState() {
       if (isAbandoned) {
         return RunState.ABANDONED;
@@ -76,6 +80,8 @@ final class RunRecord {
           .orElse(inheritance.isPresent() ? RunState.INHERITING : RunState.JOINING);
     }
   }
+
+  private static final int MAX_STORED_BATCHES_PER_ZONE = 4;
 
   private final BackupTable backups;
   private final StandardProfiles profiles;
@@ -93,6 +99,7 @@ final class RunRecord {
   private PublicationGuard guard = PublicationGuard.EMPTY;
   private RevealedSketches revealedSketches = RevealedSketches.NONE;
   private PlanLengths planLengths = PlanLengths.UNKNOWN;
+  private List<SubtractedBatch> subtractedBatches = List.of();
   private byte[] checkpoint = {};
   private long startedAtMillis;
   private long finalizedAtMillis;
@@ -129,6 +136,7 @@ final class RunRecord {
     limitWatts = snapshot.limitWatts();
     planLengths = snapshot.planLengths();
     revealedSketches = snapshot.revealedSketches();
+    subtractedBatches = snapshot.subtractedBatches();
     state = snapshot.getState();
   }
 
@@ -159,6 +167,7 @@ final class RunRecord {
     checkpoint = base.checkpoint;
     guard = base.guard;
     planLengths = base.planLengths;
+    storeBatches(base.subtractedBatches);
     if (usesFormat6) {
       attendance = attendance.withInheritedAgents(spec.roster(), tokens, base.getAttendance());
       inheritSketches(base);
@@ -222,6 +231,54 @@ final class RunRecord {
     anchors = anchors.addBatches(batches);
   }
 
+  /** Keeps the newest batches that still apply. */
+  void storeBatches(List<SubtractedBatch> added) {
+    RosterIndex roster = spec.createRosterIndex();
+    Stream<SubtractedBatch> others =
+        subtractedBatches.stream()
+            .filter(
+                old ->
+                    added.stream()
+                        .noneMatch(batch -> Arrays.equals(batch.anchors(), old.anchors())));
+    subtractedBatches =
+        Stream.concat(added.stream(), others)
+            .filter(batch -> batch.appliesTo(roster, tokens))
+            .limit((long) MAX_STORED_BATCHES_PER_ZONE * spec.getGrid().getZoneCount())
+            .toList();
+  }
+
+  private boolean canAddBatch(SubtractedBatch batch) {
+    return state == RunState.INHERITING
+        && batch.frozenSlotCount() <= getRequest().getFrozenSlotCount()
+        && batch.appliesTo(spec.createRosterIndex(), tokens);
+  }
+
+  void addStoredBatch(SubtractedBatch batch) {
+    if (!canAddBatch(batch)) {
+      return;
+    }
+    RosterIndex roster = spec.createRosterIndex();
+    List<long[]> offsets =
+        Stream.generate(() -> new long[batch.sum().length])
+            .limit(spec.getGrid().getZoneCount())
+            .toList();
+    long[] sum = offsets.get(spec.getZone(roster.findIndex(batch.offers().agents()[0])));
+    Aggregate.add(sum, batch.sum());
+    Arrays.fill(sum, 0, getRequest().getFrozenSlotCount(), 0);
+    List<long[]> before = getLatestTotals();
+    List<long[]> totals =
+        IntStream.range(0, before.size())
+            .mapToObj(zone -> Aggregate.sum(List.of(before.get(zone), offsets.get(zone))))
+            .toList();
+    TokenTable next = batch.replaceAnchors(roster, tokens);
+    anchors = anchors.addRound(ZoneTotals.of(offsets), roster, tokens, next);
+    inheritance =
+        Optional.of(
+            new Inheritance(
+                Aggregate.sum(totals), getInheritedTokens(), spec.runGrid().packTotals(totals)));
+    tokens = next;
+  }
+
   void recordPlanLengths(List<OfferTable> batches) {
     planLengths = planLengths.addBatches(batches, spec.createRosterIndex(), tokens);
   }
@@ -282,7 +339,8 @@ final class RunRecord {
         inheritance,
         anchors,
         planLengths,
-        revealedSketches);
+        revealedSketches,
+        subtractedBatches);
   }
 
   RoundLog getRoundLog() {
@@ -428,6 +486,7 @@ final class RunRecord {
     }
     anchors = anchors.addRound(content.addedOffsets(), spec.createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
+    attendance = attendance.clearRevisions(command.countedRevisions());
     var commit =
         new RoundLog.Commit(
             command.id(),
@@ -570,7 +629,8 @@ final class RunRecord {
         homeSeedShare,
         spec.request().includesLookahead(),
         hasUnrecordedRelease() && state == RunState.JOINING && !hasReleasedBatches(),
-        limitWatts);
+        limitWatts,
+        subtractedBatches.stream().filter(this::canAddBatch).toList());
   }
 
   /** Returns whether default plans of this date may have been opened without a record of whose. */
@@ -655,6 +715,7 @@ final class RunRecord {
   void discardSelections() {
     tokens = TokenTable.create(0);
     anchors = Anchors.NONE;
+    subtractedBatches = List.of();
     attendance = attendance.withoutAgents();
     spec = spec.withoutAgents();
   }

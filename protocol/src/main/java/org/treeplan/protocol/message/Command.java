@@ -1,10 +1,12 @@
 package org.treeplan.protocol.message;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -98,6 +100,14 @@ public sealed interface Command extends Request {
   /** Precedes the release of the masks of one batch per zone, whose agents are agent numbers. */
   record ReleaseBatches(long run, int epoch, List<OfferTable> batches) implements Fenced {}
 
+  /** Keeps {@code batches} for the amendments of the run. */
+  record StoreBatches(long run, int epoch, List<SubtractedBatch> batches) implements Fenced {}
+
+  /**
+   * Adds {@code batch} to the result from which an amendment without rounds starts, at most once.
+   */
+  record AddStoredBatch(long run, int epoch, SubtractedBatch batch) implements Fenced {}
+
   /** Precedes the root's disclosure of a total; see {@link RoundNotice}. */
   record RecordSketches(long run, int epoch, long[] sketches) implements Fenced {}
 
@@ -138,6 +148,7 @@ public sealed interface Command extends Request {
    * @param checkpoint opaque to the ledger
    * @param hasRevisedShifts whether a member has told the coordinator that it cannot follow its
    *     shift, which elapsed slots can cause without new plans
+   * @param countedRevisions the roster indexes whose latest plans this round is the first to count
    */
   record CommitRound(
       long run,
@@ -149,7 +160,8 @@ public sealed interface Command extends Request {
       Optional<Certificate> certificate,
       byte[] checkpoint,
       Optional<StopReport> stopReport,
-      boolean hasRevisedShifts)
+      boolean hasRevisedShifts,
+      BitSet countedRevisions)
       implements Fenced {
     /** Creates a round of members that can all follow their shifts. */
     public CommitRound(
@@ -172,7 +184,8 @@ public sealed interface Command extends Request {
           certificate,
           checkpoint,
           stopReport,
-          false);
+          false,
+          new BitSet());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.treeplan.protocol.ledger.TestLedger.HOME_COUNT;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -239,7 +240,8 @@ class ContinuedRunTest {
             Optional.empty(),
             new byte[0],
             Optional.empty(),
-            hasRevisedShifts);
+            hasRevisedShifts,
+            new BitSet());
 
     if (hasRevisedShifts) {
       ledger.execute(commit);

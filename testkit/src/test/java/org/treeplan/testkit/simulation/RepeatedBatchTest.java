@@ -1,12 +1,15 @@
 package org.treeplan.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.attendance.AgentStatus;
 
 /** The first run has subtracted a batch of 48 revisions. An amendment must count those homes. */
 class RepeatedBatchTest {
@@ -33,14 +36,51 @@ class RepeatedBatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a group below twice min_movers cannot be split",
-      withExceptions = AssertionError.class)
   void countsTheRestAfterOneHomeDisconnects() {
     date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
 
     date.executeRun(PEAK);
 
     assertThat(date.streamEstimatedAgents()).isSubsetOf(0);
+  }
+
+  @Test
+  void addsAStoredBatchOnlyToTheUnfrozenSlots() {
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    long[] before = Aggregate.getWatts(date.getLatestRound().total());
+
+    date.executeRun(date.createRequest(PEAK, 300, true).withFrozenSlotCount(40));
+
+    long[] after = Aggregate.getWatts(date.getLatestRound().total());
+    assertThat(after).startsWith(Arrays.copyOf(before, 40));
+    assertThat(Arrays.stream(after).sum() - Arrays.stream(before).sum())
+        .isCloseTo(3000L * REVISING_COUNT * 56, withinPercentage(1));
+  }
+
+  @Test
+  void addsNoStoredBatchThatMostHomesHaveTakenBack() {
+    date.raisePlans(IntStream.range(5, REVISING_COUNT), -3000);
+
+    date.executeRun(PEAK);
+
+    assertThat(date.streamEstimatedAgents()).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void theRoundThatCountsRevisionsEndsTheirWaiting() {
+    date.cluster.openRun(date.createRequest(PEAK, 300, true), 0);
+
+    date.waitUntil(
+        () ->
+            !date.cluster.getLatestRun().getRounds().isEmpty()
+                && date.streamEstimatedAgents().findAny().isEmpty());
+
+    assertThat(
+            date.simulation
+                .getLog()
+                .getCommittedState()
+                .getAttendance(date.getStatus().id())
+                .countAgents(AgentStatus.WAITING))
+        .isZero();
   }
 }

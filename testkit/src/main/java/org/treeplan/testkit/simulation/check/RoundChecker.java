@@ -98,6 +98,9 @@ public final class RoundChecker implements Observer {
       runs.add(run);
       unfinishedRuns.add(run);
     }
+    if (command instanceof Command.AddStoredBatch add && reply instanceof Reply.Done) {
+      getRun(add.run()).addStoredBatch(add.batch());
+    }
     for (RunTruth run : unfinishedRuns) {
       RunStatus status = state.getRun(run.getId());
       run.setRequest(status.request());

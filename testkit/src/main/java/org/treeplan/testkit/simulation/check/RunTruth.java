@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
 import org.treeplan.protocol.message.Command;
@@ -210,6 +211,13 @@ public final class RunTruth {
     int[] priced = resolveToken(agent, base.getToken(agent), List.of()).countedWatts();
     Arrays.setAll(shift, slot -> slot < planSlotCount ? 0 : unpriced[slot] - priced[slot]);
     return shift;
+  }
+
+  void addStoredBatch(SubtractedBatch batch) {
+    if (rounds.isEmpty()) {
+      TokenTable next = batch.replaceAnchors(getSpec().createRosterIndex(), tokens);
+      Arrays.stream(batch.offers().agents()).forEach(agent -> tokens.set(agent, next.get(agent)));
+    }
   }
 
   void setSpec(RunSpec spec) {
