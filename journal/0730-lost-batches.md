@@ -5,25 +5,23 @@ and one trial run far ahead made daily runs leave homes out for weeks. A lost ru
 
 **Cause.** A restored ledger has no record of what it lost, so `RestoreGuard` guessed the dates from the lead times of other runs.
 
-**Fix.** The guard is deleted. An enrolled home stores a `SentOffset` for each offset that it sends: the run, and hashes of the energy and the lookahead.
-A run's definition lists the runs of its date that the ledger has recorded. An offer that repeats either hash of another run has the trait `REPEATS_LOST_OFFSET`.
-`LostBatchRule` gives a batch the unknown offer (journal 0311) if it has such offers and fewer than `min_movers` others to hide them. If no part of it could
-then be opened, it is not recorded, so that later revisions can still hide it.
+**Fix.** The guard is deleted. An enrolled home stores a `SentOffset` for each offset that it sends: the run and the anchor.
+A run's definition lists the runs of its date that the ledger has recorded. An offer from an anchor that it has used in another run has the trait `REPEATS_LOST_OFFSET`.
+`LostBatchRule` makes those offers a group with the unknown offer (journal 0311), or omits them while they are too few to be split. Other offers are opened as usual.
 
 Offline homes need no rule: a batch is near a lost one only if they share members, and one shared member is enough to report it. For the same reason,
-lost disks matter only if all shared members have lost theirs. A disk of an earlier release has rounds without offsets, and reports each lost run that it has joined.
+lost disks matter only if nearly all shared members have lost theirs. A disk of an earlier release has rounds without offsets, and reports each lost run that it has joined.
 
 | option, reasoned about only | why not |
 | --- | --- |
 | A flag for any lost round on the host's disk | A host stores no round if the ledger dies between the release and the commit. A lost price amendment would block new revisions |
-| A flag until the home has a new anchor | The homes that are left out could never be counted by revising |
-| Any flagged offer protects its batch | One home that returns late would keep a batch of up to 62 new revisions out |
+| Any flagged offer protects its whole batch | One home that returns late would keep up to 62 new revisions out, and the homes that are left out need not be from the lost batch |
 
-Reading the merged code showed two faults where this met the new batches of moved loads and carry-overs. A moved load always repeats the energy of a lost round 0,
-so it is compared by a hash of its load. Carry-overs no longer count as new offers. Both have a test that failed before.
+**The first version leaked.** It compared hashes of the plans, and let `min_movers` offers with other hashes hide the rest. A model tester got an offline home's plan in four ways:
+with undone carry-overs, with small revisions, with new disks, and with revisions that were taken back. A revised plan differs from the lost one only by the revision. It also withheld every moved load.
 
 **Limits.** An offer that is in an uncommitted group of the backup is covered only by that group, as before, although a lost run may have split it.
-Fewer than twice `min_movers` revisions that a lost run did receive stay estimates until `min_movers` others revise.
+The homes that are left out stay estimates for that date, even if they revise. Fewer than `min_movers` homes that were not in the lost run wait for a later batch.
 
 **Tests.** `LostRunTest` replaces `RestoreGuardTest`, which asked the ledger alone and whose two expected failures no ledger could meet together with its other cases.
 `RosterChangeTest.countsThreeRevisionsAfterARestoreThatLostNothing` was an expected failure.

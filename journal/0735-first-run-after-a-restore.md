@@ -7,7 +7,8 @@
 **Fix.** In round 0 of a run with frozen slots, a home sends the nearest plan that it can follow. That also makes the frozen slots right, which permitting a higher
 cost later would not. Such a round 0 is not the sum of the anchors, so the ledger stores none, and refuses `--fresh` for that date.
 
-**Limit.** A home still joins at its default plan if the other plan would differ from its offer in whether it changes the lookahead, because the batch would not hide that. It is `waiting`.
+**Limit.** A home still joins at its default plan if the other plan changes the lookahead and its default plan does not, because the batch might not hide that.
+A model tester found that the first version of this check excluded every short plan under prices. It is `waiting`.
 
 **Test.** `LostRunTest.countsTheLoadThatALostRunHasMovedOutOfElapsedSlots`, which failed before.
 

@@ -20,6 +20,7 @@ import org.treeplan.node.http.Json;
 import org.treeplan.node.ledgerapi.NodeView;
 import org.treeplan.node.ledgerapi.RoundView;
 import org.treeplan.node.ledgerapi.RunView;
+import org.treeplan.node.series.InputErrors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -131,6 +132,14 @@ public final class ExportCommand implements Callable<Integer> {
           formatTotal(TotalExport.create(run, round, node.nodeId())));
     }
     output.writeFiles(files);
+    if (!run.omittedNodeIds().isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Warning: run %s has no total for %s, so no file replaces an earlier prognosis there.%n",
+              run.id(), InputErrors.quoteItems(run.omittedNodeIds()))
+          .flush();
+    }
   }
 
   private void exportPeriod(RunClient runs, LocalDate first, LocalDate last)

@@ -706,7 +706,7 @@ components:
         no_limits:
           type: boolean
           default: false
-          description: Lifts the limits of the amended result or the date's inputs. Those in this body and the grid's stay.
+          description: Lifts the limits of the amended result, the date's inputs or the schedule. Those in this body and the grid's stay.
         lead_minutes:
           type: integer
           minimum: 0

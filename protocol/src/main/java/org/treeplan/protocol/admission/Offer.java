@@ -31,7 +31,7 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** It changes the local cost, and no slot. */
   public static final int CHANGES_ONLY_COST = 64;
 
-  /** The member has sent the same energy or lookahead in a run that a restore has lost. */
+  /** The member has sent an offset from the same anchor in a run that a restore has lost. */
   public static final int REPEATS_LOST_OFFSET = 128;
 
   /** It changes the home's load but not its energy, and the operator cannot compute it. */

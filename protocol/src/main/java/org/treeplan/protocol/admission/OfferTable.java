@@ -88,7 +88,7 @@ public record OfferTable(int[] agents, long[] ids, byte[] traits, byte[] highTra
     return appendRows(
         new OfferTable(
             new int[] {UNKNOWN_AGENT},
-            new long[] {agents[0]},
+            new long[] {agents[0] + ids[0]},
             new byte[] {(byte) trait},
             new byte[0]));
   }

@@ -134,7 +134,7 @@ final class BatchGate {
       listOffersByZone(agent -> true)
           .forEach(
               (zone, offers) ->
-                  zones.set(zone, rule.omitsLookahead(offers, needsUnknownOffer(offers))));
+                  zones.set(zone, rule.omitsLookahead(offers, listRepeats(offers).getSize() > 0)));
     }
     return zones;
   }
@@ -183,9 +183,9 @@ final class BatchGate {
       OfferTable batch = listOffers(pool.streamAgents());
       if (createZoneRule(batch).permitsBatch(batch)) {
         permitted.add(pool);
-        boolean isRepeat = needsUnknownOffer(batch);
-        hasUnknownOffer |= isRepeat;
-        batches.add(isRepeat ? batch.addUnknownOffer() : batch);
+        OfferTable repeats = listRepeats(batch);
+        hasUnknownOffer |= repeats.getSize() > 0;
+        batches.add(repeats.getSize() > 0 ? repeats.addUnknownOffer() : batch);
       }
     }
     if (!permitted.isEmpty()) {
@@ -206,9 +206,8 @@ final class BatchGate {
 
   private List<OfferTable> selectBatches(IntPredicate filter) {
     return listOffersByZone(filter).values().stream()
-        .map(offers -> createZoneRule(offers).selectBatch(offers))
+        .map(offers -> new LostBatchRule(createZoneRule(offers)).selectBatch(offers))
         .filter(batch -> batch.getSize() > 0)
-        .filter(new LostBatchRule(createRule())::permitsPartOf)
         .toList();
   }
 
@@ -231,8 +230,10 @@ final class BatchGate {
     return run.offsets.listOffers(agents).mapAgents(run::getAgentNumber);
   }
 
-  private boolean needsUnknownOffer(OfferTable batch) {
-    return hasUnrecordedRelease || new LostBatchRule(createRule()).mayRepeatLostBatch(batch);
+  private OfferTable listRepeats(OfferTable batch) {
+    return hasUnrecordedRelease
+        ? batch
+        : new LostBatchRule(createZoneRule(batch)).listRepeats(batch);
   }
 
   /** Returns the rule for the zone of {@code offers}. */

@@ -185,7 +185,7 @@ final class Epoch {
     }
     decision.round().ifPresent(this::commitRound);
     committer.storeBatches(tokens.listSmallBatchesAfter(decision.batchCount()));
-// The root's batch count omits round 0.
+    // The root's batch count omits round 0.
     BitSet subtractedAgents =
         hasRounds ? tokens.subtractBatchesAfter(decision.batchCount()) : new BitSet();
     if (!subtractedAgents.isEmpty()) {

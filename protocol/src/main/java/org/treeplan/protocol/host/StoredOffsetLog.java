@@ -24,10 +24,10 @@ record StoredOffsetLog(RoundStore store, String date, long[] recordedRuns) imple
   }
 
   @Override
-  public List<SentOffset> listLostOffsets(SentOffset next) {
+  public boolean isLost(SentOffset next) {
     return listOffsets(store.getRounds(date), next).stream()
-        .filter(offset -> Arrays.stream(recordedRuns).noneMatch(run -> run == offset.run()))
-        .toList();
+        .filter(offset -> offset.anchorDigest() == next.anchorDigest())
+        .anyMatch(offset -> Arrays.stream(recordedRuns).noneMatch(run -> run == offset.run()));
   }
 
   /**

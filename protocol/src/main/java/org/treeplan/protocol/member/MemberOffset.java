@@ -101,7 +101,7 @@ final class MemberOffset {
                     plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
                 ? Offer.IS_EXPOSED
                 : 0);
-    traits |= repeatsLostOffset(traits) ? Offer.REPEATS_LOST_OFFSET : 0;
+    traits |= isHidden(traits) && log.isLost(describeOffset(token)) ? Offer.REPEATS_LOST_OFFSET : 0;
     return Optional.of(
         new Offer(
             hashDefaultPlan(nextAnchor) ^ plans.findAnchor().map(this::hashDefaultPlan).orElse(0L),
@@ -121,36 +121,14 @@ final class MemberOffset {
         | (Arrays.equals(offset, start, end, carried, start, end) ? Offer.IS_CARRY_OVER : 0);
   }
 
-  private boolean repeatsLostOffset(int traits) {
-    if (!isHidden(traits)) {
-      return false;
-    }
-    boolean changesEnergy = (traits & Offer.CHANGES_ENERGY) != 0;
-    boolean movesLoad = (traits & Offer.MOVES_LOAD) != 0;
-    boolean hasLookahead = (traits & (Offer.CHANGES_LOOKAHEAD | Offer.OMITS_LOOKAHEAD)) != 0;
-    SentOffset next = describeOffset();
-    return log.listLostOffsets(next).stream()
-        .anyMatch(
-            lost ->
-                (changesEnergy && lost.energyHash() == next.energyHash())
-                    || (movesLoad && lost.loadHash() == next.loadHash())
-                    || (hasLookahead && lost.lookaheadHash() == next.lookaheadHash()));
-  }
-
   /** Returns whether an offset with {@code traits} must stay hidden from the operator. */
   private boolean isHidden(int traits) {
     return (traits & Offer.IS_EXPOSED) == 0
         && context.getIndex() >= context.getRosterPolicy().roster().getStandInCount();
   }
 
-  private SentOffset describeOffset() {
-    HorizonPlans latest = plans.getLatest().source();
-    return new SentOffset(
-        context.getSpec().key(),
-        identity.getNumber(),
-        latest.hashDefaultEnergy(),
-        latest.hashDefaultLookahead(),
-        latest.hashDefaultLoad());
+  private SentOffset describeOffset(Token token) {
+    return new SentOffset(context.getSpec().key(), identity.getNumber(), token.getAnchorDigest());
   }
 
   private long hashDefaultPlan(LoadedPlans set) {
@@ -201,10 +179,12 @@ final class MemberOffset {
       return latest.getDefaultIndex();
     }
     int index = latest.source().toEligibleIndex(plans.findNearestShift().index());
+    long[] shift = Member.createWords(poll);
+    new Shift(latest, index).addTo(shift, 1);
     boolean revealsLookahead =
         context.getRosterPolicy().countsTowardMinMovers(context.getIndex())
-            && latest.source().changesLookahead(computeOffset(poll, latest, index), true)
-                != offer.hasTrait(Offer.CHANGES_LOOKAHEAD);
+            && latest.source().changesLookahead(shift, false)
+            && !offer.hasTrait(Offer.CHANGES_LOOKAHEAD);
     return revealsLookahead ? latest.getDefaultIndex() : index;
   }
 
@@ -234,7 +214,7 @@ final class MemberOffset {
 
   MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {
     if (isHidden(offer.traits())) {
-      log.recordOffset(describeOffset());
+      log.recordOffset(describeOffset(base));
     }
     LoadedPlans latest = plans.getLatest();
     SearchSettings search = poll.request().search();

@@ -1,7 +1,5 @@
 package org.treeplan.protocol.member;
 
-import java.util.List;
-
 /**
  * A host's own record of the offsets of one date, which outlasts a restore of the ledger. The
  * defaults record nothing.
@@ -12,8 +10,11 @@ public interface OffsetLog {
   /** Does not block. */
   default void recordOffset(SentOffset offset) {}
 
-  /** Returns what the agent of {@code next} has sent in runs whose batches the ledger has lost. */
-  default List<SentOffset> listLostOffsets(SentOffset next) {
-    return List.of();
+  /**
+   * Returns whether a run that the ledger has lost got an offset from the agent and anchor of
+   * {@code next}.
+   */
+  default boolean isLost(SentOffset next) {
+    return false;
   }
 }

@@ -5,12 +5,10 @@ package org.treeplan.protocol.member;
  *
  * @param run the key of the run
  * @param agent the agent's number
- * @param energyHash {@link HorizonPlans#hashDefaultEnergy} of the new default plan
- * @param lookaheadHash {@link HorizonPlans#hashDefaultLookahead} of that plan
- * @param loadHash {@link HorizonPlans#hashDefaultLoad} of that plan
+ * @param anchorDigest of the token to which the offset applied
  */
-public record SentOffset(long run, int agent, int energyHash, int lookaheadHash, int loadHash) {
+public record SentOffset(long run, int agent, long anchorDigest) {
   public SentOffset withRun(long otherRun) {
-    return new SentOffset(otherRun, agent, energyHash, lookaheadHash, loadHash);
+    return new SentOffset(otherRun, agent, anchorDigest);
   }
 }

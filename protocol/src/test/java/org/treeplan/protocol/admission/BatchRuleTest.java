@@ -135,15 +135,14 @@ class BatchRuleTest {
   }
 
   @Test
-  void carryOversHideNoRepeatOfALostBatch() {
-    var rule = new LostBatchRule(createRule());
-    OfferTable repeated = createOffers(0, 4, ENERGY | Offer.REPEATS_LOST_OFFSET);
+  void noOtherOfferHidesARepeatOfALostBatch() {
+    var rule = new LostBatchRule(new CarryOverRule(createRule(), 0));
+    OfferTable offers =
+        createOffers(0, 7, ENERGY | Offer.REPEATS_LOST_OFFSET)
+            .appendRows(createOffers(7, 11, ENERGY));
 
-    assertThat(rule.mayRepeatLostBatch(repeated.appendRows(createOffers(4, 8, ENERGY)))).isFalse();
-    assertThat(
-            rule.mayRepeatLostBatch(
-                repeated.appendRows(createOffers(4, 8, ENERGY | Offer.IS_CARRY_OVER))))
-        .isTrue();
+    assertThat(rule.listRepeats(offers).getSize()).isEqualTo(7);
+    assertThat(rule.selectBatch(offers).agents()).containsExactly(7, 8, 9, 10);
   }
 
   @Test

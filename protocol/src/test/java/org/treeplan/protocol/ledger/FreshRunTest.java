@@ -7,6 +7,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.run.RunRequest;
 
@@ -45,6 +46,31 @@ class FreshRunTest {
     ledger.completeFirstRun(ledger.createRequest("2027-01-13"), 9, 9, 9, 9);
 
     ledger.assertRefused(new Command.OpenRun(createRequest()), "load after midnight");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fresh run is checked against the next day only when it opens",
+      withExceptions = AssertionError.class)
+  void endsBeforeTheNextDayHasAResult() {
+    String id = ledger.openRun(createRequest()).getSpec().id();
+
+    ledger.completeFirstRun(ledger.createRequest("2027-01-13"), 9, 9, 9, 9);
+
+    assertThat(ledger.getRun(id).getPhase().isActive()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the final entry commits the anchors however late it is applied",
+      withExceptions = AssertionError.class)
+  void replacesNoResultAfterAnOutageIntoTheDeliveryDay() {
+    long key = ledger.openRun(createRequest()).getSpec().key();
+    ledger.nowMillis = Instant.parse("2027-01-12T12:00:00Z").toEpochMilli();
+
+    ledger.execute(new Command.FinalizeIfDue(key));
+
+    assertThat(ledger.state.findReplacement(DATE + "-1")).isEmpty();
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -75,27 +74,43 @@ class LostRunTest {
   }
 
   @Test
-  void countsOtherRevisionsThanTheLostOnes() {
+  void countsTheRevisionsOfHomesThatWereInNoLostBatch() {
     loseRevisions(MIN_MOVERS + 1);
-    assertThat(revisePlans(restored, 0, MIN_MOVERS, 2)).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"9,3", "12,0"})
-  void withholdsMovedLoadsOnlyIfALostRunHadThem(int slot, int expectedWaitingCount) {
-    moveLoad(original, HOME_COUNT, 7);
-    moveLoad(restored, HOME_COUNT, 7);
-    assertThat(moveLoad(original, MIN_MOVERS + 1, 9)).isZero();
-    restoreLedger();
-
-    assertThat(moveLoad(restored, MIN_MOVERS, slot)).isEqualTo(expectedWaitingCount);
+    assertThat(revisePlans(restored, HOME_COUNT - MIN_MOVERS, HOME_COUNT, 2)).isZero();
   }
 
   @Test
-  void withholdsAFewLostRevisionsUntilNewOnesHideThem() {
+  void countsMovedLoadsAfterARepeatedRound0() {
+    moveLoad(original, HOME_COUNT, 7);
+    restoreLedger();
+    assertThat(moveLoad(restored, HOME_COUNT, 7)).isEqualTo(MIN_MOVERS);
+    assertThat(moveLoad(restored, HOME_COUNT, 9)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  void revisionsOfLostPlansHideNoHome() {
+    planDay(original, 1);
+    restoreLedger();
+    assertThat(revisePlans(restored, 0, HOME_COUNT, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  void newDisksHideNoHome() {
+    planDay(original, 1);
+    original
+        .simulation
+        .getHosts()
+        .subList(0, MIN_MOVERS)
+        .forEach(host -> host.getDisk().dropVersions(0));
+    restoreLedger();
+    assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  void withholdsAFewLostRevisionsButNotLaterOnes() {
     loseRevisions(MIN_MOVERS + 1);
     assertThat(revisePlans(restored, 0, MIN_MOVERS, 1)).isEqualTo(MIN_MOVERS);
-    assertThat(revisePlans(restored, HOME_COUNT - MIN_MOVERS, HOME_COUNT, 1)).isZero();
+    assertThat(revisePlans(restored, HOME_COUNT - MIN_MOVERS, HOME_COUNT, 1)).isEqualTo(MIN_MOVERS);
   }
 
   @Test
