@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.message.Call;
 import org.treeplan.protocol.message.MemberStatus;
@@ -152,6 +154,66 @@ class SmallSumTest {
     assertDifferencesHaveMinMovers(joins);
   }
 
+  /** A late home is never opened alone, also if 40 stand-ins are late with it. */
+  @ParameterizedTest
+  @CsvSource({
+    "STAND_INS, true",
+    "STAND_INS, false",
+    "ENROLLED, true",
+    "ENROLLED, false",
+    "MIXED, false",
+    "MOSTLY_STAND_INS, false"
+  })
+  void loneJoinerIsOpenedWithAllOthersOrNotAtAll(RosterKind kind, boolean beforeStart) {
+    AuditedCluster audited = new AuditedCluster(kind, 250);
+    ClusterShape shape = audited.simulation.getShape();
+    int lateStandInCount = shape.enrolledCount() == 0 ? 0 : Math.min(40, shape.getStandInCount());
+    audited.cluster.submitPlans(
+        audited.request, IntStream.range(lateStandInCount, audited.lastAgent), 0);
+    IntStream.concat(IntStream.range(0, lateStandInCount), IntStream.of(audited.lastAgent))
+        .forEach(
+            agent ->
+                scheduleConstantLoad(
+                    audited, beforeStart ? START_NANOS / 3 : START_NANOS * 5 / 4, agent, -10_000));
+
+    List<OpenedSum> joins = listJoins(audited.executeRuns(), audited.lastAgent);
+
+    // The root and the operator each read the one sum.
+    assertThat(joins)
+        .extracting(sum -> sum.movers().size())
+        .isEqualTo(beforeStart ? List.of(250, 250) : List.of());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ENROLLED", "MIXED", "MOSTLY_STAND_INS"})
+  void loneExposedSiteJoinsAfterTheStart(RosterKind kind) {
+    AuditedCluster audited = new AuditedCluster(kind, 250);
+    audited.submitPlansExcept(1);
+    scheduleConstantLoad(audited, START_NANOS * 5 / 4, audited.lastAgent, -100_000);
+
+    audited.executeRuns();
+
+    assertThat(audited.countUnjoinedAgents()).isZero();
+  }
+
+  /** The batch raises the peak, so it is subtracted and may be opened again. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 250})
+  void rejectedBatchDoesNotIsolateTheNextJoiner(int agentCount) {
+    AuditedCluster audited = new AuditedCluster(RosterKind.ENROLLED, agentCount);
+    audited.submitPlansExcept(MIN_MOVERS + 1);
+    int firstAgent = audited.lastAgent - MIN_MOVERS;
+    IntStream.range(firstAgent, audited.lastAgent)
+        .forEach(
+            agent -> scheduleConstantLoad(audited, START_NANOS * 5 / 4, agent, 20_000 + agent));
+    scheduleConstantLoad(audited, START_NANOS * 7 / 4, audited.lastAgent, 20_000);
+
+    List<OpenedSum> joins = listJoins(audited.executeRuns(), firstAgent);
+
+    assertThat(audited.cluster.getLatestRun().getToken(firstAgent).isAnchored()).isFalse();
+    assertDifferencesHaveMinMovers(joins);
+  }
+
   @Test
   void agentSendsNoReplyInARunBelowItsFloor() {
     AuditedCluster audited = new AuditedCluster(RosterKind.STAND_INS, 100);
@@ -175,6 +237,20 @@ class SmallSumTest {
       audited.simulation.submitPlans(
           agent, audited.request.date(), new PlanSet(watts, new long[2], 0));
     }
+  }
+
+  private static void scheduleConstantLoad(
+      AuditedCluster audited, long delayNanos, int agent, int watts) {
+    int[][] plans = new int[1][SLOT_COUNT];
+    Arrays.fill(plans[0], watts);
+    audited
+        .simulation
+        .getEvents()
+        .schedule(
+            delayNanos,
+            () ->
+                audited.simulation.submitPlans(
+                    agent, audited.request.date(), new PlanSet(plans, new long[1], 0)));
   }
 
   private static BitSet observeReplies(AuditedCluster audited) {
