@@ -1,4 +1,6 @@
-# 0764: A price amendment paid twice for the morning (C5)
+# 0764: A price amendment paid twice for the morning (C5, open)
+
+**Status: built, landed and undone.** The fix below is not in the product.
 
 **Found by** a model tester of results.
 
@@ -21,5 +23,13 @@ A host derives it from its token at the switch. The special cases of 0597 are go
 
 **Tests.** `PricedLookaheadTest`: the former expected failure, and three new tests with revisions of the plans' length, frozen slots and fresh runs. The random one passed 16 seeds, of which three are kept.
 
-**Cost.** After the switch, no amendment can lower the repeated morning of short plans, as after a first run with prices. A new cap on those slots of the lookahead can therefore be unmeetable.
-A host needs the plan set of its token at the switch to read later rounds, or else its backup.
+**Why it was undone.** A model tester of the fixes found three regressions.
+
+| how it showed | cause |
+| --- | --- |
+| A price amendment with a cap of 70 kW for 02:00-04:00 proved a shortfall of 59 kW, although the homes complied with 60 kW | The cap repeats in the lookahead, where the old morning could no longer move |
+| After a lost disk and a fresh run, selections were unresolved | They needed the plan set of the switch |
+| Revising homes were `selected` but answered `estimate` | Their counted load, which has the extension, equaled none of their candidates |
+
+The last two are slips. The first is inherent: a repeated morning that can move is paid for, and one that cannot blocks a limit. We had seen that and wrongly taken it as a cost, but a false proof is worse than a costlier plan.
+A fix needs a total that keeps the repeated mornings apart from the real load after midnight, so that limits see both and prices only the latter.

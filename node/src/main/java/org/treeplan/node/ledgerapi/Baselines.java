@@ -69,37 +69,6 @@ record Baselines(LedgerState state) {
 
   private Optional<long[]> findCarriedWatts(RunStatus result, Optional<String> nodeId) {
     RunStatus first = findFirstRun(result);
-    RunRequest request = result.request();
-    return findShift(first, result, nodeId)
-        .map(
-            shift ->
-                CarriedLoad.computeWatts(
-                    shift,
-                    request.getHorizon().mapToDaySlots(),
-                    request.getDaySlotCount(),
-                    findRepeatedResult(result)
-                        .filter(unused -> !state.hasOnlyLongPlans(result.id()))
-                        .flatMap(repeated -> findShift(first, repeated, nodeId))));
-  }
-
-  /** Returns the result whose shifts of short plans the lookahead of {@code run} repeats. */
-  private Optional<RunStatus> findRepeatedResult(RunStatus run) {
-    return run.request().countsUnderPrices()
-        ? run.request()
-            .findBase()
-            .filter(unused -> run.request().hasFixedExtension())
-            .flatMap(base -> findEarlierResult(run))
-            .flatMap(this::findRepeatedResult)
-        : Optional.of(run);
-  }
-
-  private Optional<RunStatus> findEarlierResult(RunStatus run) {
-    return state.listRuns(run.request().date()).stream()
-        .filter(other -> other.phase() == RunPhase.FINAL && other.number() < run.number())
-        .reduce((older, newer) -> newer);
-  }
-
-  private Optional<long[]> findShift(RunStatus first, RunStatus result, Optional<String> nodeId) {
     Optional<long[]> before = findWatts(first, getRoundZero(first), nodeId);
     Optional<long[]> after = findWatts(result, result.latestRound().orElseThrow(), nodeId);
     if (before.isEmpty() || after.isEmpty()) {
@@ -107,7 +76,13 @@ record Baselines(LedgerState state) {
     }
     long[] shift = after.get();
     Arrays.setAll(shift, slot -> shift[slot] - before.get()[slot]);
-    return Optional.of(shift);
+    RunRequest request = result.request();
+    return Optional.of(
+        CarriedLoad.computeWatts(
+            shift,
+            request.getHorizon().mapToDaySlots(),
+            request.getDaySlotCount(),
+            !request.countsUnderPrices() && !state.hasOnlyLongPlans(result.id())));
   }
 
   private Round getRoundZero(RunStatus run) {

@@ -1,7 +1,6 @@
 package org.treeplan.node.ledgerapi;
 
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Finds the load that a day's result has moved past midnight, from the published totals. */
@@ -18,21 +17,19 @@ final class CarriedLoad {
    *
    * @param shiftWatts the result minus the default plans, over the day and its lookahead
    * @param daySlots for each slot of {@code shiftWatts}, the day's slot at the same local time
-   * @param repeatedShift that of the result whose short plans are extended with their own morning,
-   *     if there is one
+   * @param repeatsMorning whether short plans are extended with their own morning
    */
   static long[] computeWatts(
-      long[] shiftWatts, int[] daySlots, int daySlotCount, Optional<long[]> repeatedShift) {
-    long[] repeatedWatts = repeatedShift.orElse(new long[shiftWatts.length]);
+      long[] shiftWatts, int[] daySlots, int daySlotCount, boolean repeatsMorning) {
     long morningWatts =
-        Arrays.stream(daySlots).skip(daySlotCount).mapToLong(slot -> repeatedWatts[slot]).sum();
+        Arrays.stream(daySlots).skip(daySlotCount).mapToLong(slot -> shiftWatts[slot]).sum();
     double repeatedShare =
-        morningWatts != 0
+        repeatsMorning && morningWatts != 0
             ? Math.max(0, Math.min(1, (double) Arrays.stream(shiftWatts).sum() / morningWatts))
             : 0;
     return IntStream.range(daySlotCount, shiftWatts.length)
         .mapToLong(
-            slot -> shiftWatts[slot] - Math.round(repeatedShare * repeatedWatts[daySlots[slot]]))
+            slot -> shiftWatts[slot] - Math.round(repeatedShare * shiftWatts[daySlots[slot]]))
         .toArray();
   }
 }

@@ -41,14 +41,6 @@ record InheritedResult(
   }
 
   @Override
-  public Token getExtensionToken(int index) {
-    int row = findRow(index);
-    return row < 0 || row >= definition.extensionTokens().getSize()
-        ? Token.STANDARD_PROFILE
-        : definition.extensionTokens().get(row);
-  }
-
-  @Override
   public int findFollowedIndex(int index, PlanSet plans) {
     return createFinder(index)
         .findIndexBefore(definition.spec().request(), definition.spec().openedAtMillis(), plans);

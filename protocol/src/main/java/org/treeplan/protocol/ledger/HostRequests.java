@@ -15,7 +15,6 @@ import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.authority.DropReason;
 import org.treeplan.protocol.authority.Grant;
 import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.message.EarlierTokens;
 import org.treeplan.protocol.message.Query;
 import org.treeplan.protocol.message.Reply;
 import org.treeplan.protocol.message.Request;
@@ -28,7 +27,6 @@ import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
-import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
@@ -203,19 +201,7 @@ final class HostRequests {
         indexes,
         run.getInheritedTokens().select(spec.request().findBase().isEmpty() ? new int[0] : indexes),
         state.readRuns(runs -> runs.listRecordedKeys(spec.request().date())),
-        earlier.selectAgents(indexes),
-        selectExtensionTokens(run, indexes));
-  }
-
-  private TokenTable selectExtensionTokens(RunRecord run, int[] indexes) {
-    if (!run.getRequest().hasFixedExtension()) {
-      return TokenTable.create(0);
-    }
-    int[] agents =
-        Arrays.stream(indexes).map(run.getSpec().createRosterIndex()::getAgentNumber).toArray();
-    return EarlierTokens.findExtensionTokens(
-            state.readRuns(runs -> Inheritance.listEarlierTokens(runs, run, agents)))
-        .orElseThrow();
+        earlier.selectAgents(indexes));
   }
 
   private static Reply listRuns(RunCatalog runs, String date) {

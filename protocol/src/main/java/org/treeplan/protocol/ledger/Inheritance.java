@@ -41,19 +41,13 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
   }
 
   /** Returns {@code request} with the ancestors and the standard profiles of {@code base}. */
-  static RunRequest createRequest(
-      RunRecord base, RunRequest request, boolean isNextDayFinal, boolean usesFormat6) {
+  static RunRequest createRequest(RunRecord base, RunRequest request, boolean isNextDayFinal) {
     RunRequest baseRequest = base.getRequest();
     List<Amendment.Ancestor> ancestors = new ArrayList<>(baseRequest.getAncestors());
     ancestors.add(new Amendment.Ancestor(base.getSpec().key(), base.getEpoch()));
     boolean isFresh = request.amendment().isEmpty() || request.dropsShifts();
     // The comfort phase would move homes that the amendment does not need.
     SearchSettings search = request.search();
-    boolean fixesExtension =
-        usesFormat6
-            && search.objective().name().equals("price")
-            && baseRequest.includesLookahead()
-            && !baseRequest.countsUnderPrices();
     return request
         .withSearch(
             new SearchSettings(
@@ -66,13 +60,10 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
         .withAmendment(
             new Amendment(
                 ancestors,
-                fixesExtension || baseRequest.countsUnderPrices(),
+                baseRequest.countsUnderPrices(),
                 isNextDayFinal,
                 NextDayGuard.tracksNextDay(request),
-                isFresh,
-                fixesExtension
-                    ? ancestors.size()
-                    : baseRequest.amendment().map(Amendment::unpricedAncestorCount).orElse(0)))
+                isFresh))
         .withLookaheadIncluded(baseRequest.includesLookahead())
         .withProfileShape(baseRequest.profileShape());
   }
@@ -120,19 +111,18 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
       RunRequest request = chain.get(age).getRequest();
       RunRecord parent = chain.get(age - 1);
       if (request.dropsShifts()) {
-        earlier.replaceAll(EarlierTokens::withoutShifts);
+        earlier.replaceAll(
+            step ->
+                new EarlierTokens(
+                    step.tokens().withoutShifts(), step.frozenSlotCount(), step.addedRows()));
       }
-      if (request.getFrozenSlotCount() > 0
-          || request.fixesExtension()
-          || !earlier.isEmpty()
-          || age == chain.size() - 1) {
+      if (request.getFrozenSlotCount() > 0 || !earlier.isEmpty() || age == chain.size() - 1) {
         TokenTable tokens = selectTokens(parent, parent.getTokens(), agents);
         earlier.add(
             new EarlierTokens(
                 request.dropsShifts() ? tokens.withoutShifts() : tokens,
                 request.getFrozenSlotCount(),
-                findAddedRows(parent, chain.get(age), agents),
-                request.fixesExtension()));
+                findAddedRows(parent, chain.get(age), agents)));
       }
     }
     return earlier;

@@ -393,7 +393,7 @@ record RunLifecycle(
     boolean freezesNextDay =
         isAmendment && NextDayGuard.freezesNextDay(runs, request, base.isPresent(), usesFormat6());
     if (base.isPresent()) {
-      return Inheritance.createRequest(base.get(), request, freezesNextDay, usesFormat6());
+      return Inheritance.createRequest(base.get(), request, freezesNextDay);
     }
     return isAmendment
         ? request.withAmendment(new Amendment(List.of(), false, freezesNextDay))

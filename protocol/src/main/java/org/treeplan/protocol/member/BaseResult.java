@@ -21,11 +21,6 @@ public interface BaseResult {
     return List.of();
   }
 
-  /** Returns the token whose shift the lookahead keeps repeating; see {@link FixedExtension}. */
-  default Token getExtensionToken(int index) {
-    return Token.STANDARD_PROFILE;
-  }
-
   /** Returns the offsets of this run and the earlier ones of its date. */
   default OffsetLog getOffsetLog() {
     return OffsetLog.NONE;

@@ -39,8 +39,7 @@ final class EstimateSlack {
       long errorWatts =
           (anchor.isPresent() ? (long) anchor.get().getReferenceWatts(slot) : 0)
               + shift.getWatts(slot)
-              - latest.getReferenceWatts(slot)
-              - latest.getShiftWatts(planIndex, slot);
+              - latest.plans().getWatts(planIndex)[slot];
       isExact &= errorWatts == 0;
       excess += errorWatts * weights[index];
       weightSum += Math.abs((long) weights[index]);

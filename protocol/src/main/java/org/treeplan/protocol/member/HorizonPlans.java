@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.Horizon;
+import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.Amendment;
@@ -163,7 +164,21 @@ public final class HorizonPlans {
         .filter(
             index ->
                 agreeInFrozenSlots(stored.getWatts(toEligibleIndex(index)), followedWatts, end))
+        .filter(index -> !raisesBill(stored.getWatts(index), followedWatts))
         .toArray();
+  }
+
+  /** Returns whether only the repeated morning could make {@code watts} the cheaper plan. */
+  private boolean raisesBill(int[] watts, int[] followedWatts) {
+    Objective objective = request.search().objective();
+    return request.pricesMorningTwice()
+        && objective.isSeparable()
+        && watts.length < request.getSlotCount()
+        && IntStream.range(0, watts.length)
+                .mapToDouble(
+                    slot -> (double) objective.curve()[slot] * (watts[slot] - followedWatts[slot]))
+                .sum()
+            > 0;
   }
 
   /**

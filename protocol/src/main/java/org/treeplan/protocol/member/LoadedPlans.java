@@ -1,7 +1,6 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.RunRequest;
@@ -16,9 +15,6 @@ import org.treeplan.protocol.token.LinearChecksum;
  *     two are the same
  * @param shiftChecksums per plan, without the frozen slots. Tokens take them from here and not from
  *     the delta, so a delta that is computed wrongly does not match its token
- * @param shiftHashes per plan, as in the first run of the date; empty if this run counts plans
- *     alike
- * @param extension each shift removes the part of it that these plans replace
  */
 record LoadedPlans(
     HorizonPlans source,
@@ -27,21 +23,14 @@ record LoadedPlans(
     long storedDigest,
     int frozenSlotCount,
     long[] defaultShift,
-    long[] shiftChecksums,
-    int[] shiftHashes,
-    FixedExtension extension) {
+    long[] shiftChecksums) {
   private static final long[] NO_SHIFT = {};
 
   static LoadedPlans load(PlanSet stored, long digest, RunRequest request) {
-    return load(PlanChain.of(stored), digest, digest, request, FixedExtension.NONE);
+    return load(PlanChain.of(stored), digest, digest, request);
   }
 
-  static LoadedPlans load(
-      PlanChain chain,
-      long digest,
-      long storedDigest,
-      RunRequest request,
-      FixedExtension extension) {
+  static LoadedPlans load(PlanChain chain, long digest, long storedDigest, RunRequest request) {
     HorizonPlans source = new HorizonPlans(chain, request);
     PlanSet plans = source.createCandidates();
     int frozenCount = request.getFrozenSlotCount();
@@ -52,26 +41,9 @@ record LoadedPlans(
       source.addReference(defaultShift, -1);
     }
     long[] checksums = new long[plans.getPlanCount()];
-    int[] hashes = {};
-    if (request.hasFixedExtension()) {
-      LoadedPlans unpriced =
-          load(chain, digest, storedDigest, request.withoutFixedExtension(), FixedExtension.NONE);
-      hashes = IntStream.range(0, checksums.length).map(unpriced::hashShift).toArray();
-    }
     LoadedPlans loaded =
-        new LoadedPlans(
-            source,
-            plans,
-            digest,
-            storedDigest,
-            frozenCount,
-            defaultShift,
-            checksums,
-            hashes,
-            extension);
-    long[] origin = new long[Aggregate.getWidth(plans.getSlotCount())];
-    loaded.addOrigin(origin, 1);
-    long referenceChecksum = computeChecksum(origin, frozenCount);
+        new LoadedPlans(source, plans, digest, storedDigest, frozenCount, defaultShift, checksums);
+    long referenceChecksum = loaded.computeAnchorChecksum(plans.getDefaultIndex(), frozenCount);
     Arrays.setAll(
         checksums,
         index -> computeChecksum(loaded.createAggregate(index), frozenCount) - referenceChecksum);
@@ -88,26 +60,11 @@ record LoadedPlans(
   }
 
   long getShiftWatts(int index, int slot) {
-    return plans.getWatts(index)[slot]
-        - getReferenceWatts(slot)
-        - extension.getReplacedWatts(slot, getStoredSlotCount());
-  }
-
-  int getStoredSlotCount() {
-    return source.getStored().getSlotCount();
-  }
-
-  /** Adds {@code sign} (1 or -1) times the difference between each plan and its shift. */
-  void addOrigin(long[] words, int sign) {
-    addAnchor(words, getDefaultIndex(), sign);
-    extension.addReplacedPart(words, getStoredSlotCount(), sign);
+    return plans.getWatts(index)[slot] - getReferenceWatts(slot);
   }
 
   /** Returns a hash that is the same for equal shifts of any plan sets. */
   int hashShift(int index) {
-    if (shiftHashes.length > 0) {
-      return shiftHashes[index];
-    }
     int hash = 0;
     for (int slot = 0; slot < plans.getSlotCount(); slot++) {
       hash = 31 * hash + (int) getShiftWatts(index, slot);

@@ -31,9 +31,6 @@ final class MemberPlans {
   private boolean isLatestCurrent;
   private boolean withholdsLatest;
 
-  /** Empty if its plan set is lost. It cancels in a move between plans of one length. */
-  private Optional<FixedExtension> extension = Optional.empty();
-
   /** The latest plans with their default plan as the reference, and with the one that is in use. */
   private @Nullable LoadedPlans submitted;
 
@@ -77,7 +74,6 @@ final class MemberPlans {
       shift = null;
       anchor = null;
       history = null;
-      extension = loadExtension();
       loadLatest();
     }
     if (!identity.accepts(context.getRosterPolicy()) || withholdsLatest) {
@@ -95,10 +91,6 @@ final class MemberPlans {
     shift = new Shift(shiftSet, key.decryptPlanIndex(token, shiftSet.plans()));
     anchor = token.isAnchored() ? findSet(token.getAnchorDigest(), anchor) : null;
     if (token.isAnchored() && anchor == null) {
-      return MemberStatus.UNRESOLVED;
-    }
-    if (extension.isEmpty()
-        && shiftSet.getStoredSlotCount() != getSubmitted().getStoredSlotCount()) {
       return MemberStatus.UNRESOLVED;
     }
     Optional<LoadedPlans> named = findNamedLatest();
@@ -248,22 +240,7 @@ final class MemberPlans {
   }
 
   private LoadedPlans loadStored(PlanSet stored) {
-    long digest = key.getDigests().computeDigest(stored);
-    return LoadedPlans.load(
-        PlanChain.of(stored), digest, digest, request, extension.orElse(FixedExtension.NONE));
-  }
-
-  private Optional<FixedExtension> loadExtension() {
-    Token token = baseResult.getExtensionToken(context.getIndex());
-    return token.iteration() == 0
-        ? Optional.of(FixedExtension.NONE)
-        : key.getDigests()
-            .findChain(
-                source.getVersions(identity.getNumber(), request.date()), token.digest(), request)
-            .map(
-                chain ->
-                    FixedExtension.create(
-                        chain, key.decryptPlanIndex(token, chain.plans()), request));
+    return LoadedPlans.load(stored, key.getDigests().computeDigest(stored), request);
   }
 
   private void loadLatest() {
@@ -359,8 +336,7 @@ final class MemberPlans {
                     chain,
                     digest,
                     chain.parent().isEmpty() ? digest : digests.computeDigest(chain.plans()),
-                    request,
-                    extension.orElse(FixedExtension.NONE)))
+                    request))
         .orElse(null);
   }
 }

@@ -72,10 +72,7 @@ public final class SelectionReader {
               runs.get(age).frozenSlotCount(),
               profile);
     }
-    Token fixed = findExtensionToken(earlier, row);
     return counted
-        .flatMap(watts -> addExtension(watts, fixed))
-        .flatMap(watts -> replaceExtension(watts, fixed, fixed, token))
         .map(watts -> createSelection(token, watts))
         .orElseGet(() -> Selection.createUnresolved(agent));
   }
@@ -94,60 +91,8 @@ public final class SelectionReader {
     Supplier<int[]> profile =
         () -> request.computeProfile(round.dailyWattHours()[row], round.fallbackWatts());
     return addChange(base.countedWatts(), inherited, token, request.getFrozenSlotCount(), profile)
-        .flatMap(
-            watts ->
-                replaceExtension(
-                    watts, findExtensionToken(round.earlierTokens(), row), inherited, token))
         .map(watts -> createSelection(token, watts))
         .orElseGet(() -> Selection.createUnresolved(agent));
-  }
-
-  private static Token findExtensionToken(List<EarlierTokens> earlier, int row) {
-    return EarlierTokens.findExtensionTokens(earlier)
-        .map(tokens -> tokens.get(row))
-        .orElse(Token.STANDARD_PROFILE);
-  }
-
-  /** Adds what the runs without prices have counted for {@code fixed}, and this run would not. */
-  private Optional<int[]> addExtension(int[] counted, Token fixed) {
-    return !fixed.isJoined()
-        ? Optional.of(counted)
-        : computeAggregate(fixed, request.withoutFixedExtension())
-            .map(
-                unpriced -> {
-                  long[] priced = computeAggregate(fixed).orElseThrow();
-                  return IntStream.range(0, counted.length)
-                      .map(slot -> counted[slot] + (int) (unpriced[slot] - priced[slot]))
-                      .toArray();
-                });
-  }
-
-  /**
-   * Returns {@code counted} after a change of the plans' length from {@code start} to {@code end}.
-   */
-  private Optional<int[]> replaceExtension(int[] counted, Token fixed, Token start, Token end) {
-    if (fixed.iteration() == 0) {
-      return Optional.of(counted);
-    }
-    int startCount = findPlans(start.digest()).orElseThrow().plans().getSlotCount();
-    int endCount = findPlans(end.digest()).orElseThrow().plans().getSlotCount();
-    return startCount == endCount
-        ? Optional.of(counted)
-        : findPlans(fixed.digest())
-            .map(
-                chain ->
-                    FixedExtension.create(
-                        chain, key.decryptPlanIndex(fixed, chain.plans()), request))
-            .map(
-                extension ->
-                    IntStream.range(0, counted.length)
-                        .map(
-                            slot ->
-                                counted[slot]
-                                    + (int)
-                                        (extension.getReplacedWatts(slot, startCount)
-                                            - extension.getReplacedWatts(slot, endCount)))
-                        .toArray());
   }
 
   /** Returns {@code counted} after a run that changed the token, from {@code firstSlot} on. */
@@ -250,19 +195,15 @@ public final class SelectionReader {
    * no slot had been frozen. It is empty if a plan set is lost.
    */
   public Optional<long[]> computeAggregate(Token token) {
-    return computeAggregate(token, request);
-  }
-
-  private Optional<long[]> computeAggregate(Token token, RunRequest counting) {
     Optional<PlanChain> named = findPlans(token.digest());
     Optional<PlanChain> anchor =
         token.isAnchored() ? findPlans(token.getAnchorDigest()) : Optional.empty();
     if (named.isEmpty() || (token.isAnchored() && anchor.isEmpty())) {
       return Optional.empty();
     }
-    HorizonPlans plans = new HorizonPlans(named.get(), counting);
+    HorizonPlans plans = new HorizonPlans(named.get(), request);
     long[] aggregate = new long[Aggregate.getWidth(plans.getCountedWatts(0).length)];
-    anchor.ifPresent(chain -> new HorizonPlans(chain, counting).addReference(aggregate, 1));
+    anchor.ifPresent(chain -> new HorizonPlans(chain, request).addReference(aggregate, 1));
     if (token.iteration() != 0) {
 
       plans.addPlan(aggregate, key.decryptPlanIndex(token, named.get().plans()), 1);

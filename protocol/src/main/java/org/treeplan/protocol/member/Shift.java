@@ -15,7 +15,7 @@ record Shift(LoadedPlans set, int index) {
   /** Adds {@code sign} (1 or -1) times this shift to the {@link Aggregate} in {@code words}. */
   void addTo(long[] words, int sign) {
     set.plans().addTo(words, index, sign);
-    set.addOrigin(words, -sign);
+    set.addAnchor(words, set.getDefaultIndex(), -sign);
   }
 
   long getWatts(int slot) {

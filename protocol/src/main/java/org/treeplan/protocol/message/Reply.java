@@ -31,8 +31,6 @@ public sealed interface Reply {
    * @param inheritingAgents in an amendment, the roster indexes of the host's agents
    * @param inheritedTokens their tokens in the result that is amended
    * @param recordedRuns the keys of the date's runs that no restore has lost or abandoned
-   * @param extensionTokens their {@link EarlierTokens} that fix the extension of short plans, or an
-   *     empty table
    */
   record Spec(
       RunSpec spec,
@@ -41,8 +39,7 @@ public sealed interface Reply {
       int[] inheritingAgents,
       TokenTable inheritedTokens,
       long[] recordedRuns,
-      List<TokenTable> earlierSelections,
-      TokenTable extensionTokens)
+      List<TokenTable> earlierSelections)
       implements Reply {}
 
   record Agents(List<PublicAgent> agents) implements Reply {}

@@ -349,7 +349,7 @@ final class Search {
     }
     certificate = retainedBound.findCertificate();
     Optional<StopReport> report =
-        loop.getStopReport()
+        findStopReport()
             .filter(unused -> !isDeferred() && !rounds.hasNewBatches(totals))
             .map(
                 found ->
@@ -368,6 +368,16 @@ final class Search {
             rounds.createProposal(iterationCount, certificate, report),
             shifts.orElse(RoundNotice.Shifts.LAST_ROUND),
             rounds.getLastTotals()));
+  }
+
+  /** A cost that has the price of a morning twice has another optimum than the homes' bills. */
+  private Optional<StopReport> findStopReport() {
+    return loop.getStopReport()
+        .map(
+            report ->
+                report.reason() == StopReason.OPTIMAL && request.pricesMorningTwice()
+                    ? new StopReport(StopReason.STALLED, report.proofs())
+                    : report);
   }
 
   private WorkingTotals.Sums sumByZone(List<SealedContent.Proposal> proposals) {

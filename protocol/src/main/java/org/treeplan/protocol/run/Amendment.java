@@ -7,27 +7,24 @@ import java.util.List;
  * epoch in a token's iteration names the run that encrypted it.
  *
  * @param ancestors oldest first. The ledger sets them when it opens the run
- * @param countsUnderPrices see {@link RunRequest#countsUnderPrices}
+ * @param countsUnderPrices {@link RunRequest#countsUnderPrices} of the base
  * @param freezesNextDay whether the next day has a result, so that no load after midnight may
  *     change
  * @param tracksNextDay whether the ledger also reacts to a result that the next day gets later.
  *     False in requests of earlier releases, whose logged rounds must replay
  * @param dropsShifts whether this is a fresh run, which keeps only the anchors of its last ancestor
- * @param unpricedAncestorCount the ancestors that precede the first run that counts under prices.
- *     It is 0 if that is the first run, or if there is none
  */
 public record Amendment(
     List<Ancestor> ancestors,
     boolean countsUnderPrices,
     boolean freezesNextDay,
     boolean tracksNextDay,
-    boolean dropsShifts,
-    int unpricedAncestorCount) {
+    boolean dropsShifts) {
   /** Asks to continue the date's result, if there is one. */
   public static final Amendment REQUESTED = new Amendment(List.of(), false, false);
 
   public Amendment(List<Ancestor> ancestors, boolean countsUnderPrices, boolean freezesNextDay) {
-    this(ancestors, countsUnderPrices, freezesNextDay, true, false, 0);
+    this(ancestors, countsUnderPrices, freezesNextDay, true, false);
   }
 
   /** The final run with key {@code run}, whose tokens have at most epoch {@code lastEpoch}. */

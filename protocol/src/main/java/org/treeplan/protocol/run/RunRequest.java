@@ -159,8 +159,7 @@ public record RunRequest(
   }
 
   /**
-   * Returns whether this run or an ancestor has prices, so that no move changes the extension of a
-   * short plan.
+   * Returns whether plans are counted as under prices. An amendment counts them as its base does.
    */
   public boolean countsUnderPrices() {
     return getAncestors().isEmpty()
@@ -168,28 +167,9 @@ public record RunRequest(
         : amendment.orElseThrow().countsUnderPrices();
   }
 
-  /** Returns whether the lookahead keeps repeating the shifts of a result without prices. */
-  public boolean hasFixedExtension() {
-    return amendment.filter(runs -> runs.unpricedAncestorCount() > 0).isPresent();
-  }
-
-  /** Returns whether this is the first run that {@link #hasFixedExtension}. */
-  public boolean fixesExtension() {
-    return hasFixedExtension()
-        && amendment.orElseThrow().unpricedAncestorCount() == getAncestors().size();
-  }
-
-  /** Returns a request that extends short plans as the runs before {@link #fixesExtension} did. */
-  public RunRequest withoutFixedExtension() {
-    Amendment runs = amendment.orElseThrow();
-    return withAmendment(
-        new Amendment(
-            runs.ancestors(),
-            false,
-            runs.freezesNextDay(),
-            runs.tracksNextDay(),
-            runs.dropsShifts(),
-            0));
+  /** Returns whether the cost has the price of a short plan's morning again in the lookahead. */
+  public boolean pricesMorningTwice() {
+    return search.objective().name().equals("price") && includesLookahead() && !countsUnderPrices();
   }
 
   /** Returns the settings of the search, whose vectors and signals omit the frozen slots. */

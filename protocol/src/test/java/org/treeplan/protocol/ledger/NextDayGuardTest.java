@@ -97,8 +97,7 @@ class NextDayGuardTest {
   @CsvSource({"true,FINAL", "false,OPTIMIZING"})
   void endsAnAmendmentWithRoundsUnlessAnEarlierReleaseOpenedIt(
       boolean tracksNextDay, RunPhase expected) {
-    openRun(
-        "2027-01-12", 1_000_000, new Amendment(List.of(), false, false, tracksNextDay, false, 0));
+    openRun("2027-01-12", 1_000_000, new Amendment(List.of(), false, false, tracksNextDay, false));
     state.readRuns(runs -> runs.getById(AMENDMENT)).startWithoutRoot(nowMillis);
     finalizeTheNextDay();
 

@@ -21,8 +21,7 @@ record HomeLoad(int[] counted, int[] anchor, boolean isProfile) {
   static HomeLoad create(RunTruth run, int agent, Selection selection) {
     RunRequest request = run.getRequest();
     int[] counted = selection.countedWatts();
-    int[] anchor = run.computeFixedShift(agent, selection.watts().length);
-    Arrays.setAll(anchor, slot -> counted[slot] - anchor[slot]);
+    int[] anchor = counted.clone();
     selection.plans().ifPresent(plans -> subtractShift(anchor, selection.watts(), plans, request));
     int[] profile = run.resolveToken(agent, Token.STANDARD_PROFILE).countedWatts();
     int start = request.getFrozenSlotCount();

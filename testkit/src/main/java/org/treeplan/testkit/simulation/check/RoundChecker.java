@@ -174,12 +174,10 @@ public final class RoundChecker implements Observer {
               : selection.watts();
       planIndexes[agent] = (short) selection.planIndex();
       long[] recorded = computeRecordedPlan(run, agent);
-      int[] fixedShift = run.computeFixedShift(agent, selection.watts().length);
       int frozenCount = run.getRequest().getFrozenSlotCount();
       for (int slot = 0; slot < selection.countedWatts().length; slot++) {
         require(
-            slot < frozenCount
-                || recorded[slot] + fixedShift[slot] == selection.countedWatts()[slot],
+            slot < frozenCount || recorded[slot] == selection.countedWatts()[slot],
             Invariant.EXACT,
             () ->
                 name

@@ -2,7 +2,6 @@ package org.treeplan.testkit.simulation.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -87,20 +86,6 @@ public final class RunTruth {
 
   /** Decrypts {@code token} with the secret of {@code agent}. */
   public Selection resolveToken(int agent, Token token) {
-    return resolveToken(
-        agent,
-        token,
-        token.iteration() == 0 || !request.hasFixedExtension()
-            ? List.of()
-            : List.of(
-                new EarlierTokens(
-                    EarlierTokens.findExtensionTokens(earlierTokens).orElseThrow(),
-                    0,
-                    new BitSet(),
-                    true)));
-  }
-
-  private Selection resolveToken(int agent, Token token, List<EarlierTokens> earlier) {
     if (!token.isJoined()) {
       int[] watts = StandardProfile.computeWatts(request.profileShape(), getDailyWattHours(agent));
       return new Selection(agent, Selection.Kind.STANDARD_PROFILE, -1, watts, Optional.empty());
@@ -108,7 +93,7 @@ public final class RunTruth {
     if (readers[agent] == null) {
       readers[agent] = createReader(agent);
     }
-    return readers[agent].resolve(token, getDailyWattHours(agent), new int[0], earlier, agent);
+    return readers[agent].resolve(token, getDailyWattHours(agent));
   }
 
   /** Returns whether {@code token} names plans whose reference is not their default plan. */
@@ -120,7 +105,7 @@ public final class RunTruth {
 
   /** Returns the aggregate that the agent itself reads from a joined {@code token}. */
   long[] computeAggregate(int agent, Token token) {
-    int[] watts = resolveToken(agent, token, List.of()).countedWatts();
+    int[] watts = resolveToken(agent, token).countedWatts();
     long[] aggregate = readers[agent].computeAggregate(token).orElseThrow();
     Arrays.setAll(aggregate, word -> word < watts.length ? watts[word] : aggregate[word]);
     return aggregate;
@@ -164,8 +149,11 @@ public final class RunTruth {
   void inheritAnchors(RunTruth replaced) {
     IntStream.range(0, tokens.getSize())
         .forEach(agent -> tokens.set(agent, replaced.tokens.get(agent).withoutShift()));
-    replaced.earlierTokens.forEach(step -> earlierTokens.add(step.withoutShifts()));
-    earlierTokens.add(new EarlierTokens(tokens.copy(), 0, new BitSet(), request.fixesExtension()));
+    replaced.earlierTokens.forEach(
+        step ->
+            earlierTokens.add(
+                new EarlierTokens(step.tokens().withoutShifts(), step.frozenSlotCount())));
+    earlierTokens.add(new EarlierTokens(tokens.copy(), 0));
   }
 
   /** Makes the current tokens those that the frozen slots keep. */
@@ -190,27 +178,7 @@ public final class RunTruth {
       tokens.set(agent, amended.tokens.get(agent).withoutTag());
     }
     earlierTokens.addAll(amended.earlierTokens);
-    earlierTokens.add(
-        new EarlierTokens(
-            tokens.copy(), request.getFrozenSlotCount(), new BitSet(), request.fixesExtension()));
-  }
-
-  /**
-   * Returns the shift that the last result without prices has repeated in the lookahead, in the
-   * slots after a plan of {@code planSlotCount} slots.
-   */
-  public int[] computeFixedShift(int agent, int planSlotCount) {
-    int[] shift = new int[request.getSlotCount()];
-    if (base == null || !request.hasFixedExtension()) {
-      return shift;
-    }
-    if (!request.fixesExtension()) {
-      return base.computeFixedShift(agent, planSlotCount);
-    }
-    int[] unpriced = base.resolveToken(agent, base.getToken(agent)).countedWatts();
-    int[] priced = resolveToken(agent, base.getToken(agent), List.of()).countedWatts();
-    Arrays.setAll(shift, slot -> slot < planSlotCount ? 0 : unpriced[slot] - priced[slot]);
-    return shift;
+    earlierTokens.add(new EarlierTokens(tokens.copy(), request.getFrozenSlotCount()));
   }
 
   void addStoredBatch(SubtractedBatch batch) {
