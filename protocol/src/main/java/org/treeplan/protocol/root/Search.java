@@ -58,7 +58,10 @@ final class Search {
   private RetainedBound retainedBound;
 
   private boolean isInherited;
+
+  /** Stays true after such homes disconnect, since the loop may keep a bound with their slack. */
   private boolean hasUncountedHomes;
+
   private boolean hasUncommittedRevisions;
 
   /** Continues with the loop of {@code stopped}, if that is present. */
@@ -73,6 +76,7 @@ final class Search {
     proposedBound = committed.certificate();
     retainedBound = stopped.map(search -> search.retainedBound).orElse(RetainedBound.NONE);
     proposedReport = committed.stopReport();
+    hasUncountedHomes = stopped.filter(search -> search.hasUncountedHomes).isPresent();
     hasUncommittedRevisions = stopped.filter(Search::hasUncommittedRevisions).isPresent();
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
     totals =
@@ -167,7 +171,7 @@ final class Search {
   /** Voids the claims that do not cover the homes and plans of the latest iteration. */
   void recordMemberCounts(MemberCounts memberCounts) {
     loop.setHasEstimates(memberCounts.hasEstimates());
-    hasUncountedHomes = memberCounts.uncountedCount() > 0;
+    hasUncountedHomes |= memberCounts.uncountedCount() > 0;
     hasUncommittedRevisions |= memberCounts.changedCount() > 0 || memberCounts.revisedCount() > 0;
     if (memberCounts.changedCount() > 0) {
       loop.recordPlanChange();
