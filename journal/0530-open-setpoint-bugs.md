@@ -1,6 +1,6 @@
 # Four open bugs in a home's setpoints
 
-**Found by** a model tester of the host's fixes. None is fixed. Each has an `@ExpectedToFail` test in `RevisedSetpointsTest`, which fails at its last assertion without the annotation.
+**Found by** a model tester of the host's fixes. Entries 0700-0703 have the later fixes. Each had an `@ExpectedToFail` test in `RevisedSetpointsTest`, which fails at its last assertion without the annotation.
 
 ## A home with solar power runs a load twice or never
 

@@ -402,7 +402,7 @@ components:
         id: {type: string, maxLength: 128}
         cost: {type: number, minimum: -1000000, maximum: 1000000, default: 0, description: Lower is preferred.}
         default: {type: boolean, description: At most one plan. Without one the first plan is the default.}
-        payload: {description: Any JSON of at most 12288 bytes. It is returned with the selection.}
+        payload: {description: Any JSON of at most 12288 bytes with its setpoint series counted from midnight. It is returned with the selection.}
       oneOf:
         - title: Schedule
           required: [start, duration, unit, values]

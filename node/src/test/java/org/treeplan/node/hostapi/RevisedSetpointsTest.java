@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
 
@@ -299,6 +300,28 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
     assertThat(submitPlans(TODAY, "", createNightBatteryPlan(name, revisedWatts))).isEqualTo(200);
 
     assertThat(listActiveHours(TOMORROW, DEVICE)).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the carry-over adds a battery's change to the power, but not to its setpoint",
+      withExceptions = AssertionError.class)
+  void aCarriedBatteryChangeAgreesWithItsSetpoint() throws IOException {
+    var nextPlan = new HashMap<>(createCarPlan(TOMORROW, 0, 36, 2));
+    nextPlan.put("payload", Map.of("P_batt", createSeries()));
+    List<Integer> statuses =
+        List.of(
+            submitPlans(TODAY, "", createNightBatteryPlan("P_batt", 0)),
+            submitPlans(TOMORROW, "", nextPlan),
+            submitPlans(TODAY, "", createNightBatteryPlan("P_batt", 1500)));
+    if (!statuses.equals(List.of(200, 200, 200))) {
+      throw new IllegalStateException("the statuses are " + statuses + ", expected 200");
+    }
+
+    JsonNode slot = sendRequest("GET", "schedule?date=" + TOMORROW.date(), "").at("/slots/8");
+
+    assertThat(slot.get("watts").asInt() + slot.at("/setpoints/P_batt").asInt())
+        .isEqualTo(CAR_WATTS);
   }
 
   @Test
