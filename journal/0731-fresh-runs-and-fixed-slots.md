@@ -10,6 +10,9 @@ next day's result counts the load after midnight.
 Dropping shifts only in the unfrozen slots is impossible: a token names a whole plan, and the rest of the default plan does not fit the start of another.
 Turning the request into an amendment would silently do something else than it asks.
 
+**Open.** A model tester found that the check holds only at the opening: the next day can get its result meanwhile, and an outage can delay the final entry into the delivery day.
+Both need a way to end a run without replacing or hiding the result. `FreshRunTest` has them as expected failures.
+
 **Not changed.** With only stand-ins, or without a result, a fresh run has no frozen slots and plans the whole day, as documented.
 
 **Tests.** `FreshRunTest`; its four refusals failed before. `ContinuedRunTest.keepsSlotsFrozenOnlyIfTheyLackARevision` asserted the wrong freeze, and now expects the refusal.

@@ -15,4 +15,5 @@
 
 **Tests.** `RetentionClockTest`; three cases failed before.
 
-**Cost.** Downtime looks like a step. After over a day of it, a single replica deletes and erases up to 72 hours of uptime late.
+**Cost.** Downtime looks like a step. After over a day of it, a single replica deletes and erases up to 72 hours of uptime late. One tester's script for D15 steps
+a single replica's clock and expects the erasure at once, so it now fails. `EnrollmentRoutesTest` covers that erasure.

@@ -11,6 +11,10 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
+import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.KnownRounds;
@@ -129,25 +133,17 @@ class LostRunTest {
 
   @Test
   void countsTheLoadThatALostRunHasMovedOutOfElapsedSlots() {
-    int[][] watts = new int[2][24];
-    watts[0][7] = 3000;
-    watts[1][18] = 3000;
     RunRequest request = restored.createRequest(0).withFrozenSlotCount(13);
     for (int home = 0; home < HOME_COUNT; home++) {
-      restored.simulation.submitPlans(home, request.date(), new PlanSet(watts, new long[2], 0));
-      restored
-          .simulation
-          .getHosts()
-          .get(home)
-          .getDisk()
-          .storeServedPlan(
-              request.date(), new ServedPlan(home, watts[1], Optional.empty(), 12, 0, 0));
+      submitShiftedLoad(home, request.date(), 24);
     }
+    long[] expectedWatts = new long[24];
+    expectedWatts[18] = 3000L * HOME_COUNT;
 
     RunStatus run = restored.completeRun(request);
 
     assertThat(Aggregate.getWatts(run.latestRound().orElseThrow().total()))
-        .isEqualTo(Arrays.stream(watts[1]).mapToLong(value -> (long) HOME_COUNT * value).toArray());
+        .isEqualTo(expectedWatts);
     assertThat(run.waitingCount()).isZero();
     restored.simulation.advanceWallClock(Duration.ofDays(1));
     assertThatThrownBy(() -> restored.completeRun(restored.createFreshRequest(0)))
@@ -166,6 +162,41 @@ class LostRunTest {
       cluster.simulation.submitPlans(home, request.date(), new PlanSet(watts, new long[1], 0));
     }
     return cluster.completeRun(request).waitingCount();
+  }
+
+  @Test
+  void countsTheMovedLoadOfShortPlansUnderPrices() {
+    long[] prices = new long[24];
+    Arrays.fill(prices, Objective.PRICE_SCALE);
+    var objective =
+        new Objective("price", prices, Weights.NONE, new Limits(new long[0], new long[0]));
+    RunRequest day = restored.createRequest(0);
+    RunRequest request =
+        day.withSearch(SearchSettings.create(objective), day.startAtMillis())
+            .withLookahead(12, objective)
+            .withFrozenSlotCount(13);
+    for (int home = 0; home < HOME_COUNT; home++) {
+      submitShiftedLoad(home, request.date(), home < MIN_MOVERS ? 36 : 24);
+    }
+
+    RunStatus run = restored.completeRun(request);
+
+    assertThat(run.request().includesLookahead()).isTrue();
+    assertThat(run.latestRound().orElseThrow().total()[18]).isEqualTo(3000L * HOME_COUNT);
+  }
+
+  /** Submits plans, and serves one that has moved the default plan's load from 07:00 to 18:00. */
+  private void submitShiftedLoad(int home, String date, int slotCount) {
+    int[][] watts = new int[2][slotCount];
+    watts[0][7] = 3000;
+    watts[1][18] = 3000;
+    restored.simulation.submitPlans(home, date, new PlanSet(watts, new long[2], 0));
+    restored
+        .simulation
+        .getHosts()
+        .get(home)
+        .getDisk()
+        .storeServedPlan(date, new ServedPlan(home, watts[1], Optional.empty(), 12, 0, 0));
   }
 
   private void loseRevisions(int homeCount) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
 
@@ -64,6 +65,19 @@ class RepeatedBatchTest {
     date.executeRun(PEAK);
 
     assertThat(date.streamEstimatedAgents()).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sum of the reversals would reveal the remaining revision",
+      withExceptions = AssertionError.class)
+  void countsAllButOneHomeThatTakeACommittedBatchBack() {
+    date.executeRun(PEAK);
+    date.raisePlans(IntStream.range(1, REVISING_COUNT), -3000);
+
+    date.executeRun(PEAK);
+
+    assertThat(date.streamEstimatedAgents()).isSubsetOf(0);
   }
 
   @Test
