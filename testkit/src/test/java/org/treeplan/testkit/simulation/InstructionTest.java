@@ -83,6 +83,8 @@ class InstructionTest {
             PERMANENT_NANOS);
     run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > roundCount);
     run.runForSeconds(1);
+    // Two retransmissions keep a home from being polled for more than a second.
+    run.waitUntil(() -> Arrays.stream(polledRounds).allMatch(round -> round > 0));
     int[] minRounds = polledRounds.clone();
     run.runForSeconds(1);
 
