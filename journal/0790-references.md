@@ -24,8 +24,16 @@ No format changes. The digest in a token is a keyed hash of the chain of plan se
 That test is still a guess. If it wrongly says yes, the home is counted at its old selection until its batch, and exactly after it. If it wrongly says no, the home is an ordinary revision and is listed as `waiting`.
 
 **Limits.**
-- A chain has four elements, since a digest has 64 bits. Beyond that the reference stays, and the home's change travels as a move.
+- A chain has four elements, since a digest has 64 bits. Beyond that the reference is the default plan again.
 - `--fresh` starts such a home at its reference, which may be none of its plans. It moves like any revised home. Until then `moved_count` is one too low for it, and is never shown below 0.
 - The home needs all sets of its chain to move again after a disk loss.
 
-**Tests.** `RevisedShiftTest`: the two former expected failures, and three new cases. `PlanDigestsTest`.
+**Regressions, found by a model tester of this fix.**
+
+| how it showed | cause | change |
+| --- | --- | --- |
+| 25 homes that offered only an unselected old candidate missed a batch, and a broken cap counted as met | The reference was kept although the counted load was gone, so the change was a move | It is kept only if that load is still offered |
+| Two results gave the energy of one home's third revision | A full chain kept its reference, so the energy travelled in a move | It takes the default plan |
+| After a disk loss, resubmitting the counted plans did not resolve a home | The chain needs the earlier sets | If a new candidate is the reference, in power and cost, the chain names only the new set. **Otherwise the regression stays**: the home is counted exactly and follows its backup, but cannot move on that date. I kept the fix, since a wrong total in plain use is worse |
+
+**Tests.** `RevisedShiftTest`: the two former expected failures, and new cases for the opt-out and for two of the regressions. `PlanDigestsTest`.

@@ -1,16 +1,19 @@
 # 0791: A revision that only moved a load was never counted
 
-**Found by** a model tester of the core.
+**Found by** model testers of the core and of the clients.
 
 **How it showed.** 240 homes moved their default charge from the evening to noon. After two amendments all were estimates, and the total had 161 kW where the instructions had 815 kW.
 
-**Cause.** A batch needed `min_movers` changes of energy, so that its energy hides each home's. A batch without any change of energy needs no such protection.
+**Cause.** A batch needs `min_movers` changes of energy.
 
-**Fix.** An offer states that it moves a load, and `min_movers` such offers are a batch if it has no other member. Holders check a third masked count. An id has a field for the load alone,
-so a load that moves back hides nobody, even with another cost. After a restore, such a batch is treated like any other. The traits needed a second byte, which old data lacks.
+**First fix, undone.** `min_movers` offsets that all keep their energy were a batch. A model tester then let the search move 59 of 60 such homes back, and two totals gave the last one's change.
+The sketches see only shifts, and the offers' ids only offsets.
 
-Counting any change of load at the holders would have been shorter, but they would no longer have checked the energy.
+**Fix.** If `min_movers` such offsets of a zone wait in an amendment or a fresh run, its polls say so. Those homes keep their anchor's reference (journal 0790), so the change is a revised shift. The root approves it whatever it costs,
+and the sketches cover it. Fewer homes, and those of a first run, still join any batch of others. A home does not convert an offset that a restore may have lost.
 
-**Cost.** Fewer than `min_movers` changes of energy still wait. The reply's length is unchanged.
+Carry-overs must not become moves, because their sum is public. They keep the first fix, with a third masked count for the holders, and such a batch always omits `min_movers` of them.
 
-**Tests.** `SubtractionTest.movedLoadsHideNoChangeOfEnergy`, `movedLoadsThatAreTakenBackHideNoOther`.
+**Left.** A first run counts moved loads only in a batch of others. A move can undo an offset in the same way if the two plans differ in energy; that leak is older (`movesThatUndoABatchHideNoOther`, an expected failure).
+
+**Tests.** `SubtractionTest.movedLoadsHideNoChangeOfEnergy`, `movedLoadsThatAreTakenBackHideNoOther`, `movesThatUndoMovedLoadsHideNoOther`, `aBatchOfMovedCarryOversOmitsMinMovers`.

@@ -7,7 +7,7 @@
 **Cause.** A sketch covers whole plans, and is made before the boundary is known.
 
 **Fix.** The ledger gives each host its tokens of earlier totals. Each reply says by one flag per total whether the home differs from it, before and after its move (`DifferenceLayout`). The sums of one iteration give the root
-a lower bound, which each approved sum then changes exactly. Absent homes are not counted, so 0 is accepted only if all have replied. The fields are as wide as the roster needs, so small rosters, where coincidences are likely, compare more totals.
+a lower bound, which each approved sum then changes exactly. Absent homes are not counted. A lower count is accepted only if that part of the shifts equals round 0 or an earlier result, which the ledger's totals tell (`KnownParts`). The fields are as wide as the roster needs, so small rosters, where coincidences are likely, compare more totals.
 
 A lookahead changes only with `min_movers` long plans, so the search might never leave a state that cannot be revealed. The root rejects such a change instead, and the next poll forbids changes of the lookahead.
 
@@ -15,6 +15,8 @@ A lookahead changes only with `min_movers` long plans, so the search might never
 | --- | --- |
 | A sketch word per slot, each for an eighth of the homes | Not built. It covers all totals and absent homes, but doubles every reply, makes the guard 12 times as large, and misses changes in the first two hours |
 | A second sketch for the lookahead | Not built. It changes the stored guard, and cannot prove 32 of 40 long plans |
+| Accept 0 only if all homes have replied | Landed first. A model tester showed that one offline home kept 50 opt-outs out of every amendment |
+| Count a home with lost plans as differing | Landed first. The same tester hid a leak behind 40 lost disks. Such a home now counts as equal |
 | Counts for round 0 and four results only | Built. `RANDOM_ENROLLED` 44 then matched round 4 of its base |
 
 **Cost.** A reply has 8 more words, 64 bytes. Simulated `peak` runs with cars in 36 to 600 long plans, three seeds per row, each followed by an amendment with a cap 15% below the load:

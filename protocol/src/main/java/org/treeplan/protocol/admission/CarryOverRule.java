@@ -27,7 +27,9 @@ public record CarryOverRule(BatchRule rule, int waitingCount) {
     OfferTable offers = available.filterRows(row -> available.hasTrait(row, Offer.IS_CARRY_OVER));
     int missingCount = waitingCount - offers.getSize();
     int omittedCount =
-        missingCount == 0 ? 0 : Math.max(0, rule.policy().minMovers() - missingCount);
+        canOmitNone(offers, missingCount)
+            ? 0
+            : Math.max(0, rule.policy().minMovers() - missingCount);
     return offers.selectRows(offers.streamRows().skip(omittedCount));
   }
 
@@ -38,8 +40,15 @@ public record CarryOverRule(BatchRule rule, int waitingCount) {
     OfferTable others = selectOtherOffers(batch);
     int missingCount = waitingCount - batch.countTrait(Offer.HAS_CARRY_OVER);
     return (others.getSize() == 0 || rule.permitsBatch(others))
-        && (missingCount == 0
+        && (canOmitNone(batch, missingCount)
             || missingCount + others.countLoadChanges() >= rule.policy().minMovers());
+  }
+
+  /** A batch of moved loads always omits some, which hide the carry-overs of absent homes. */
+  private boolean canOmitNone(OfferTable offers, int missingCount) {
+    return missingCount == 0
+        && (offers.countTrait(Offer.CHANGES_ENERGY) >= rule.policy().minMovers()
+            || offers.countTrait(Offer.IS_EXPOSED) == offers.getSize());
   }
 
   private static OfferTable selectOtherOffers(OfferTable offers) {

@@ -34,7 +34,7 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** The member has sent an offset from the same anchor in a run that a restore has lost. */
   public static final int REPEATS_LOST_OFFSET = 128;
 
-  /** It changes the home's load but not its energy, and the operator cannot compute it. */
+  /** It is a carry-over that changes the home's load but not its energy. */
   public static final int MOVES_LOAD = 1 << 8;
 
   /** It includes a change of the previous day's instruction after midnight. */
@@ -42,6 +42,9 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
 
   /** It consists only of that change. */
   public static final int IS_CARRY_OVER = 1 << 10;
+
+  /** It changes the load but not the energy, and has no carry-over, so a move can carry it. */
+  public static final int CAN_BECOME_SHIFT = 1 << 11;
 
   /** The bits of an id that depend only on the load, and not on its cost. */
   public static final long LOAD_ID_MASK = 0xFFFFL << 32;

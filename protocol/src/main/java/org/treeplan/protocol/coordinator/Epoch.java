@@ -314,7 +314,8 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal(),
-            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones());
+            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones(),
+            order.kind() == IterationKind.MOVE ? batchGate.findShiftingZones() : new BitSet());
     IterationContext context =
         new IterationContext(
             run,

@@ -255,7 +255,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
 
   /** Returns the head of an unfinished run, or throws {@link RefusedException}. */
   public synchronized RunHead getHead(long run) {
-    return runs.getByKey(run).getHead();
+    return runs.getByKey(run).getHead(KnownParts.computeHashes(runs, runs.getByKey(run)));
   }
 
   /** Returns the summed standard profiles of the agents at the roster {@code indexes} of a run. */

@@ -605,6 +605,27 @@ final class RunRecord {
   }
 
   RunHead getHead() {
+    return getHead(new long[0]);
+  }
+
+  /** Returns each zone's sum of shifts in the latest total, if the sum of its anchors is known. */
+  List<long[]> sumLatestShifts() {
+    if (!anchors.hasTotals()) {
+      return List.of();
+    }
+    List<long[]> totals = getLatestTotals();
+    List<long[]> anchorTotals = anchors.totals().splitTotal(totals.get(0));
+    return IntStream.range(0, totals.size())
+        .mapToObj(
+            zone ->
+                IntStream.range(0, totals.get(zone).length)
+                    .mapToLong(word -> totals.get(zone)[word] - anchorTotals.get(zone)[word])
+                    .toArray())
+        .toList();
+  }
+
+  /** {@code knownPartHashes} are those of {@link KnownParts}. */
+  RunHead getHead(long[] knownPartHashes) {
     requireUnfinished();
     Optional<Round> latest = findLatestRound();
     List<long[]> totals = getLatestTotals();
@@ -623,7 +644,8 @@ final class RunRecord {
                 spec.runGrid().packTotals(totals),
                 spec.getGrid().isEmpty() ? new long[0] : blindings,
                 latest.flatMap(Round::stopReport)),
-            guard),
+            guard,
+            knownPartHashes),
         rounds.getLatestId(),
         tokens,
         homeSeedShare,

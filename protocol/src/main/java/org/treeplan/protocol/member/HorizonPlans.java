@@ -7,9 +7,10 @@ import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.EnergyTolerance;
 import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.privacy.DifferenceLayout.Part;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.PartHasher;
 import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.token.LinearChecksum;
 
 /** A stored plan set as one run counts it: cropped or extended to the run's horizon. */
 public final class HorizonPlans {
@@ -86,6 +87,10 @@ public final class HorizonPlans {
 
   /** Like {@link #addPlan}, for the reference of the {@link PlanChain}. */
   void addReference(long[] aggregate, int sign) {
+    if (chain.hasOwnReference()) {
+      addOwnReference(aggregate, sign);
+      return;
+    }
     if (chain.parent().isPresent()) {
       HorizonPlans parent = new HorizonPlans(chain.parent().get(), request);
       parent.addReference(aggregate, sign);
@@ -95,6 +100,20 @@ public final class HorizonPlans {
       parent.addPlan(aggregate, chain.parentIndex(), -sign);
     }
     addPlan(aggregate, stored.getDefaultIndex(), sign);
+  }
+
+  /** Adds the default plan minus its included shift, which counts one moved home. */
+  private void addOwnReference(long[] aggregate, int sign) {
+    int[] watts = getCountedWatts(chain.parentIndex());
+    long[] costs =
+        IntStream.of(stored.getDefaultIndex(), chain.parentIndex())
+            .mapToLong(stored::getLocalCost)
+            .sorted()
+            .toArray();
+    PlanSet shift = new PlanSet(new int[][] {watts, watts}, costs, 0);
+    stored.addTo(aggregate, stored.getDefaultIndex(), watts, sign);
+    shift.addTo(aggregate, 1, -sign);
+    shift.addTo(aggregate, 0, sign);
   }
 
   /** Returns whether the stored plan {@code index} equals {@code watts} in the unfrozen slots. */
@@ -197,22 +216,10 @@ public final class HorizonPlans {
 
   /** Hashes a shift's unfrozen slots, and what {@link #changesLookahead} tests. */
   ShiftHistory.Hashes hashParts(Shift shift) {
-    long unfrozenHash = 0;
-    long lookaheadHash = 0;
-    boolean repeatsMorning = !request.countsUnderPrices();
-    int daySlotCount = request.getDaySlotCount();
-    for (int slot = request.getFrozenSlotCount(), end = request.getSlotCount();
-        slot < end;
-        slot++) {
-      long watts = shift.getWatts(slot);
-      unfrozenHash += LinearChecksum.getCoefficient(slot) * watts;
-      if (slot >= daySlotCount) {
-        lookaheadHash +=
-            LinearChecksum.getCoefficient(slot)
-                * (watts - (repeatsMorning ? shift.getWatts(daySlots[slot]) : 0));
-      }
-    }
-    return new ShiftHistory.Hashes(unfrozenHash, lookaheadHash);
+    PartHasher hasher = new PartHasher(request, daySlots);
+    return new ShiftHistory.Hashes(
+        hasher.hashPart(Part.UNFROZEN_SLOTS, shift::getWatts),
+        hasher.hashPart(Part.LOOKAHEAD, shift::getWatts));
   }
 
   /** Returns the stored plans without their load after midnight. */

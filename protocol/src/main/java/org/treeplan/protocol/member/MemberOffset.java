@@ -89,19 +89,25 @@ final class MemberOffset {
         !token.isAnchored()
             || poll.request().tree().minMovers() == 1
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
-    int traitWithoutEnergy =
-        Member.hasWatts(poll, words) ? Offer.MOVES_LOAD : Offer.CHANGES_ONLY_COST;
+    int carryOver = classifyCarryOver(poll, words);
+    int moveTrait =
+        carryOver == 0
+            ? Offer.CAN_BECOME_SHIFT
+            : ((carryOver & Offer.IS_CARRY_OVER) == 0 ? 0 : Offer.MOVES_LOAD);
+    int traitWithoutEnergy = Member.hasWatts(poll, words) ? moveTrait : Offer.CHANGES_ONLY_COST;
     int traits =
         Offer.HAS_ID_FIELDS
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
-            | classifyCarryOver(poll, words)
+            | carryOver
             | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
             | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
             | (identity.isExposed(
                     plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
                 ? Offer.IS_EXPOSED
                 : 0);
-    traits |= isHidden(traits) && log.isLost(describeOffset(token)) ? Offer.REPEATS_LOST_OFFSET : 0;
+    if (isHidden(traits) && log.isLost(describeOffset(token))) {
+      traits = (traits | Offer.REPEATS_LOST_OFFSET) & ~Offer.CAN_BECOME_SHIFT;
+    }
     return Optional.of(
         new Offer(
             hashDefaultPlan(nextAnchor) ^ plans.findAnchor().map(this::hashDefaultPlan).orElse(0L),
@@ -208,14 +214,26 @@ final class MemberOffset {
     if (kind != IterationKind.MOVE) {
       return isMissing || kind == IterationKind.JOIN;
     }
-    hasReplacedMove = isMissing && !hasReplacedMove;
+    // Under a separable cost all homes move at once, and a later sum may lack the movers.
+    hasReplacedMove =
+        isMissing && !hasReplacedMove && !poll.request().search().objective().isSeparable();
     return hasReplacedMove;
   }
 
-  MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {
+  /** The next move carries {@code offer}, which a run after a restore must not repeat either. */
+  void convertToShift(Token base, Offer offer) {
+    recordOffset(base, offer);
+    plans.convertOffsetToShift();
+  }
+
+  private void recordOffset(Token base, Offer offer) {
     if (isHidden(offer.traits())) {
       log.recordOffset(describeOffset(base));
     }
+  }
+
+  MaskedReply createReply(MemberPoll poll, Token base, Offer offer) {
+    recordOffset(base, offer);
     LoadedPlans latest = plans.getLatest();
     SearchSettings search = poll.request().search();
     // Round 0 of plain I-EPOS is its first iteration.

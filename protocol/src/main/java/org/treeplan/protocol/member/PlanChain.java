@@ -9,7 +9,7 @@ import org.treeplan.core.plan.PlanSet;
  * includes a shift of that earlier set, and the reference excludes it.
  *
  * @param parentIndex the parent's candidate whose shift the default plan includes, or {@link
- *     #SAME_REFERENCE}
+ *     #SAME_REFERENCE}. If the parent is the set itself, the candidate that is the reference
  */
 record PlanChain(PlanSet plans, Optional<PlanChain> parent, int parentIndex) {
   static final int SAME_REFERENCE = -1;
@@ -19,6 +19,17 @@ record PlanChain(PlanSet plans, Optional<PlanChain> parent, int parentIndex) {
 
   static PlanChain of(PlanSet plans) {
     return new PlanChain(plans, Optional.empty(), SAME_REFERENCE);
+  }
+
+  /** Returns a chain that needs no earlier set, so it resolves after a disk loss. */
+  static PlanChain withOwnReference(PlanSet plans, int index) {
+    return new PlanChain(plans, Optional.of(of(plans)), index);
+  }
+
+  boolean hasOwnReference() {
+    return parentIndex != SAME_REFERENCE
+        && getLength() == 2
+        && parent.orElseThrow().plans.hasSameContent(plans);
   }
 
   int getLength() {
@@ -33,15 +44,14 @@ record PlanChain(PlanSet plans, Optional<PlanChain> parent, int parentIndex) {
 
   /**
    * Returns {@code revised} with a default plan that has the shift of candidate {@code index}. The
-   * last element of a chain is reserved for {@link #keepReference}, which is used instead.
+   * last element of a chain is reserved for {@link #keepReference}, so the result is empty there.
    */
-  PlanChain includeShift(PlanSet revised, int index) {
-    if (parentIndex != SAME_REFERENCE && index == plans.getDefaultIndex()) {
-      return new PlanChain(revised, parent, parentIndex);
+  Optional<PlanChain> includeShift(PlanSet revised, int index) {
+    if (parentIndex != SAME_REFERENCE && !hasOwnReference() && index == plans.getDefaultIndex()) {
+      return Optional.of(new PlanChain(revised, parent, parentIndex));
     }
-    return getLength() + 1 < MAX_LENGTH
-        ? new PlanChain(revised, Optional.of(this), index)
-        : keepReference(revised);
+    return Optional.of(new PlanChain(revised, Optional.of(this), index))
+        .filter(chain -> chain.getLength() < MAX_LENGTH);
   }
 
   /** Returns the reference in the slots of the stored plans. The caller must not modify it. */
@@ -49,6 +59,8 @@ record PlanChain(PlanSet plans, Optional<PlanChain> parent, int parentIndex) {
     int[] defaultWatts = plans.getWatts(plans.getDefaultIndex());
     if (parent.isEmpty()) {
       return defaultWatts;
+    } else if (hasOwnReference()) {
+      return plans.getWatts(parentIndex);
     }
     int[] parentWatts = parent.get().computeReferenceWatts();
     int[] includedWatts =
@@ -62,6 +74,10 @@ record PlanChain(PlanSet plans, Optional<PlanChain> parent, int parentIndex) {
 
   long computeReferenceCost() {
     long defaultCost = plans.getLocalCost(plans.getDefaultIndex());
+    if (hasOwnReference()) {
+      // The included shift has a cost, whether the home still states it or now prefers that plan.
+      return defaultCost - Math.abs(defaultCost - plans.getLocalCost(parentIndex));
+    }
     return parent
         .map(
             earlier ->

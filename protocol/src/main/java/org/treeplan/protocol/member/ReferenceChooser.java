@@ -31,28 +31,54 @@ record ReferenceChooser(
                       revised
                           .source()
                           .hasWatts(stored.getDefaultIndex(), chain.plans().getWatts(index)))
-          && !raisesCountedCost()) {
+          && shifts.stream().anyMatch(shift -> hasCountedLoad(chain, shift))) {
         return Optional.of(chain.keepReference(stored));
       }
     }
     return shifts.stream()
         .flatMap(counted -> findIncludedShift(counted).stream())
         .findFirst()
-        .map(included -> included.set().source().getChain().includeShift(stored, included.index()));
+        .flatMap(
+            included ->
+                findOwnReference(included)
+                    .or(
+                        () ->
+                            included
+                                .set()
+                                .source()
+                                .getChain()
+                                .includeShift(stored, included.index())));
   }
 
-  /** A total that kept the old cost of the counted plan would hide the gain of leaving it. */
-  private boolean raisesCountedCost() {
-    Shift counted = shifts.get(0);
-    PlanSet countedPlans = counted.set().source().getStored();
+  /** Returns whether a candidate is the reference of {@code chain} plus {@code shift}. */
+  private boolean hasCountedLoad(PlanChain chain, Shift shift) {
+    PlanChain shiftChain = shift.set().source().getChain();
+    int[] watts = chain.computeReferenceWatts().clone();
+    int[] selectedWatts = shiftChain.plans().getWatts(shift.index());
+    int[] referenceWatts = shiftChain.computeReferenceWatts();
+    for (int slot = 0; slot < Math.min(watts.length, selectedWatts.length); slot++) {
+      watts[slot] += selectedWatts[slot] - referenceWatts[slot];
+    }
+    return candidates.streamIndexes().anyMatch(index -> revised.source().hasWatts(index, watts));
+  }
+
+  /** Finds a revised plan that is the default plan without {@code included}, also in its cost. */
+  private Optional<PlanChain> findOwnReference(Shift included) {
     PlanSet stored = revised.source().getStored();
-    return candidates
-        .streamIndexes()
-        .filter(index -> index != stored.getDefaultIndex())
-        .anyMatch(
+    PlanChain counted = included.set().source().getChain();
+    long expectedCost =
+        stored.getLocalCost(stored.getDefaultIndex())
+            - counted.plans().getLocalCost(included.index())
+            + counted.computeReferenceCost();
+    return streamIndexes(revised)
+        .filter(
             index ->
-                revised.source().hasWatts(index, countedPlans.getWatts(counted.index()))
-                    && stored.getLocalCost(index) > countedPlans.getLocalCost(counted.index()));
+                streamUnfrozenSlots()
+                    .allMatch(
+                        slot -> revised.getShiftWatts(index, slot) == -included.getWatts(slot)))
+        .mapToObj(index -> PlanChain.withOwnReference(stored, index))
+        .filter(chain -> chain.computeReferenceCost() == expectedCost)
+        .findFirst();
   }
 
   /**

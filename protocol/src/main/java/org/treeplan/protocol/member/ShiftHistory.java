@@ -7,8 +7,8 @@ import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.DifferenceLayout.Part;
 
 /**
- * A member's shifts in the earlier totals of {@code layout}. A total that does not exist, or whose
- * plans are lost, differs from every shift.
+ * A member's shifts in the earlier totals of {@code layout}. A total that does not exist differs
+ * from every shift. One whose plans are lost differs from none, so the counts stay lower bounds.
  */
 record ShiftHistory(DifferenceLayout layout, List<Optional<Hashes>> hashesByTotal) {
   /** The hashes of one shift per {@link Part}. */
@@ -43,7 +43,7 @@ record ShiftHistory(DifferenceLayout layout, List<Optional<Hashes>> hashesByTota
     for (int index = 0; index < hashesByTotal.size(); index++) {
       Optional<Hashes> earlier = hashesByTotal.get(index);
       for (Part part : layout.parts()) {
-        if (earlier.isPresent() && earlier.get().getHash(part) == shift.getHash(part)) {
+        if (earlier.isEmpty() || earlier.get().getHash(part) == shift.getHash(part)) {
           flags &= ~(1L << layout.getFlagIndex(part, index));
         }
       }

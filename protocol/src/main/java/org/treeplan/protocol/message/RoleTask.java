@@ -133,5 +133,10 @@ public sealed interface RoleTask {
   record Reveal(int number) implements RoleTask {}
 
   /** The latest committed round, the inherited result, or the total of the standard profiles. */
-  record Baseline(RunState state, RoundProposal round, PublicationGuard guard) {}
+  record Baseline(
+      RunState state, RoundProposal round, PublicationGuard guard, long[] knownPartHashes) {
+    public Baseline(RunState state, RoundProposal round, PublicationGuard guard) {
+      this(state, round, guard, new long[0]);
+    }
+  }
 }

@@ -10,22 +10,20 @@ import org.treeplan.protocol.privacy.DifferenceLayout.Part;
  * frozen slots are known.
  *
  * @param lowerBounds by {@link DifferenceLayout#getFlagIndex}
- * @param isExact whether they cover all homes that can have a shift
  * @param lookaheadHash 0 while no lookahead differs from the total at which the counting began
  */
-public record DifferenceCounts(
-    DifferenceLayout layout, int[] lowerBounds, boolean isExact, long lookaheadHash) {
+public record DifferenceCounts(DifferenceLayout layout, int[] lowerBounds, long lookaheadHash) {
   public static final DifferenceCounts NONE = create(DifferenceLayout.NONE);
 
   public static DifferenceCounts create(DifferenceLayout layout) {
-    return new DifferenceCounts(layout, new int[layout.getFlagCount()], false, 0);
+    return new DifferenceCounts(layout, new int[layout.getFlagCount()], 0);
   }
 
   /** Raises the bounds to the sum of one iteration's replies, before any of its moves is added. */
-  public DifferenceCounts recordReplies(long[] words, boolean coversAllHomes) {
+  public DifferenceCounts recordReplies(long[] words) {
     int[] next = new int[lowerBounds.length];
     Arrays.setAll(next, flag -> Math.max(lowerBounds[flag], layout.countFlagsBefore(words, flag)));
-    return new DifferenceCounts(layout, next, isExact || coversAllHomes, lookaheadHash);
+    return new DifferenceCounts(layout, next, lookaheadHash);
   }
 
   public DifferenceCounts addMoves(long[] words) {
@@ -37,16 +35,16 @@ public record DifferenceCounts(
                 + layout.countFlagsAfter(words, flag)
                 - layout.countFlagsBefore(words, flag));
     return new DifferenceCounts(
-        layout, next, isExact, lookaheadHash + DifferenceLayout.getLookaheadHashChange(words));
+        layout, next, lookaheadHash + DifferenceLayout.getLookaheadHashChange(words));
   }
 
-  /** Returns whether no home or enough homes differ in {@code part} from each earlier total. */
+  /** Returns whether enough homes differ in {@code part} from each earlier total. */
   public boolean hidesPart(Part part, OpeningPolicy policy) {
     return !policy.isPrivate()
         || !layout.parts().contains(part)
         || (part == Part.LOOKAHEAD && lookaheadHash == 0)
         || IntStream.range(0, layout.getTotalCount())
             .map(totalIndex -> lowerBounds[layout.getFlagIndex(part, totalIndex)])
-            .allMatch(count -> count >= policy.minMovers() || (count == 0 && isExact));
+            .allMatch(count -> count >= policy.minMovers());
   }
 }

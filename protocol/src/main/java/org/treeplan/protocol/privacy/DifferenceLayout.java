@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * of {@code fieldBits} each, and then one more word:
  *
  * <pre>
- * | flags before the move | flags after it | replies | change of the lookahead's keyed hash |
+ * | flags before the move | flags after it | change of the lookahead's keyed hash |
  * </pre>
  */
 public record DifferenceLayout(List<Part> parts, int fieldBits) {
@@ -34,7 +34,7 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
 
   /** Returns how many earlier totals fit, including round 0, which is the first. */
   public int getTotalCount() {
-    int maxFlagCount = Math.min(Long.SIZE, ((WIDTH - 1) * getFieldsPerWord() - 1) / 2);
+    int maxFlagCount = Math.min(Long.SIZE, (WIDTH - 1) * getFieldsPerWord() / 2);
     return parts.isEmpty() ? 0 : maxFlagCount / parts.size();
   }
 
@@ -50,13 +50,9 @@ public record DifferenceLayout(List<Part> parts, int fieldBits) {
       addToField(words, flag, (flagsBefore >> flag) & 1);
       addToField(words, flagCount + flag, (flagsAfter >> flag) & 1);
     }
-    addToField(words, 2 * flagCount, 1);
+
     words[WIDTH - 1] = lookaheadHashChange;
     return words;
-  }
-
-  public int countReplies(long[] words) {
-    return getField(words, 2 * getFlagCount());
   }
 
   public static long getLookaheadHashChange(long[] words) {

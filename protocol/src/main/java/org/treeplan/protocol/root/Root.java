@@ -139,9 +139,13 @@ public final class Root {
       throw new IllegalStateException(
           "a baseline must arrive exactly in state LOADING; state is " + state);
     }
-    outcome.ifPresent(sums -> search.recordReplies(sums, task.memberCounts()));
+    outcome.ifPresent(search::recordReplies);
     List<SealedContent.Proposal> approved =
-        outcome.map(sums -> sums.report().proposals()).map(search::trimMoves).orElse(List.of());
+        outcome
+            .map(sums -> sums.report().proposals())
+            .map(search::trimMoves)
+            .map(search::rejectExposedLookaheads)
+            .orElse(List.of());
     boolean isMove = state == State.SEARCHING || state == State.CERTIFYING;
     if (isMove && search.claimMoveRetry(approved, countMovers(outcome))) {
       approved = List.of();
@@ -150,7 +154,7 @@ public final class Root {
         task.millisUntilFinal(),
         isMove,
         state == State.CERTIFYING || search.getLoop().isSynchronous());
-    approved = search.rejectExposedLookaheads(approved);
+
     List<SealedContent.Proposal> offsets = state == State.ADMITTING ? approved : List.of();
     Optional<RoundNotice> round = applyOutcome(task, outcome, approved);
     State next;

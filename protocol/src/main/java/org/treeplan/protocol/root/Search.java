@@ -81,12 +81,13 @@ final class Search {
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
     totals =
         WorkingTotals.createFromRound(
-            spec,
-            committed,
-            checkpoint
-                .filter(unused -> !(isInherited && request.dropsShifts()))
-                .map(RootCheckpoint::sketches)
-                .orElse(new long[0]));
+                spec,
+                committed,
+                checkpoint
+                    .filter(unused -> !(isInherited && request.dropsShifts()))
+                    .map(RootCheckpoint::sketches)
+                    .orElse(new long[0]))
+            .withKnownParts(baseline.knownPartHashes());
     loop =
         stopped
             .map(search -> search.loop)
@@ -248,8 +249,8 @@ final class Search {
     return !rounds.hasNewBatches(totals) && rounds.fitsLastRound(batchTotals);
   }
 
-  void recordReplies(Collector.Outcome sums, MemberCounts memberCounts) {
-    totals = totals.recordReplies(sumByZone(sums.received()), memberCounts.joinedCount());
+  void recordReplies(Collector.Outcome sums) {
+    totals = totals.recordReplies(sumByZone(sums.received()));
   }
 
   /**

@@ -19,6 +19,7 @@ import org.treeplan.protocol.privacy.DifferenceLayout;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
+import org.treeplan.protocol.run.PartHasher;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
@@ -27,7 +28,21 @@ import org.treeplan.protocol.run.RunSpec;
  *
  * @param batches those that have been added since the baseline, oldest first
  */
-record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
+record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin origin) {
+  /** The zones' totals at the baseline, and the hashes of the changes that lead to known parts. */
+  record Origin(List<long[]> totals, PartHasher hasher, long[] knownPartHashes) {}
+
+  WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
+    this(
+        spec,
+        zones,
+        batches,
+        new Origin(
+            zones.stream().map(Zone::total).toList(),
+            PartHasher.create(spec.request()),
+            new long[0]));
+  }
+
   /**
    * One zone's sums.
    *
@@ -54,13 +69,13 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
           differences.addMoves(ReplyLayout.getDifferenceCounts(words)));
     }
 
-    private Zone recordReplies(long[] words, boolean coversAllHomes) {
+    private Zone recordReplies(long[] words) {
       return new Zone(
           total,
           blinding,
           sketch,
           previousSketch,
-          differences.recordReplies(ReplyLayout.getDifferenceCounts(words), coversAllHomes));
+          differences.recordReplies(ReplyLayout.getDifferenceCounts(words)));
     }
   }
 
@@ -96,24 +111,22 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
         spec, Collections.nCopies(spec.getGrid().getZoneCount(), zero), List.of());
   }
 
+  WorkingTotals withKnownParts(long[] hashes) {
+    return new WorkingTotals(
+        spec, zones, batches, new Origin(origin.totals(), origin.hasher(), hashes));
+  }
+
   WorkingTotals addSums(Sums sums) {
     return addSums(sums, 1, batches);
   }
 
   /** Takes the {@link DifferenceCounts} of all sums that answer a poll of these totals. */
-  WorkingTotals recordReplies(Sums received, int joinedCount) {
-    int replyCount =
-        received.wordsByZone().values().stream()
-            .map(ReplyLayout::getDifferenceCounts)
-            .mapToInt(spec.createDifferenceLayout()::countReplies)
-            .sum();
+  WorkingTotals recordReplies(Sums received) {
     List<Zone> next = new ArrayList<>(zones);
     received
         .wordsByZone()
-        .forEach(
-            (zone, words) ->
-                next.set(zone, zones.get(zone).recordReplies(words, replyCount >= joinedCount)));
-    return new WorkingTotals(spec, next, batches);
+        .forEach((zone, words) -> next.set(zone, zones.get(zone).recordReplies(words)));
+    return new WorkingTotals(spec, next, batches, origin);
   }
 
   WorkingTotals addBatch(Sums offsets) {
@@ -184,7 +197,20 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
   }
 
   private boolean hidesPart(int zone, DifferenceLayout.Part part) {
-    return zones.get(zone).differences().hidesPart(part, spec.request().tree().toOpeningPolicy());
+    return zones.get(zone).differences().hidesPart(part, spec.request().tree().toOpeningPolicy())
+        || repeatsKnownPart(zone, part);
+  }
+
+  private boolean repeatsKnownPart(int zone, DifferenceLayout.Part part) {
+    long[] unmoved = origin.totals().get(zone).clone();
+    batches.stream()
+        .flatMap(batch -> Stream.ofNullable(batch.wordsByZone().get(zone)))
+        .forEach(words -> Aggregate.add(unmoved, ReplyLayout.getAggregate(words)));
+    long hash =
+        origin
+            .hasher()
+            .hashZonePart(zone, part, slot -> zones.get(zone).total()[slot] - unmoved[slot]);
+    return Arrays.stream(origin.knownPartHashes()).anyMatch(known -> known == hash);
   }
 
   RoundProposal createRound(
@@ -217,6 +243,6 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches) {
                     zone,
                     next.get(zone)
                         .addDelta(Arrays.stream(words).map(word -> sign * word).toArray())));
-    return new WorkingTotals(spec, next, nextBatches);
+    return new WorkingTotals(spec, next, nextBatches, origin);
   }
 }

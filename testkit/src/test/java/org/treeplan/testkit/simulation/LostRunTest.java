@@ -8,9 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.cost.Weights;
@@ -197,6 +199,34 @@ class LostRunTest {
         .get(home)
         .getDisk()
         .storeServedPlan(date, new ServedPlan(home, watts[1], Optional.empty(), 12, 0, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restore loses the sketches of the lost totals",
+      withExceptions = AssertionError.class)
+  void aRepeatedPriceRunHidesTheShiftOfAnAbsentHome() {
+    long lostWatts = sumShiftsUnderPrices(original, 0);
+    restoreLedger();
+
+    assertThat(lostWatts - sumShiftsUnderPrices(restored, 1)).isNotEqualTo(3000);
+  }
+
+  /** Returns the load that the homes from {@code firstHome} on have moved into slot 0. */
+  private static long sumShiftsUnderPrices(EnrolledCluster cluster, int firstHome) {
+    RunRequest request = cluster.createRequest(1);
+    for (int home = firstHome; home < HOME_COUNT; home++) {
+      int[][] watts = new int[2][24];
+      watts[0][18] = 3000 + home;
+      watts[1][0] = 3000 + home;
+      cluster.simulation.submitPlans(home, request.date(), new PlanSet(watts, new long[2], 0));
+    }
+    var search = SearchSettings.create(Objective.of("price", LongStream.range(0, 24).toArray()));
+    return cluster
+        .completeRun(request.withSearch(search, request.startAtMillis()))
+        .latestRound()
+        .orElseThrow()
+        .total()[0];
   }
 
   private void loseRevisions(int homeCount) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.cost.Weights;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.Selection;
@@ -291,13 +292,15 @@ class RevisedShiftTest {
     date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(REVERSED_PRICES);
 
-    assertExactSelections(date, 0);
+    assertThat(date.streamEstimatedAgents()).isEmpty();
   }
 
   @Test
   void anAmendmentCountsANewDefaultThatMakesTheOldOneCostlier() {
     SimulatedDate date = createPricedDate();
-    Objective flat = Objective.of("price", new long[SLOT_COUNT]);
+    Objective flat =
+        Objective.of("price", new long[SLOT_COUNT])
+            .withWeights(new Weights(0, 0.5, 1000, AGENT_COUNT));
     date.executeRun(flat);
     date.submitPlans(
         streamRevising(),
@@ -324,6 +327,70 @@ class RevisedShiftTest {
     date.executeRun(PRICES);
 
     assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  void aBatchCountsAFewHomesThatKeepOnlyAnUnselectedCandidate() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(REVERSED_PRICES);
+    date.submitPlans(
+        IntStream.range(0, 25), agent -> createPlans(date.getPlans(agent).getWatts(1)));
+    date.raisePlans(IntStream.range(50, AGENT_COUNT), 20);
+    date.executeRun(REVERSED_PRICES);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  void aFewHomesWithAnOffsetMoveWithTheOthersUnderPrices() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(REVERSED_PRICES);
+    date.raisePlans(IntStream.range(0, 25), 1);
+    date.executeRun(PRICES);
+
+    assertThat(date.getCountedWatts(0)[72]).isEqualTo(200);
+  }
+
+  @Test
+  void reorderedPlansWithANewForecastResolveAfterADiskLoss() {
+    SimulatedDate date = loseEarlierPlans(2);
+
+    assertExactSelections(date, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the reference of these plans depends on the lost ones",
+      withExceptions = AssertionError.class)
+  void aResubmittedSelectionWithANewForecastResolvesAfterADiskLoss() {
+    SimulatedDate date = loseEarlierPlans(3);
+
+    assertThat(date.getCountedWatts(0)).isEqualTo(date.getPlans(0).getWatts(0));
+  }
+
+  /**
+   * The selection gets 2 W more and becomes the default. The old default gets {@code addedWatts}.
+   */
+  private static SimulatedDate loseEarlierPlans(int addedWatts) {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    date.submitPlans(
+        streamRevising(),
+        agent ->
+            createPlans(
+                addLoad(date.getCountedWatts(agent), 0, SLOT_COUNT, 2),
+                addLoad(date.getPlans(agent).getWatts(0), 0, SLOT_COUNT, addedWatts)));
+    date.executeRun(REVERSED_PRICES);
+    date.simulation
+        .getHosts()
+        .forEach(
+            host -> {
+              host.killFor(SECOND);
+              host.getDisk().dropEarlierVersions();
+            });
+    date.simulation.getEvents().runFor(5 * SECOND);
+    date.executeRun(PRICES);
+    return date;
   }
 
   /** Requires that each revising home is counted at plan {@code planIndex}, and follows it. */

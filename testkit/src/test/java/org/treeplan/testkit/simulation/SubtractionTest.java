@@ -124,13 +124,17 @@ class SubtractionTest {
                     .toArray(int[][]::new));
     createDate(agent -> plansByCount.apply(2));
     date.cluster.openRun(createNightRequest(100, 0, false), 0);
-    date.simulation.getEvents().runFor(40 * EventQueue.SECOND);
+    waitUntilLoadStartsAt(106);
     date.submitPlans(IntStream.range(0, AGENT_COUNT), agent -> plansByCount.apply(3));
-    date.simulation.getEvents().runFor(20 * EventQueue.SECOND);
+    waitUntilLoadStartsAt(116);
     date.submitPlans(IntStream.range(1, AGENT_COUNT), agent -> plansByCount.apply(4));
     date.cluster.awaitFinalRuns();
 
     assertHidden(addLoad(addLoad(new int[144], 116, 4, 1000), 106, 4, -1000), SLOT_COUNT);
+  }
+
+  private void waitUntilLoadStartsAt(int slot) {
+    date.waitUntil(() -> listTotals().stream().anyMatch(total -> total[slot] > 0));
   }
 
   private void executeNightRun(int expensiveSlot, int eveningPrice) {
@@ -226,10 +230,90 @@ class SubtractionTest {
         IntStream.range(0, 80),
         agent -> SimulatedDate.createPlans(createPlans(agent, MORNING).getWatts(0)));
     date.executeRun(createPrices(EVENING));
+    assertThat(date.streamEstimatedAgents()).isEmpty();
     date.submitPlans(IntStream.range(1, 80), evening);
     date.executeRun(createPrices(EVENING));
 
-    assertThat(date.streamEstimatedAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS - 1);
+    assertHidden(computeMoveToMorning(), 0);
+  }
+
+  @Test
+  void movesThatUndoMovedLoadsHideNoOther() {
+    assertUndoneRevisionsHideAnother(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sketches cover only shifts, and the offers' ids only offsets",
+      withExceptions = AssertionError.class)
+  void movesThatUndoABatchHideNoOther() {
+    assertUndoneRevisionsHideAnother(1);
+  }
+
+  private void assertUndoneRevisionsHideAnother(int addedWatts) {
+    createDate(agent -> SimulatedDate.createPlans(createPlans(agent, EVENING).getWatts(0)));
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(
+        IntStream.range(0, 60),
+        agent ->
+            SimulatedDate.createPlans(
+                addLoad(createPlans(agent, MORNING).getWatts(0), 0, 1, addedWatts),
+                createPlans(agent, EVENING).getWatts(0)));
+    // The moves of the other homes give every token its latest plan set.
+    date.submitPlans(IntStream.range(60, AGENT_COUNT), agent -> createPlans(agent, EVENING));
+    date.executeRun(createPrices(EVENING));
+    date.waitUntil(() -> date.getCountedWatts(0)[MORNING] > 0);
+    disconnectHome();
+    date.executeRun(createPrices(0, 8, 16, MORNING));
+
+    assertHidden(addLoad(computeMoveToMorning(), 0, 1, addedWatts), 0);
+  }
+
+  @Test
+  void anOfflineHomeKeepsNoOtherFromLeavingTheLookahead() {
+    createDate(
+        agent -> agent >= 70 ? createTwoLoads(agent, 144, 100, 116) : createPlans(agent, EVENING));
+    executeNightRun(100, 50);
+    disconnectHome();
+    date.submitPlans(
+        IntStream.range(70, AGENT_COUNT),
+        agent -> SimulatedDate.createPlans(date.getPlans(agent).getWatts(0)));
+    executeNightRun(100, 50);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  void aBatchOfMovedCarryOversOmitsMinMovers() {
+    createDate(agent -> createPlans(0, EVENING));
+    date.executeRun(createPrices(EVENING));
+    int[] carried = addLoad(addLoad(new int[SLOT_COUNT], 30, 4, 500), 40, 4, -500);
+    date.submitPlans(
+        IntStream.range(0, AGENT_COUNT),
+        agent -> {
+          PlanSet plans =
+              date.getPlans(agent)
+                  .withWatts(
+                      index ->
+                          addLoad(
+                              addLoad(date.getPlans(agent).getWatts(index), 30, 4, 500),
+                              40,
+                              4,
+                              -500));
+          date.simulation
+              .getHosts()
+              .get(date.simulation.getShape().getHost(agent))
+              .getDisk()
+              .setCarriedWatts(plans, carried);
+          return plans;
+        });
+    date.executeRun(createPrices(EVENING));
+
+    assertThat(date.streamEstimatedAgents()).hasSize(TreeSettings.DEFAULT_MIN_MOVERS);
+  }
+
+  private static int[] computeMoveToMorning() {
+    return addLoad(addLoad(new int[SLOT_COUNT], MORNING, 8, 2000), EVENING, 8, -2000);
   }
 
   @ParameterizedTest
