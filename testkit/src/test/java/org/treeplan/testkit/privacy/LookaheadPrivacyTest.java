@@ -19,6 +19,7 @@ import org.treeplan.protocol.run.TreeSettings;
 import org.treeplan.testkit.simulation.ClusterShape;
 import org.treeplan.testkit.simulation.LinkModel;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
+import org.treeplan.testkit.simulation.scenario.StepObserver;
 
 /** Rosters in which only the first homes have plans that go past midnight. */
 class LookaheadPrivacyTest {
@@ -138,15 +139,13 @@ class LookaheadPrivacyTest {
   /** Submits one late plan, which lowers the cost. */
   private void scheduleExport(RunRequest request, int agent, int slotCount) {
     int[][] watts = {IntStream.range(0, slotCount).map(slot -> -1_000 - slot).toArray()};
-    cluster
-        .getSimulation()
-        .getEvents()
-        .schedule(
-            START_NANOS * 5 / 4,
-            () ->
-                cluster
-                    .getSimulation()
-                    .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0)));
+    StepObserver.scheduleAfterMove(
+        cluster.getSimulation(),
+        START_NANOS / 5,
+        () ->
+            cluster
+                .getSimulation()
+                .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0)));
   }
 
   private List<OpenedSum> executeRuns() {

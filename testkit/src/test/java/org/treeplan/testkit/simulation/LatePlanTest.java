@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Limits;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -25,6 +27,7 @@ import org.treeplan.testkit.simulation.check.AmendmentChecker;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.GroupLimit;
 import org.treeplan.testkit.simulation.check.RunTruth;
+import org.treeplan.testkit.simulation.scenario.StepObserver;
 
 /** Late and revised plans stall no search, under the default settings and a 100 ms round trip. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -53,13 +56,20 @@ class LatePlanTest {
     assertThat(IntStream.range(0, 10)).allMatch(this::isCountedExactly);
   }
 
-  @Test
-  void instructionsFollowTheCommittedRoundWhileHomesReviseUntilTheCutoff() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void instructionsFollowTheCommittedRoundWhileHomesReviseUntilTheCutoff(boolean followsFirstMove) {
     createCluster(WorkloadRun.generateHomes(1000), 0);
-    simulation.getEvents().schedule(START_NANOS, () -> scheduleRevisions(0, 480, SECOND / 2, -50));
+    Runnable revisions = () -> scheduleRevisions(0, 480, SECOND / 2, -50);
+    if (followsFirstMove) {
+      StepObserver.scheduleAfterMove(simulation, 34 * SECOND / 10, revisions);
+    } else {
+      simulation.getEvents().schedule(START_NANOS, revisions);
+    }
+    int windowSeconds = followsFirstMove ? 267 : 240;
 
-    RunTruth run = executeRun(PEAK, 240, false);
-    simulation.getEvents().runUntil(() -> false, START_NANOS + 240 * SECOND);
+    RunTruth run = executeRun(PEAK, windowSeconds, false);
+    simulation.getEvents().runUntil(() -> false, START_NANOS + windowSeconds * SECOND);
 
     assertThat(computeInstructedPeakWatts())
         .isLessThanOrEqualTo(Aggregate.getPeakWatts(run.getLatestRound().total()));
@@ -68,8 +78,9 @@ class LatePlanTest {
     assertThat(IntStream.range(0, 2 * (240 - 55))).allMatch(this::isCountedExactly);
   }
 
-  @Test
-  void countsLateHomesAndRevisionsIfFewHomesHaveAChoice() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsLateHomesAndRevisionsIfFewHomesHaveAChoice(boolean followsFirstMove) {
     List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(3000));
     for (int agent = 0; agent < homes.size(); agent++) {
       int[][] watts = new int[agent % 33 == 0 ? 12 : 1][];
@@ -81,14 +92,16 @@ class LatePlanTest {
       homes.set(agent, new PlanSet(watts, new long[watts.length], 0));
     }
     createCluster(homes, 177);
-    simulation
-        .getEvents()
-        .schedule(
-            START_NANOS + 15 * SECOND,
-            () -> {
-              IntStream.range(0, 177).forEach(agent -> revisePlans(agent, 0));
-              scheduleRevisions(177, 60, SECOND / 4, 20);
-            });
+    Runnable submissions =
+        () -> {
+          IntStream.range(0, 177).forEach(agent -> revisePlans(agent, 0));
+          scheduleRevisions(177, 60, SECOND / 4, 20);
+        };
+    if (followsFirstMove) {
+      StepObserver.scheduleAfterMove(simulation, 106 * SECOND / 10, submissions);
+    } else {
+      simulation.getEvents().schedule(START_NANOS + 15 * SECOND, submissions);
+    }
 
     executeRun(PEAK, 300, false);
 

@@ -15,13 +15,16 @@ import org.treeplan.testkit.simulation.check.CheckedCluster;
 
 class MassReturnTest {
   private static final int AGENT_COUNT = 6_400;
+  private static final long SEARCH_DELAY_NANOS = 33 * SECOND / 10;
 
   @Test
   void searchRecoversWhenAThirdOfTheHomesReturns() {
     assertThat((double) executeRun(AGENT_COUNT / 3)).isLessThan(1.01 * executeRun(0));
   }
 
-  /** Returns the final peak of a run in which some agents are down for its first 20 s. */
+  /**
+   * Returns the final peak of a run in which some agents are down for the first 20 s of its search.
+   */
   private static long executeRun(int absentCount) {
     CheckedCluster cluster =
         new CheckedCluster(1, new ClusterShape(AGENT_COUNT, 8, 0, 3, 24, LinkModel.DATA_CENTER));
@@ -31,7 +34,7 @@ class MassReturnTest {
             TreeSettings.create(4, 512, 32, 1),
             SearchSettings.create(Objective.of("peak")),
             20 * SECOND,
-            60 * SECOND,
+            60 * SECOND + SEARCH_DELAY_NANOS,
             false));
     simulation.addObserver(
         new Observer() {
@@ -39,7 +42,11 @@ class MassReturnTest {
           public void onCommit(Command command, Reply reply, byte[] entry) {
             if (command instanceof Command.CommitJoins) {
               IntStream.range(0, absentCount)
-                  .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, 20 * SECOND));
+                  .forEach(
+                      agent ->
+                          simulation
+                              .getAgentFaults()
+                              .crashAgent(agent, 20 * SECOND + SEARCH_DELAY_NANOS));
             }
           }
         });

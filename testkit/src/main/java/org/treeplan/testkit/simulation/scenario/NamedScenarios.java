@@ -198,7 +198,7 @@ public final class NamedScenarios {
       case OUTAGE -> {
         simulation
             .getEvents()
-            .schedule(0, () -> injectFault(Fault.CORRELATED_OUTAGE, 0, START_NANOS + 30 * SECOND));
+            .schedule(0, () -> injectFault(Fault.CORRELATED_OUTAGE, 0, START_NANOS + 53 * SECOND));
         runAfterRounds(2, step -> injectFault(Fault.CORRELATED_OUTAGE, 0, 20 * SECOND));
       }
       case ROOT_AND_LEDGER -> {

@@ -8,11 +8,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.treeplan.protocol.message.Call;
+import org.treeplan.protocol.message.IterationKind;
 import org.treeplan.protocol.message.Message;
 import org.treeplan.protocol.message.Poll;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.testkit.simulation.Observer;
+import org.treeplan.testkit.simulation.Simulation;
 
 /**
  * Describes each message of an iteration as {@link ProtocolStep}s, and runs the triggers on them.
@@ -37,6 +39,16 @@ public final class StepObserver implements Observer {
           }
           return isDue;
         });
+  }
+
+  /** Runs {@code action} once, {@code delayNanos} after the next poll for a move. */
+  public static void scheduleAfterMove(Simulation simulation, long delayNanos, Runnable action) {
+    StepObserver steps = new StepObserver();
+    simulation.addObserver(steps);
+    steps.addTrigger(
+        1,
+        step -> step.poll().kind() == IterationKind.MOVE,
+        step -> simulation.getEvents().schedule(delayNanos, action));
   }
 
   /** Returns the agent that was last asked to collect for {@code cohort}. */
