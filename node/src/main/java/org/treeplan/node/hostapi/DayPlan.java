@@ -74,6 +74,7 @@ record DayPlan(
                 () ->
                     new CarriedLoads(loads, previous.getWattsAfterMidnight(), setpoints, watts)
                         .findRemovedLoads(true));
+    // A final day crops the power of a longer revision. A load that this cuts off is completed.
     int carriedSlotCount = previous.getWattsAfterMidnight().length;
     return new DayPlan(
         day,
@@ -81,7 +82,13 @@ record DayPlan(
         round,
         version,
         continued,
-        own.addLoads(loads, isRemoved.or((name, slot) -> slot >= carriedSlotCount)));
+        own.addLoads(
+            loads,
+            (name, slot) ->
+                isRemoved.test(name, Math.max(0, Math.min(slot, carriedSlotCount - 1)))
+                    || (slot >= carriedSlotCount
+                        && !previous.setpoints.continuesLoad(
+                            name, previous.day.getSlotCount() + slot, previous.watts.length))));
   }
 
   private BiPredicate<String, Integer> findRemovedLoads(PlanVersion stored) {

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public final class CarriedLoads {
   /** The share of a load that the power must lack. The rest allows for a new forecast. */
-  private static final double MIN_MISSING_SHARE = 0.75;
+  static final double MIN_MISSING_SHARE = 0.75;
 
   /**
    * Consecutive slots in which only the previous day's instruction runs the device {@code name}.

@@ -119,15 +119,31 @@ public record FollowedPlan(
   public void checkAddedLoad(Submission submission, int[] nextWatts, Setpoints nextSetpoints) {
 
     int daySlotCount = day.getSlotCount();
+    int reference = findReference(submission);
+    int[] plan = submission.plans().getWatts(reference);
+    int[] joined =
+        IntStream.concat(Arrays.stream(watts).limit(daySlotCount), Arrays.stream(nextWatts))
+            .toArray();
+    Setpoints own = submission.parseSetpoints(reference, daySlotCount);
+    Setpoints current = parseSetpoints();
+    // The rest of a load that this instruction's end cuts off needs only the next day's power.
+    BiPredicate<String, Integer> completesLoad =
+        (name, slot) ->
+            slot < Math.min(plan.length, joined.length)
+                && own.continuesLoad(name, slot, watts.length)
+                && current.getValue(name, watts.length - 1) != 0
+                && plan[slot] - joined[slot]
+                    < CarriedLoads.MIN_MISSING_SHARE * own.getValue(name, slot);
     var nextDay =
         new FollowedPlan(
             day,
-            IntStream.concat(Arrays.stream(watts).limit(daySlotCount), Arrays.stream(nextWatts))
-                .toArray(),
-            nextSetpoints.prependSlots(daySlotCount).formatSeries(),
+            joined,
+            nextSetpoints
+                .prependSlots(daySlotCount)
+                .addLoads(own, completesLoad.negate())
+                .formatSeries(),
             elapsedSlotCount,
             true);
-    int reference = findReference(submission);
     double wattHours =
         Math.min(
             computeAddedWattHours(submission, reference),

@@ -295,6 +295,16 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
         && seriesByName.keySet().stream().allMatch(name -> getValue(name, slot) == 0);
   }
 
+  /**
+   * Returns whether {@code slot} is at or past {@code endSlot}, and the device {@code name} has
+   * been on since before that end.
+   */
+  public boolean continuesLoad(String name, int slot, int endSlot) {
+    return endSlot > 0
+        && slot >= endSlot
+        && IntStream.rangeClosed(endSlot - 1, slot).allMatch(index -> getValue(name, index) != 0);
+  }
+
   private boolean runsOtherDevice(int slot) {
     return seriesByName.keySet().stream()
         .anyMatch(

@@ -292,6 +292,7 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
 
     assertThat(getInstruction(TODAY).get("values").get(4 * expectedHour).asInt())
         .isEqualTo(CAR_WATTS);
+    assertThat(listScheduledHours()).isEqualTo(storeFormat == 4 ? List.of(18) : List.of());
   }
 
   @Test

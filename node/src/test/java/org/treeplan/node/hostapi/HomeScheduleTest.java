@@ -448,6 +448,11 @@ class HomeScheduleTest {
       int[] indexes = findContinuingPlans(day, plans, createFixedLoad(day, round));
       assertThat(indexes).as("the plans that continue after %s", history).isNotEmpty();
       int index = indexes[random.nextInt(indexes.length)];
+      if (!variesPlans && request.reservedAfterMillis() == 0) {
+        assertThat(createFixedLoad(day, round).computeDistanceWatts(plans.getWatts(index)))
+            .as("the difference in the frozen slots after %s", history)
+            .isZero();
+      }
       day.ledger.commitPlan(store, plans, index);
       expected = keepElapsedSlots(day, before, plans.getWatts(index));
       day.ledger.backUpInstruction(store, expected);

@@ -325,6 +325,33 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aLongerRevisionCompletesTheChargeThatAFinalNightHasCutOff() throws IOException {
+    finalizeNextDay(createCarPlan(TODAY, 0, 27, 26));
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 16, 30, 26, 27))).isEqualTo(400);
+    assertThat(
+            submitPlans(
+                TOMORROW,
+                "",
+                createPlan(TOMORROW, 0, 24, createSeries(2, 3), DEVICE, createSeries())))
+        .isEqualTo(200);
+
+    for (int endHour : new int[] {30, 32}) {
+      assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 16, endHour, 26, 27))).isEqualTo(200);
+      assertChargingHours(26, 27);
+    }
+  }
+
+  @Test
+  void aRollingPlanMayDifferFromAFinalDayAfterItsNoon() throws IOException {
+    finalizeNightCharge();
+    int[] load = Arrays.copyOf(createSeries(26 - 16, 38 - 16), 96);
+
+    assertThat(submitPlans(TODAY, "", createLatePlan(16, load, Map.of(DEVICE, load))))
+        .isEqualTo(200);
+    assertChargingHours(26, 43);
+  }
+
+  @Test
   void aLaterRunOfTheNextDayHidesNoNewLoadInItsNight() throws IOException {
     finalizeNextDay(createCarPlan(TODAY, 0, 36));
     putPlans(TOMORROW, -1, 18);

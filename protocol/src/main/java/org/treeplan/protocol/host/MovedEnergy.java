@@ -22,6 +22,9 @@ import org.treeplan.protocol.member.LoadChanges;
  * forecast. Plans that name none have only their imported power to compare.
  */
 public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds) {
+  /** The default lookahead. A rolling plan only predicts what the next day does after it. */
+  private static final int NIGHT_SECONDS = 12 * 3600;
+
   /**
    * Returns the watt-hours that {@code plan} moves into the elapsed slots, or 0 within the
    * tolerance.
@@ -44,8 +47,14 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
         : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount);
   }
 
-  /** Returns the watt-hours of a load that {@code plan} adds in a next day that is final, or 0. */
-  public double computeAddedWattHours(int[] plan, LoadChanges loads) {
+  /**
+   * Returns the watt-hours of a load that {@code wholePlan} adds before the noon of a next day that
+   * is final, or 0.
+   */
+  public double computeAddedWattHours(int[] wholePlan, LoadChanges loads) {
+    int[] plan =
+        Arrays.copyOf(
+            wholePlan, Math.min(wholePlan.length, daySlotCount + NIGHT_SECONDS / slotSeconds));
     if (followed.nextDaySlot().isEmpty() || followed.watts().length < daySlotCount) {
       return 0;
     }
