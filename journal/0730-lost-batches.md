@@ -20,7 +20,8 @@ lost disks matter only if nearly all shared members have lost theirs. A disk of 
 **The first version leaked.** It compared hashes of the plans, and let `min_movers` offers with other hashes hide the rest. A model tester got an offline home's plan in four ways:
 with undone carry-overs, with small revisions, with new disks, and with revisions that were taken back. A revised plan differs from the lost one only by the revision. It also withheld every moved load.
 
-**Limits.** An offer that is in an uncommitted group of the backup is covered only by that group, as before, although a lost run may have split it.
+**Limits.** If nearly all homes lose their disks too, only round 0 of the first run is protected, as in 25b67d8. The guess covered more of that case, which
+the ledger cannot tell from a restore that lost nothing; `LostRunTest` has it as an expected failure. An offer that is in an uncommitted group of the backup is covered only by that group, as before, although a lost run may have split it.
 The homes that are left out stay estimates for that date, even if they revise. Fewer than `min_movers` homes that were not in the lost run wait for a later batch.
 
 **Tests.** `LostRunTest` replaces `RestoreGuardTest`, which asked the ledger alone and whose two expected failures no ledger could meet together with its other cases.

@@ -411,9 +411,9 @@ record RunLifecycle(
         .orElseGet(registry::createRoster);
   }
 
-  /** From ledger format 6 on, the members report what a restore has lost, in their offers. */
+  /** The members report the runs that a restore has lost, unless they have lost their disks too. */
   private boolean isRepeat(RunRequest request) {
-    return (runs.isRestored() && !usesFormat6())
+    return runs.isRestored()
         || runs.findNewest(request.date(), phase -> true)
             .filter(run -> version < LedgerFormat.ANCHOR_VERSION || mayHaveOpenedPlans(run))
             .isPresent();

@@ -61,7 +61,12 @@ class ClusterCommandIT {
     assertThat(children).hasSameSizeAs(manifest.processes());
     launcher.destroyForcibly().waitFor();
     TestProcesses.waitUntilExited(children);
-    // The restart stores a plan of 300 kW, above the power limit that the first start has derived.
+    startLauncher(DATE);
+    assertThat(ledger.getLatestRound(runId)).usingRecursiveComparison().isEqualTo(finalRound);
+    stopLauncher();
+
+    // The next restart stores a plan of 300 kW, above the power limit that the first start has
+    // derived.
     Files.writeString(
         PlanFiles.listFiles(directory.resolve("plans")).values().iterator().next(),
         "0:" + String.join(",", Collections.nCopies(finalRound.totalWatts().length, "300")) + "\n");

@@ -51,7 +51,8 @@ class LostRunTest {
   void protectsADateWhoseLostRunOpenedAWeekAhead() {
     planDay(original, 7);
     restoreLedger();
-    assertThat(planDay(restored, 1)).isZero();
+    planDay(restored, 1);
+    assertThat(planDay(restored, 2)).isZero();
     restored.simulation.advanceWallClock(Duration.ofDays(6));
     assertThat(planDay(restored, 7)).isEqualTo(MIN_MOVERS);
   }
@@ -109,6 +110,14 @@ class LostRunTest {
         .subList(0, MIN_MOVERS)
         .forEach(host -> host.getDisk().dropVersions(0));
     restoreLedger();
+    assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
+  void protectsALaterRunIfAllHomesHaveLostTheirDisks() {
+    planDay(original, 1);
+    restoreLedger(known -> KnownRounds.NONE);
     assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
   }
 
@@ -250,6 +259,8 @@ class LostRunTest {
     }
     restored.simulation.advanceWallClock(Duration.ofHours(1));
     restored.execute(new Command.MarkRestored(1));
+    // The first run is protected whatever the hosts know, so it takes a date that no test uses.
+    assertThat(planDay(restored, 100)).isEqualTo(MIN_MOVERS);
   }
 
   /** Returns the number of homes that wait after the first run of {@code day}. */
