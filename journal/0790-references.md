@@ -3,7 +3,7 @@
 **Found by** the author of journal 0590, and a model tester of that fix.
 
 **How it showed.** 20 homes submitted their selected plan as the default, and 40 other revisions completed a batch. The total had the 20 shifts twice.
-A home that did so beside a new candidate could not move until other homes filled a batch. One that reordered its plans and then opted out was counted at its old default plan.
+A home that did so beside a new candidate could not move until other homes filled a batch.
 
 **Cause.** A default plan that includes the counted shift splits one small change into a large offset and a large move that cancel. Batches and moves are opened
 independently, so a total can get one without the other. Journal 0590 tried to open both together, which needs `min_movers` such homes.
@@ -26,6 +26,7 @@ That test is still a guess. If it wrongly says yes, the home is counted at its o
 **Limits.**
 - A chain has four elements, since a digest has 64 bits. Beyond that the reference is the default plan again.
 - `--fresh` starts such a home at its reference, which may be none of its plans. It moves like any revised home. Until then `moved_count` is one too low for it, and is never shown below 0.
+- A home that reorders its plans, moves back and then opts out is counted at the right load, but as an estimate until its next reply is in an approved sum.
 - The home needs all sets of its chain to move again after a disk loss.
 
 **Regressions, found by a model tester of this fix.**
