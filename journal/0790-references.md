@@ -26,7 +26,6 @@ That test is still a guess. If it wrongly says yes, the home is counted at its o
 **Limits.**
 - A chain has four elements, since a digest has 64 bits. Beyond that the reference is the default plan again.
 - `--fresh` starts such a home at its reference, which may be none of its plans. It moves like any revised home. Until then `moved_count` is one too low for it, and is never shown below 0.
-- A home that reorders its plans, moves back and then opts out is counted at the right load, but as an estimate until its next reply is in an approved sum.
 - The home needs all sets of its chain to move again after a disk loss.
 
 **Regressions, found by a model tester of this fix.**

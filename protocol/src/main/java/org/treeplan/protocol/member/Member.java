@@ -173,7 +173,7 @@ public final class Member {
     statistics[PlanChooser.SLACK_INDEX] =
         EstimateSlack.computeSlack(
             plans, nearest.index(), poll.signal().orElseThrow().boundWeights());
-    Shift next = new Shift(latest, latest.source().toEligibleIndex(index));
+    Shift next = plans.normalizeShift(new Shift(latest, latest.source().toEligibleIndex(index)));
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
     if (movesLookahead

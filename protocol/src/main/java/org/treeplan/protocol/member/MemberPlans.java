@@ -237,6 +237,27 @@ final class MemberPlans {
     return Objects.requireNonNull(submitted);
   }
 
+  /**
+   * Returns the anchor's shift of zero for a reordered copy of its default plan, which would count
+   * as moved.
+   */
+  Shift normalizeShift(Shift next) {
+    if (anchor == null
+        || anchor.digest() != anchor.storedDigest()
+        || next.set().digest() == next.set().storedDigest()) {
+      return next;
+    }
+    Shift zero = new Shift(anchor, anchor.getDefaultIndex());
+    return next.computeDistance(zero) == 0
+            && next.set()
+                .source()
+                .hasWatts(next.index(), anchor.source().getStored().getWatts(zero.index()))
+            && next.set().plans().getLocalCost(next.index())
+                == anchor.plans().getLocalCost(zero.index())
+        ? zero
+        : next;
+  }
+
   /** Returns the shift of the latest candidates that is nearest to the counted one. */
   Shift findNearestShift() {
     Shift counted = getShift();

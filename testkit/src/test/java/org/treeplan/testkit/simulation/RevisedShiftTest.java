@@ -292,15 +292,16 @@ class RevisedShiftTest {
     date.submitPlans(streamRevising(), agent -> createPlans(date.getPlans(agent).getWatts(0)));
     date.executeRun(REVERSED_PRICES);
 
-    assertThat(date.streamEstimatedAgents()).isEmpty();
+    assertExactSelections(date, 0);
   }
 
-  @Test
-  void anAmendmentCountsANewDefaultThatMakesTheOldOneCostlier() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5})
+  void anAmendmentCountsANewDefaultThatMakesTheOldOneCostlier(double beta) {
     SimulatedDate date = createPricedDate();
     Objective flat =
         Objective.of("price", new long[SLOT_COUNT])
-            .withWeights(new Weights(0, 0.5, 1000, AGENT_COUNT));
+            .withWeights(new Weights(0, beta, 1000, AGENT_COUNT));
     date.executeRun(flat);
     date.submitPlans(
         streamRevising(),
@@ -311,7 +312,8 @@ class RevisedShiftTest {
                 0));
     date.executeRun(flat);
 
-    assertExactSelections(date, 0);
+    // Without a weight on local costs, the homes keep their counted load.
+    assertExactSelections(date, beta > 0 ? 0 : 1);
   }
 
   @Test
