@@ -92,7 +92,7 @@ final class MemberOffset {
     int carryOver = classifyCarryOver(poll, words);
     int moveTrait =
         carryOver == 0
-            ? Offer.CAN_BECOME_SHIFT
+            ? getShiftTrait()
             : ((carryOver & Offer.IS_CARRY_OVER) == 0 ? 0 : Offer.MOVES_LOAD);
     int traitWithoutEnergy = Member.hasWatts(poll, words) ? moveTrait : Offer.CHANGES_ONLY_COST;
     int traits =
@@ -114,6 +114,13 @@ final class MemberOffset {
             token.getAnchorDigest(),
             context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0,
             false));
+  }
+
+  /** A longer {@link PlanChain} would have no room for the next revision. */
+  private int getShiftTrait() {
+    return plans.findAnchor().filter(anchor -> anchor.digest() == anchor.storedDigest()).isPresent()
+        ? Offer.CAN_BECOME_SHIFT
+        : 0;
   }
 
   private int classifyCarryOver(MemberPoll poll, long[] offset) {

@@ -97,7 +97,27 @@ record ReferenceChooser(
         .filter(included -> keepsShift(counted, included))
         .min(
             Comparator.comparingDouble(this::computeSquaredOffset)
-                .thenComparing(included -> included.index() != counted.index()));
+                .thenComparing(included -> included.index() != counted.index()))
+        .or(() -> findInheritedShift(counted));
+  }
+
+  /**
+   * Once a default plan includes a shift, so do its revisions. Their offset would repeat it
+   * otherwise.
+   */
+  private Optional<Shift> findInheritedShift(Shift counted) {
+    return findDefaultShift(counted.set())
+        .or(
+            () ->
+                anchor
+                    .flatMap(ReferenceChooser::findDefaultShift)
+                    .filter(included -> keepsShift(counted, included)));
+  }
+
+  private static Optional<Shift> findDefaultShift(LoadedPlans set) {
+    return set.digest() == set.storedDigest()
+        ? Optional.empty()
+        : Optional.of(new Shift(set, set.getDefaultIndex()));
   }
 
   /**
