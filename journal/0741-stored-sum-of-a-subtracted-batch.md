@@ -13,7 +13,10 @@ No checksum is stored, because the ledger derives the blinding from the total an
 | The ledger adds it when an amendment opens | It does not know the offers. If 47 homes have taken the revision back, it makes 47 estimates out of one |
 | The root adds it | It needs a task for a sum without pools. Its gain is that the same run could count the batch |
 
-**Open.** A batch that is lost with its root, or still waits at the close, is not stored. Nor can homes take back a committed batch that a few keep.
+**A bug of the fix.** A model tester had 15 of 40 homes withdraw the outliers that made the batch unfit. The amendment counted them: 238 kW for a real 193 kW.
+A batch is now added only if no member is known to have withdrawn or replaced its offer. `addsNoStoredBatchThatOneHomeHasTakenBack` failed before.
+
+**Open.** The others of such a batch stay estimates. A batch that is lost with its root, or still waits at the close, is not stored. Nor can homes take back a committed batch that a few keep.
 
 **Tests.** `RepeatedBatchTest`: the former expected failure, frozen slots, and a batch that most homes have taken back.
 

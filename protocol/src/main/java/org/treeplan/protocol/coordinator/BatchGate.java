@@ -16,6 +16,9 @@ import org.treeplan.protocol.admission.LostBatchRule;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.admission.SubtractedBatch;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.message.MemberStatus;
 import org.treeplan.protocol.timing.Timeouts;
 
 /**
@@ -97,7 +100,22 @@ final class BatchGate {
                         && current.ids()[row] == earlier.ids()[row]
                         && !selectedNumbers.get(earlier.agents()[row]))
             .count();
-    return 2 * blockedCount > earlier.getSize();
+    return 2 * blockedCount > earlier.getSize()
+        && earlier
+            .streamRows()
+            .noneMatch(row -> hasWithdrawnOffer(current.agents()[row], earlier.ids()[row]));
+  }
+
+  /**
+   * The attendance of the amended result tells whether a member that has not answered still waits.
+   */
+  private boolean hasWithdrawnOffer(int agent, long offerId) {
+    if (run.offsets.hasOffer(agent)) {
+      return run.offsets.listOffers(IntStream.of(agent)).ids()[0] != offerId;
+    }
+    RunAttendance recorded = run.getState().getAttendance(run.spec.id());
+    return run.attendance.getStatus(agent) != MemberStatus.UNKNOWN
+        || (recorded.isJoined(agent) && recorded.getStatus(agent) != AgentStatus.WAITING);
   }
 
   /** Offsets that have not fitted before must not keep out later ones, so those go next, alone. */

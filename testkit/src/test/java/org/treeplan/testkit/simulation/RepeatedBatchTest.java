@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.attendance.AgentStatus;
@@ -78,6 +80,20 @@ class RepeatedBatchTest {
     date.executeRun(PEAK);
 
     assertThat(date.streamEstimatedAgents()).isSubsetOf(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsNoStoredBatchThatOneHomeHasTakenBack(boolean disconnects) {
+    date.raisePlans(IntStream.of(0), -3000);
+    if (disconnects) {
+      date.executeRun(PEAK);
+      date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    }
+
+    date.executeRun(PEAK);
+
+    assertThat(date.streamEstimatedAgents()).doesNotContain(0);
   }
 
   @Test
