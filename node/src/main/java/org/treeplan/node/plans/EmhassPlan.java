@@ -47,6 +47,10 @@ record EmhassPlan(
 
   private static final Pattern COMPONENT_COLUMN = Pattern.compile(SETPOINT_COLUMN + "|P_PV|P_Load");
 
+  /** The unit of one value, as in "PV size (kW); 5.2". */
+  private static final Pattern UNIT_BEFORE_AMOUNT =
+      Pattern.compile("(?i)[(\\[][km]?(wh?|va)[)\\]][ ;:]*\\d+([.,]\\d+)?(?= *(;|$))");
+
   private static final Pattern POWER_UNIT_STATEMENT =
       Pattern.compile("(?i)(?<=\\bin |[(\\[])[km]?w(?![\\w/]| h\\b)");
 
@@ -132,8 +136,9 @@ record EmhassPlan(
 
   /** Returns the part of {@code title} that may state the unit of the powers. */
   private static String extractUnitStatement(String title) {
-    Matcher statement = POWER_UNIT_STATEMENT.matcher(title);
-    return statement.find() ? statement.group() : AMOUNT_OR_QUOTIENT.matcher(title).replaceAll("");
+    String text = UNIT_BEFORE_AMOUNT.matcher(title).replaceAll("");
+    Matcher statement = POWER_UNIT_STATEMENT.matcher(text);
+    return statement.find() ? statement.group() : AMOUNT_OR_QUOTIENT.matcher(text).replaceAll("");
   }
 
   /** Returns the one unit of the grid column and the setpoints. */

@@ -136,7 +136,8 @@ final class MeterColumns {
         others.stream()
             .filter(other -> differsByOneCharacter(name, other.column.getName()))
             .toList();
-    if (!siblings.isEmpty() && PHASE_NAME.matcher(name).find()) {
+    // "PL" also abbreviates "plan", so it takes all three phases.
+    if (siblings.size() >= (name.startsWith("PL") ? 2 : 1) && PHASE_NAME.matcher(name).find()) {
       return Optional.of("names one of several phases");
     }
     // Alternatives have the same base load, or move the same energy.

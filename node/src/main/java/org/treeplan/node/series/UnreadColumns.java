@@ -21,7 +21,8 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
   private static final Pattern ACTIVE_HEADER =
       Pattern.compile("(?i)active|enabled|valid|aktiv|actief");
   private static final Pattern FALSE =
-      Pattern.compile("(?i)0([.,]0+)?|false|no?|falsch|nein|onwaar|nee");
+      Pattern.compile("(?i)0([.,]0+)?|f(alse)?|no?|falsch|nein|onwaar|nee");
+  private static final Pattern NULL = Pattern.compile("(?i)|-|null|none|nan|n/?a|\\\\N");
 
   private static final Pattern FLAG = Pattern.compile("(-?[01]([.,]0+)?)?");
   private static final Pattern ROW_ID_HEADER =
@@ -79,7 +80,7 @@ record UnreadColumns(SeriesTable table, List<Column> columns) {
     return FALSE.matcher(cell).matches()
         ? ACTIVE_HEADER.matcher(name).matches()
         : CANCELLATION.matcher(cell).matches()
-            || (!cell.isEmpty() && CANCELLATION.matcher(name).matches());
+            || (!NULL.matcher(cell).matches() && CANCELLATION.matcher(name).matches());
   }
 
   /** Returns whether {@code values} may restrict a row in a way that its times do not state. */
