@@ -138,12 +138,13 @@ public final class CarriedLoads {
 
     /** Solar power can cover any load, so there is always room near a slot that generates. */
     boolean lacksRoom(Interval load) {
+      // A run of the device at another time is further evidence of a move.
+      double minShare = own.sumValues(load.name, slot -> true) == 0 ? MIN_MISSING_SHARE : 0.5;
       return load.adjacentSlots.stream().allMatch(slot -> actual[slot] >= 0)
           && load.streamSlots()
               .allMatch(
                   slot ->
-                      expected[slot] - actual[slot]
-                              >= MIN_MISSING_SHARE * carried.getValue(load.name, slot)
+                      expected[slot] - actual[slot] >= minShare * carried.getValue(load.name, slot)
                           && previousBase[slot] >= 0
                           && actual[slot] >= 0
                           && expected[slot] - previousBase[slot] - actual[slot]

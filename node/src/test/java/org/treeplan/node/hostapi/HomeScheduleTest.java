@@ -22,9 +22,11 @@ import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.FixedLoad;
@@ -154,6 +156,22 @@ class HomeScheduleTest {
     hasFaults = true;
     variesPlans = true;
     applyHistory(seed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a device runs twice after reserved plans at a host that has missed a run",
+      withExceptions = AssertionError.class)
+  void aRunThatIsLearnedLateRepeatsNoLoad() throws IOException {
+    newForecastsAndPlanLengthsRunEveryDeviceOnce(5061);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an elapsed slot changes after a lost run and a replaced disk",
+      withExceptions = AssertionError.class)
+  void aLostRunAndAReplacedDiskChangeNoElapsedSlot() throws IOException {
+    faultsAndLateRequestsChangeNoElapsedSlot(5093);
   }
 
   private void applyHistory(int seed) throws IOException {

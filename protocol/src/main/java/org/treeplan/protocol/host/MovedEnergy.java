@@ -44,7 +44,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
   public double computeNextDayWattHours(int[] plan, LoadChanges loads) {
     return followed.nextDaySlot().isEmpty()
         ? 0
-        : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount);
+        : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount && slot < plan.length);
   }
 
   /**
@@ -84,11 +84,12 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
 
   private boolean permitsPlan(int[] plan, LoadChanges loads, int firstSlot) {
     int lastSlot = Math.min(followed.elapsedSlotCount(), followed.watts().length);
-    // No alignment overwrites the next day of such a plan, so a load must not move within it
-    // either.
+    // No alignment overwrites the next day of such a plan, so no named load may move within it.
     int endSlot = Math.max(plan.length, followed.watts().length);
     return IntStream.range(followed.nextDaySlot().orElse(endSlot), endSlot)
-            .allMatch(start -> computeMovedWattHours(plan, loads, slot -> slot >= start) == 0)
+            .allMatch(
+                start -> computeMovedWattHours(followed.watts(), loads, slot -> slot >= start) == 0)
+        && computeNextDayWattHours(plan, loads) == 0
         && IntStream.rangeClosed(Math.min(firstSlot, lastSlot), lastSlot)
             .allMatch(count -> computeElapsedWattHours(plan, loads, count) == 0);
   }
