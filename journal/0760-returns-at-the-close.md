@@ -17,8 +17,12 @@ The state machine is unchanged, and stored runs lack the flag.
 | Take a host's backup after the close as a return | A stand-in host also backs up its crashed agents. And a home that returns after the close could not have moved |
 | No proof while any home is offline | With 2% offline, no run would have one |
 
-**Tests.** `ClaimCoverageTest.homesThatReturnJustBeforeTheCloseVoidAProof` fails at 1bc40616. Its earlier form restarted agents 1 ms before the close, without a message
-to anyone. No party can know of that, and the run lists those homes as `offline`. The test now reconnects their hosts 200 ms before the close and delays their answers.
+**Tests.** `ClaimCoverageTest.homesThatReturnJustBeforeTheCloseVoidAProof` fails at 1bc40616. Its hosts now reconnect 200 ms before the close and answer late.
 `aProofStaysIfTheRunListsItsFixedHomesAsOffline` is the control.
 
-**Cost.** One more attendance update per run at most.
+**A second cause, found by a model reviewer of that test.** Its earlier form restarts agents on a connected host, and still failed 200 ms before the close: a silent member is polled only once per second.
+In the last 2 s, an idle root now holds awaited roll calls at shrinking intervals while a joined home is absent. `agentsThatRestartOnAConnectedHostVoidAProof` has that form.
+
+**Left.** A return after the last roll call keeps the proof, and the run lists those homes as `offline`. `agentsThatRestartInTheLastMillisecondVoidAProof` is the expected failure.
+
+**Cost.** One more attendance update, and some roll calls of the absent homes in the last 2 s.

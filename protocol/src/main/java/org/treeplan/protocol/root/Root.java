@@ -318,6 +318,16 @@ public final class Root {
             Timeouts.MAX_LATENCY_NANOS,
             TimeUnit.MILLISECONDS.toNanos(Math.max(1, task.millisUntilFinal())) / 4);
     long waitNanos = search.getLoop().isSynchronous() ? fullWaitNanos : 0;
+    // A relay repeats a poll only once per second unless it is awaited, and so would miss a return.
+    long untilCloseNanos = TimeUnit.MILLISECONDS.toNanos(task.millisUntilFinal());
+    boolean pollsAbsentHomes =
+        state == State.IDLE
+            && untilCloseNanos > 0
+            && untilCloseNanos < 2 * Timeouts.IDLE_INTERVAL_NANOS
+            && task.memberCounts().activeCount() < task.memberCounts().joinedCount();
+    if (pollsAbsentHomes) {
+      pauseNanos = Math.min(pauseNanos, Math.max(FIRST_PAUSE_NANOS, untilCloseNanos / 4));
+    }
     if (state == State.WAITING && untilStartNanos > 0) {
       pauseNanos = Math.min(pauseNanos, untilStartNanos);
     }
@@ -344,7 +354,9 @@ public final class Root {
               search.isInherited() || batches.hasFailed() ? fullWaitNanos : waitNanos);
       case REVISING, CERTIFYING ->
           createOrder(IterationKind.MOVE, search.createSignal(), fullWaitNanos);
-      case IDLE -> createOrder(IterationKind.ROLL_CALL, search.createSignal(), 0);
+      case IDLE ->
+          createOrder(
+              IterationKind.ROLL_CALL, search.createSignal(), pollsAbsentHomes ? fullWaitNanos : 0);
     };
   }
 

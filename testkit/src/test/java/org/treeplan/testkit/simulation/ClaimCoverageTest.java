@@ -20,6 +20,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.core.search.StopReason;
 import org.treeplan.core.search.StopReport;
@@ -149,6 +151,20 @@ class ClaimCoverageTest {
 
     assertThat(date.getStopReport()).isEqualTo(new StopReport(StopReason.DEADLINE, List.of()));
     assertThat(countOfflineHomes(date)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 200, 400})
+  void agentsThatRestartOnAConnectedHostVoidAProof(int millisBeforeClose) {
+    assertThat(restartHalfNearClose(millisBeforeClose).getStopReport().proofs()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a proof stays if homes return after the last roll call",
+      withExceptions = AssertionError.class)
+  void agentsThatRestartInTheLastMillisecondVoidAProof() {
+    assertThat(restartHalfNearClose(1).getStopReport().proofs()).isEmpty();
   }
 
   @Test
@@ -305,6 +321,22 @@ class ClaimCoverageTest {
     waitForProof(date);
     streamHalf()
         .forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 2 * SECOND));
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+    return date;
+  }
+
+  private static SimulatedDate restartHalfNearClose(int millisBeforeClose) {
+    SimulatedDate date = proveLimitWithoutHalf(60 * SECOND);
+    long absenceMillis =
+        date.cluster.getLatestRun().getSpec().getCloseAtMillis()
+            - date.simulation.getWallClockMillis()
+            - millisBeforeClose;
+    streamHalf()
+        .forEach(
+            agent ->
+                date.simulation
+                    .getAgentFaults()
+                    .crashAgent(agent, absenceMillis * EventQueue.MILLISECOND));
     date.waitUntil(date.cluster.getLatestRun()::isFinal);
     return date;
   }
