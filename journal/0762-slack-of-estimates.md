@@ -26,6 +26,10 @@
 **Tests.** In `ClaimCoverageTest`: the two former expected failures, `aBoundHoldsForRevisionsThatTheTotalLacks` and `aRunWithSlowHomesAndRevisionsUntilTheCloseHasABound`.
 C4's test is unchanged. `EstimatedHomesIT.qualifiesTheBound` is back.
 
+**Left.** `k7_peak_run_without_bound.py` holds. In `k7_no_lower_bound.py`, with slow homes and a revision every 20 ms or more until the close, five of six runs on a loaded machine still had no bound.
+In a trace, an awaited iteration took 0.9 s. The first one was spent on a batch that was then subtracted, and the next did not end before the close. Subtracting first would save one of them.
+The expected failure is `aRunWhoseLastIterationStallsHasABound`.
+
 **Cost.**
 - A reply has 8 more bytes.
 - The certified gap is loose on a small roster: 3.4% with 33 estimates among 600 homes, against 0.10% in the control.

@@ -276,6 +276,28 @@ class ClaimCoverageTest {
 
   @Test
   void aRunWithSlowHomesAndRevisionsUntilTheCloseHasABound() {
+    SimulatedDate date = startRunWithRevisionsUntilClose();
+
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getLatestRound().certificate()).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run has no bound if its last awaited iteration ends after the close",
+      withExceptions = AssertionError.class)
+  void aRunWhoseLastIterationStallsHasABound() {
+    SimulatedDate date = startRunWithRevisionsUntilClose();
+    date.waitUntil(() -> date.getLatestRound().iteration() > 0);
+
+    date.simulation.getHosts().forEach(host -> host.pauseFor(30 * SECOND));
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getLatestRound().certificate()).isPresent();
+  }
+
+  private static SimulatedDate startRunWithRevisionsUntilClose() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
     date.startRun(PEAK, 30);
     IntStream.range(0, 20)
@@ -286,10 +308,7 @@ class ClaimCoverageTest {
           .getEvents()
           .schedule(nanos, () -> date.raisePlans(random.ints(1, 0, 200), random.nextInt(1, 100)));
     }
-
-    date.waitUntil(date.cluster.getLatestRun()::isFinal);
-
-    assertThat(date.getLatestRound().certificate()).isPresent();
+    return date;
   }
 
   private static void assertBoundCoversRealPlans(
