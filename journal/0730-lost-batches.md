@@ -22,7 +22,8 @@ with undone carry-overs, with small revisions, with new disks, and with revision
 
 **Limits.** If nearly all homes lose their disks too, only round 0 of the first run is protected, as in 25b67d8. The guess covered more of that case, which
 the ledger cannot tell from a restore that lost nothing; `LostRunTest` has it as an expected failure. An offer that is in an uncommitted group of the backup is covered only by that group, as before, although a lost run may have split it.
-The homes that are left out stay estimates for that date, even if they revise. Fewer than `min_movers` homes that were not in the lost run wait for a later batch.
+The homes that are left out stay estimates until they change their energy in a later run. At first they stayed out for good: a model tester got 373 kW for a real 493 kW.
+Such a revision then hides an absent home only by its own change, as in any uncommitted group (journal 0624). Fewer than `min_movers` homes that were not in the lost run wait for a later batch.
 
 **Tests.** `LostRunTest` replaces `RestoreGuardTest`, which asked the ledger alone and whose two expected failures no ledger could meet together with its other cases.
 `RosterChangeTest.countsThreeRevisionsAfterARestoreThatLostNothing` was an expected failure.

@@ -27,7 +27,25 @@ record StoredOffsetLog(RoundStore store, String date, long[] recordedRuns) imple
   public boolean isLost(SentOffset next) {
     return listOffsets(store.getRounds(date), next).stream()
         .filter(offset -> offset.anchorDigest() == next.anchorDigest())
-        .anyMatch(offset -> Arrays.stream(recordedRuns).noneMatch(run -> run == offset.run()));
+        .anyMatch(this::isInLostRun);
+  }
+
+  @Override
+  public boolean isNewRevision(SentOffset next) {
+    List<SentOffset> offsets = listOffsets(store.getRounds(date), next);
+    int firstIndex = offsets.size();
+    while (firstIndex > 0 && !isInLostRun(offsets.get(firstIndex - 1))) {
+      firstIndex--;
+    }
+    long firstRun = firstIndex < offsets.size() ? offsets.get(firstIndex).run() : next.run();
+    return firstRun != next.run()
+        && offsets.stream()
+            .filter(offset -> offset.run() == firstRun || isInLostRun(offset))
+            .noneMatch(offset -> offset.energyHash() == next.energyHash());
+  }
+
+  private boolean isInLostRun(SentOffset offset) {
+    return Arrays.stream(recordedRuns).noneMatch(run -> run == offset.run());
   }
 
   /**

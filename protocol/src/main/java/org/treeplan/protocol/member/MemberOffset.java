@@ -105,7 +105,7 @@ final class MemberOffset {
                     plans.getLatest().source().getStored(), context.getRosterPolicy().roster())
                 ? Offer.IS_EXPOSED
                 : 0);
-    if (isHidden(traits) && log.isLost(describeOffset(token))) {
+    if (isHidden(traits) && recordRepeat(poll, describeOffset(token))) {
       traits = (traits | Offer.REPEATS_LOST_OFFSET) & ~Offer.CAN_BECOME_SHIFT;
     }
     return Optional.of(
@@ -140,8 +140,25 @@ final class MemberOffset {
         && context.getIndex() >= context.getRosterPolicy().roster().getStandInCount();
   }
 
+  /**
+   * Returns whether {@code offset} may repeat a lost one. It is then recorded, even if no poll asks
+   * for it.
+   */
+  private boolean recordRepeat(MemberPoll poll, SentOffset offset) {
+    boolean isRepeat =
+        log.isLost(offset) && !(poll.poll().hasRounds() && log.isNewRevision(offset));
+    if (isRepeat) {
+      log.recordOffset(offset);
+    }
+    return isRepeat;
+  }
+
   private SentOffset describeOffset(Token token) {
-    return new SentOffset(context.getSpec().key(), identity.getNumber(), token.getAnchorDigest());
+    return new SentOffset(
+        context.getSpec().key(),
+        identity.getNumber(),
+        token.getAnchorDigest(),
+        plans.getLatest().source().hashDefaultEnergy());
   }
 
   private long hashDefaultPlan(LoadedPlans set) {

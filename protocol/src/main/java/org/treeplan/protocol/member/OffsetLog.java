@@ -17,4 +17,12 @@ public interface OffsetLog {
   default boolean isLost(SentOffset next) {
     return false;
   }
+
+  /**
+   * Returns whether {@code next} follows the agent's first run after the loss, and has an energy
+   * that neither that run nor a lost one was offered.
+   */
+  default boolean isNewRevision(SentOffset next) {
+    return false;
+  }
 }

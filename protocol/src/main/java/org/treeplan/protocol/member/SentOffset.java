@@ -6,9 +6,10 @@ package org.treeplan.protocol.member;
  * @param run the key of the run
  * @param agent the agent's number
  * @param anchorDigest of the token to which the offset applied
+ * @param energyHash {@link HorizonPlans#hashDefaultEnergy} of the new plans
  */
-public record SentOffset(long run, int agent, long anchorDigest) {
+public record SentOffset(long run, int agent, long anchorDigest, int energyHash) {
   public SentOffset withRun(long otherRun) {
-    return new SentOffset(otherRun, agent, anchorDigest);
+    return new SentOffset(otherRun, agent, anchorDigest, energyHash);
   }
 }

@@ -122,6 +122,15 @@ class LostRunTest {
   }
 
   @Test
+  void countsTheHomesOfALostBatchOnceTheyReviseInALaterRun() {
+    loseRevisions(MIN_MOVERS + 1);
+    assertThat(revisePlans(restored, 0, HOME_COUNT, 2)).isEqualTo(MIN_MOVERS + 1);
+    assertThat(revisePlans(restored, 0, 0, 2)).isEqualTo(MIN_MOVERS + 1);
+    assertThat(revisePlans(restored, 0, MIN_MOVERS + 1, 1)).isEqualTo(MIN_MOVERS + 1);
+    assertThat(revisePlans(restored, 0, HOME_COUNT, 3)).isZero();
+  }
+
+  @Test
   void withholdsAFewLostRevisionsButNotLaterOnes() {
     loseRevisions(MIN_MOVERS + 1);
     assertThat(revisePlans(restored, 0, MIN_MOVERS, 1)).isEqualTo(MIN_MOVERS);
