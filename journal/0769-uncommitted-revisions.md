@@ -13,3 +13,5 @@ Such a run is not `optimal`, and has no bound if the new bound exceeds the round
 **Test.** `ClaimCoverageTest.aRunThatEndsAtConvergenceReportsTheRevisionsThatItHasNotCommitted` failed on the statuses without the fix. Its run was not `optimal` before either, so only the tester's script shows that part and the withdrawn bound.
 
 **Cost.** One roll call of up to 8 s in such a run. A home that only restarts after the last such round also turns `optimal` into `stalled`.
+
+**Scripts.** That of core-9 holds. That of core-8 now gets `stalled`, but also objects to any gap beside an estimate, which 0762 makes wrong: its bound of 136 kW is true for instructions of 301 kW.
