@@ -14,6 +14,9 @@ and the sketches cover it. Fewer homes, and those of a first run, still join any
 
 Carry-overs must not become moves, because their sum is public. They keep the first fix, with a third masked count for the holders, and such a batch always omits `min_movers` of them.
 
+**A regression, found by a model tester.** The next revision of 40 such homes took its default plan as the reference, so its offset removed the original load again. The revisions of a default plan that includes a shift
+now include it too (`RevisedShiftTest.revisionsAfterAMovedLoadCountItOnce`). Those homes then need their earlier sets after a disk loss, and convert no further offset.
+
 **Left.** A first run counts moved loads only in a batch of others. A move can undo an offset in the same way if the two plans differ in energy; that leak is older (`movesThatUndoABatchHideNoOther`, an expected failure).
 
 **Tests.** `SubtractionTest.movedLoadsHideNoChangeOfEnergy`, `movedLoadsThatAreTakenBackHideNoOther`, `movesThatUndoMovedLoadsHideNoOther`, `aBatchOfMovedCarryOversOmitsMinMovers`.

@@ -354,6 +354,21 @@ class RevisedShiftTest {
   }
 
   @Test
+  void revisionsAfterAMovedLoadCountItOnce() {
+    int[] zero = new int[SLOT_COUNT];
+    SimulatedDate date =
+        new SimulatedDate(Collections.nCopies(100, createPlans(addLoad(zero, 72, 8, 3000))), 0);
+    date.executeRun(PEAK);
+    for (int step = 0; step < 5; step++) {
+      int[] watts = addLoad(addLoad(zero, 10 + 12 * step, 8, 3000), 0, SLOT_COUNT, 200 * step);
+      date.submitPlans(IntStream.range(0, step == 0 ? 60 : 40), agent -> createPlans(watts));
+      date.executeRun(PEAK);
+
+      assertThat(date.streamEstimatedAgents()).as("step %d", step).isEmpty();
+    }
+  }
+
+  @Test
   void reorderedPlansWithANewForecastResolveAfterADiskLoss() {
     SimulatedDate date = loseEarlierPlans(2);
 
