@@ -26,6 +26,7 @@ That test is still a guess. If it wrongly says yes, the home is counted at its o
 **Limits.**
 - A chain has four elements, since a digest has 64 bits. Beyond that the reference is the default plan again.
 - `--fresh` starts such a home at its reference, which may be none of its plans. It moves like any revised home. Until then `moved_count` is one too low for it, and is never shown below 0.
+- Reordered plans with a new forecast and new local costs are counted at the right load, but read as an estimate until the home's next approved reply. That is a regression.
 - The home needs all sets of its chain to move again after a disk loss.
 
 **Regressions, found by a model tester of this fix.**

@@ -1,4 +1,4 @@
-# 0791: A revision that only moved a load was never counted
+# 0791: A revision that only moved a load is never counted
 
 **Found by** model testers of the core and of the clients.
 
@@ -9,14 +9,12 @@
 **First fix, undone.** `min_movers` offsets that all keep their energy were a batch. A model tester then let the search move 59 of 60 such homes back, and two totals gave the last one's change.
 The sketches see only shifts, and the offers' ids only offsets.
 
-**Fix.** If `min_movers` such offsets of a zone wait in an amendment or a fresh run, its polls say so. Those homes keep their anchor's reference (journal 0790), so the change is a revised shift. The root approves it whatever it costs,
-and the sketches cover it. Fewer homes, and those of a first run, still join any batch of others. A home does not convert an offset that a restore may have lost.
+**Second fix, undone.** If `min_movers` such offsets waited in an amendment, those homes kept their anchor's reference (journal 0790), so the change became a revised shift that the sketches cover. The script held. A model tester found two
+wrong totals: the next revision removed the original load again, and `--fresh` returned the homes to an anchor that was none of their plans. The first was repaired, and that rule stays for resubmitted plans: the revisions of
+a default plan that includes a shift include it too. The second was not traced.
 
-Carry-overs must not become moves, because their sum is public. They keep the first fix, with a third masked count for the holders, and such a batch always omits `min_movers` of them.
+**What stays.** Carry-overs that keep their energy are a batch, with a third masked count for the holders. Such a batch always omits `min_movers` of them.
 
-**A regression, found by a model tester.** The next revision of 40 such homes took its default plan as the reference, so its offset removed the original load again. The revisions of a default plan that includes a shift
-now include it too (`RevisedShiftTest.revisionsAfterAMovedLoadCountItOnce`). Those homes then need their earlier sets after a disk loss, and convert no further offset.
+**Next.** A sketch of anchor plus shift would make the first fix safe. It would also close an older leak, in which a move undoes an offset that changes the energy.
 
-**Left.** A first run counts moved loads only in a batch of others. A move can undo an offset in the same way if the two plans differ in energy; that leak is older (`movesThatUndoABatchHideNoOther`, an expected failure).
-
-**Tests.** `SubtractionTest.movedLoadsHideNoChangeOfEnergy`, `movedLoadsThatAreTakenBackHideNoOther`, `movesThatUndoMovedLoadsHideNoOther`, `aBatchOfMovedCarryOversOmitsMinMovers`.
+**Tests.** `SubtractionTest.aBatchOfMovedCarryOversOmitsMinMovers`. Expected failures: `anAmendmentCountsMovedLoads`, `movesThatUndoABatchHideNoOther`.

@@ -43,9 +43,6 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** It consists only of that change. */
   public static final int IS_CARRY_OVER = 1 << 10;
 
-  /** It changes the load but not the energy, and has no carry-over, so a move can carry it. */
-  public static final int CAN_BECOME_SHIFT = 1 << 11;
-
   /** The bits of an id that depend only on the load, and not on its cost. */
   public static final long LOAD_ID_MASK = 0xFFFFL << 32;
 

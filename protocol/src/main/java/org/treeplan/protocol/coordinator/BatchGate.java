@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.treeplan.protocol.admission.BatchRule;
 import org.treeplan.protocol.admission.CarryOverRule;
 import org.treeplan.protocol.admission.LostBatchRule;
-import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AgentStatus;
@@ -51,7 +50,6 @@ final class BatchGate {
 
   private BitSet retriedAgents = new BitSet();
 
-  private final BitSet shiftingZones = new BitSet();
   private int firstAttemptCount;
   private long firstAttemptNanos;
 
@@ -144,24 +142,6 @@ final class BatchGate {
         planned.get(agent)
             || (isFirst
                 && (!run.offsets.isAvailable(agent) || dayOnlyZones.get(run.zones.getZone(agent))));
-  }
-
-  /**
-   * Returns the zones in which {@code min_movers} offsets that only move a load have waited in this
-   * epoch. In a batch they would escape the sketches, although a move can undo them. Only a later
-   * run of the date approves revised shifts whatever they cost.
-   */
-  BitSet findShiftingZones() {
-    if (run.spec.request().findParent().isPresent()) {
-      listOffersByZone(agent -> true)
-          .forEach(
-              (zone, offers) -> {
-                if (offers.countTrait(Offer.CAN_BECOME_SHIFT) >= run.openingPolicy.minMovers()) {
-                  shiftingZones.set(zone);
-                }
-              });
-    }
-    return (BitSet) shiftingZones.clone();
   }
 
   /** Returns the zones whose members join round 0 without their lookahead. */

@@ -314,8 +314,7 @@ final class Epoch {
             layout.getNumber(),
             hasRounds,
             order.signal(),
-            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones(),
-            order.kind() == IterationKind.MOVE ? batchGate.findShiftingZones() : new BitSet());
+            hasRounds ? findFixedLookaheadZones() : batchGate.findDayOnlyZones());
     IterationContext context =
         new IterationContext(
             run,

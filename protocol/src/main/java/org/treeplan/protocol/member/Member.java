@@ -92,12 +92,6 @@ public final class Member {
       announceRevision(poll);
     }
     Optional<Offer> offer = status.canMove() ? offset.findOffer(poll, token) : Optional.empty();
-    if (offer.filter(own -> own.hasTrait(Offer.CAN_BECOME_SHIFT)).isPresent()
-        && poll.poll().shiftingZones().get(context.getAuthority().getZone(context.getIndex()))) {
-      offset.convertToShift(token, offer.get());
-      status = plans.loadPlans(poll, token);
-      offer = offset.findOffer(poll, token);
-    }
     Optional<MaskedReply> reply = Optional.empty();
     if (canReply && kind == IterationKind.DRY_RUN) {
       reply = Optional.of(createDryRun(poll, token, status));

@@ -90,10 +90,7 @@ final class MemberOffset {
             || poll.request().tree().minMovers() == 1
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
     int carryOver = classifyCarryOver(poll, words);
-    int moveTrait =
-        carryOver == 0
-            ? getShiftTrait()
-            : ((carryOver & Offer.IS_CARRY_OVER) == 0 ? 0 : Offer.MOVES_LOAD);
+    int moveTrait = (carryOver & Offer.IS_CARRY_OVER) == 0 ? 0 : Offer.MOVES_LOAD;
     int traitWithoutEnergy = Member.hasWatts(poll, words) ? moveTrait : Offer.CHANGES_ONLY_COST;
     int traits =
         Offer.HAS_ID_FIELDS
@@ -106,7 +103,7 @@ final class MemberOffset {
                 ? Offer.IS_EXPOSED
                 : 0);
     if (isHidden(traits) && recordRepeat(poll, describeOffset(token))) {
-      traits = (traits | Offer.REPEATS_LOST_OFFSET) & ~Offer.CAN_BECOME_SHIFT;
+      traits |= Offer.REPEATS_LOST_OFFSET;
     }
     return Optional.of(
         new Offer(
@@ -114,13 +111,6 @@ final class MemberOffset {
             token.getAnchorDigest(),
             context.getRosterPolicy().countsTowardMinMovers(context.getIndex()) ? traits : 0,
             false));
-  }
-
-  /** A longer {@link PlanChain} would have no room for the next revision. */
-  private int getShiftTrait() {
-    return plans.findAnchor().filter(anchor -> anchor.digest() == anchor.storedDigest()).isPresent()
-        ? Offer.CAN_BECOME_SHIFT
-        : 0;
   }
 
   private int classifyCarryOver(MemberPoll poll, long[] offset) {
@@ -242,12 +232,6 @@ final class MemberOffset {
     hasReplacedMove =
         isMissing && !hasReplacedMove && !poll.request().search().objective().isSeparable();
     return hasReplacedMove;
-  }
-
-  /** The next move carries {@code offer}, which a run after a restore must not repeat either. */
-  void convertToShift(Token base, Offer offer) {
-    recordOffset(base, offer);
-    plans.convertOffsetToShift();
   }
 
   private void recordOffset(Token base, Offer offer) {

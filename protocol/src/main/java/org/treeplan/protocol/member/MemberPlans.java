@@ -36,11 +36,6 @@ final class MemberPlans {
 
   private @Nullable LoadedPlans latest;
 
-  /** The latest plans with the reference of the anchor, after {@link #convertOffsetToShift}. */
-  private @Nullable LoadedPlans converted;
-
-  private long convertedAnchorDigest;
-
   /** The input from which {@link #latest} has been chosen, while no token names those plans. */
   private @Nullable ReferenceChooser referenceChooser;
 
@@ -99,10 +94,7 @@ final class MemberPlans {
       return MemberStatus.UNRESOLVED;
     }
     Optional<LoadedPlans> named = findNamedLatest();
-    if (converted != null && convertedAnchorDigest == token.getAnchorDigest()) {
-      latest = converted;
-      referenceChooser = null;
-    } else if (named.isPresent()) {
+    if (named.isPresent()) {
       latest = named.get();
       referenceChooser = null;
       if (reloads && token.isJoined()) {
@@ -125,20 +117,6 @@ final class MemberPlans {
         && !request.search().objective().weights().isZero()
         && nearest.set().plans().getLocalCost(nearest.index())
             > getShift().set().plans().getLocalCost(getShift().index());
-  }
-
-  /** Gives the latest plans the anchor's reference from the next {@link #loadPlans} on. */
-  void convertOffsetToShift() {
-    LoadedPlans counted = Objects.requireNonNull(anchor);
-    convertedAnchorDigest = counted.digest();
-    converted =
-        loadSet(
-            key.getDigests()
-                .computeDigest(
-                    counted
-                        .source()
-                        .getChain()
-                        .keepReference(getSubmitted().source().getStored())));
   }
 
   LoadedPlans getLatest() {
@@ -324,7 +302,7 @@ final class MemberPlans {
             ? set
             : loadStored(set.source().getStored());
     latest = submitted;
-    converted = null;
+
     if (set != null) {
       PlanSet stored = set.source().getStored();
       int followedIndex =

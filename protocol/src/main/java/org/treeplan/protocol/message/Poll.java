@@ -11,7 +11,6 @@ import org.treeplan.protocol.authority.SignedGrant;
  * @param hasRounds whether round 0 is committed. Members then answer any poll with a new offset
  * @param fixedLookaheadZones the zones in which no move may change the lookahead; before round 0,
  *     those in which no offset may
- * @param shiftingZones the zones in which offsets that keep their energy become shifts
  */
 public record Poll(
     SignedGrant grant,
@@ -20,19 +19,7 @@ public record Poll(
     int layout,
     boolean hasRounds,
     Optional<Signal> signal,
-    BitSet fixedLookaheadZones,
-    BitSet shiftingZones) {
-  public Poll(
-      SignedGrant grant,
-      long iteration,
-      IterationKind kind,
-      int layout,
-      boolean hasRounds,
-      Optional<Signal> signal,
-      BitSet fixedLookaheadZones) {
-    this(grant, iteration, kind, layout, hasRounds, signal, fixedLookaheadZones, new BitSet());
-  }
-
+    BitSet fixedLookaheadZones) {
   public long getRun() {
     return grant.grant().run();
   }

@@ -354,18 +354,45 @@ class RevisedShiftTest {
   }
 
   @Test
-  void revisionsAfterAMovedLoadCountItOnce() {
-    int[] zero = new int[SLOT_COUNT];
-    SimulatedDate date =
-        new SimulatedDate(Collections.nCopies(100, createPlans(addLoad(zero, 72, 8, 3000))), 0);
-    date.executeRun(PEAK);
-    for (int step = 0; step < 5; step++) {
-      int[] watts = addLoad(addLoad(zero, 10 + 12 * step, 8, 3000), 0, SLOT_COUNT, 200 * step);
-      date.submitPlans(IntStream.range(0, step == 0 ? 60 : 40), agent -> createPlans(watts));
-      date.executeRun(PEAK);
+  void revisionsAfterAResubmissionCountItsShiftOnce() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    resubmitSelections(date, 5);
+    date.executeRun(PRICES);
+    for (int step = 1; step <= 4; step++) {
+      int[] watts =
+          addLoad(addLoad(new int[SLOT_COUNT], 50 + 4 * step, 4, 3000), 0, SLOT_COUNT, 500 * step);
+      date.submitPlans(IntStream.range(0, 20), agent -> createPlans(watts));
+      date.raisePlans(IntStream.range(REVISING_COUNT, AGENT_COUNT), 1 << step);
+      date.executeRun(PRICES);
 
       assertThat(date.streamEstimatedAgents()).as("step %d", step).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the token keeps the old local cost until the home's next approved reply",
+      withExceptions = AssertionError.class)
+  void reorderedPlansWithANewForecastAndNewCostsAreNoEstimate() {
+    int[] zero = new int[SLOT_COUNT];
+    long[] costs = {0, 10, 30};
+    int[][] watts =
+        IntStream.of(72, 80, 8)
+            .mapToObj(slot -> addLoad(zero, slot, 4, 3000))
+            .toArray(int[][]::new);
+    SimulatedDate date =
+        new SimulatedDate(Collections.nCopies(AGENT_COUNT, new PlanSet(watts, costs, 0)), 0);
+    date.executeRun(PRICES);
+    date.submitPlans(
+        streamRevising(),
+        agent ->
+            date.getPlans(agent)
+                .withWatts(index -> addLoad(watts[(index + 1) % 3], 0, SLOT_COUNT, 500)));
+    date.executeRun(PRICES);
+
+    assertThat(date.cluster.getLatestRun().getLatestSelection(0).kind())
+        .isEqualTo(Selection.Kind.PLAN);
   }
 
   @Test
