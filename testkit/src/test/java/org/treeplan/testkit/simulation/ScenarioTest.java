@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -32,17 +33,13 @@ class ScenarioTest {
   @ParameterizedTest(name = "simulate --scenario RANDOM_ENROLLED --seed {0}")
   @MethodSource("streamSeeds")
   void invariantsHoldForEnrolledHomesUnderRandomFaults(long seed) {
-    Scenario scenario = NamedScenarios.createScenario(Name.RANDOM_ENROLLED, seed, 0);
-    scenario.execute();
-    assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
+    assertFinalRun(Name.RANDOM_ENROLLED, seed);
   }
 
   @ParameterizedTest(name = "simulate --scenario RANDOM_GRID --seed {0}")
   @MethodSource("streamSeeds")
   void invariantsHoldPerZoneUnderRandomFaults(long seed) {
-    Scenario scenario = NamedScenarios.createScenario(Name.RANDOM_GRID, seed, 0);
-    scenario.execute();
-    assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
+    assertFinalRun(Name.RANDOM_GRID, seed);
   }
 
   /** A member's key breaks after its first key agreements, so only its later holders disagree. */
@@ -62,6 +59,35 @@ class ScenarioTest {
   @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
   @CsvSource({"RANDOM, 710162", "RANDOM_GRID, 101", "RANDOM_GRID, 232"})
   void invariantsHoldWithAWaitingBatch(Name name, long seed) {
+    assertFinalRun(name, seed);
+  }
+
+  @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
+  @CsvSource({"RANDOM, 920348", "RANDOM, 920970", "RANDOM_GRID, 920970"})
+  @ExpectedToFail(
+      value = "the run closes without offsets that fit",
+      withExceptions = Violation.class)
+  void countsOffsetsThatLowerTheCost(Name name, long seed) {
+    assertFinalRun(name, seed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no batch follows two lost attempts at round 0",
+      withExceptions = Violation.class)
+  void homesJoinAfterTwoFaultyRoots() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 920562);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a working total differs from round 0 in one default load",
+      withExceptions = Violation.class)
+  void pricesAndAnEarlierRoundHideEachHome() {
+    assertFinalRun(Name.RANDOM_ENROLLED, 920357);
+  }
+
+  private static void assertFinalRun(Name name, long seed) {
     Scenario scenario = NamedScenarios.createScenario(name, seed, 0);
     scenario.execute();
     assertThat(scenario.cluster().getLatestRun().isFinal()).isTrue();
