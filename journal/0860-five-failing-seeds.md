@@ -1,6 +1,6 @@
 # Five of 3,000 new simulator seeds fail (open)
 
-Seeds 920001-921000 of `RANDOM`, `RANDOM_ENROLLED` and `RANDOM_GRID`, at 87ff64d2. I read each trace, but confirmed no cause and built no fix. Each has an expected failure in `ScenarioTest`.
+Seeds 920001-921000 of `RANDOM`, `RANDOM_ENROLLED` and `RANDOM_GRID`, at 87ff64d2. I read each trace, but confirmed no cause and built no fix. Each row has an expected failure in `ScenarioTest`.
 
 | seed | trace | at 1bc40616 |
 | --- | --- | --- |

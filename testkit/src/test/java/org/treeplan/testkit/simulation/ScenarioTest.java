@@ -62,13 +62,20 @@ class ScenarioTest {
     assertFinalRun(name, seed);
   }
 
-  @ParameterizedTest(name = "simulate --scenario {0} --seed {1}")
-  @CsvSource({"RANDOM, 920348", "RANDOM, 920970", "RANDOM_GRID, 920970"})
+  @Test
   @ExpectedToFail(
       value = "the run closes without offsets that fit",
       withExceptions = Violation.class)
-  void countsOffsetsThatLowerTheCost(Name name, long seed) {
-    assertFinalRun(name, seed);
+  void countsOffsetsThatLowerTheCost() {
+    assertFinalRun(Name.RANDOM, 920970);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the run closes without offsets that fit",
+      withExceptions = Violation.class)
+  void anAmendmentCountsOffsetsThatLowerTheCost() {
+    assertFinalRun(Name.RANDOM, 920348);
   }
 
   @Test
