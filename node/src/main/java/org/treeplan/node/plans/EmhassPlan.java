@@ -47,6 +47,12 @@ record EmhassPlan(
 
   private static final Pattern COMPONENT_COLUMN = Pattern.compile(SETPOINT_COLUMN + "|P_PV|P_Load");
 
+  /** A home's largest power is above this value in W, and below it in kW. */
+  private static final double MIN_PEAK_WATTS = 100;
+
+  private static final Pattern LARGE_POWER_UNIT =
+      Pattern.compile("(?i)(?<![\\p{L}/])[km]w(?![\\w/]| h\\b)");
+
   /** The unit of one value, as in "PV size (kW); 5.2". */
   private static final Pattern UNIT_BEFORE_AMOUNT =
       Pattern.compile("(?i)[(\\[][km]?(wh?|va)[)\\]][ ;:]*\\d+([.,]\\d+)?(?= *(;|$))");
@@ -101,8 +107,6 @@ record EmhassPlan(
   static EmhassPlan fromTable(
       SeriesTable table, DeliveryDay day, Optional<SeriesUnit> requestedUnit) {
     List<Column> columns = listOriginalColumns(table);
-    SeriesUnit unit =
-        resolveUnit(table.withTitle(extractUnitStatement(table.title())), columns, requestedUnit);
     var rows = new ArrayList<Map<String, String>>();
     for (CsvRow row : table.rows()) {
       var cells = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
@@ -114,8 +118,27 @@ record EmhassPlan(
     List<Column> powerColumns =
         table.columns().stream().filter(column -> column.header().matches("(?i)P[ _].*")).toList();
     DecimalSeparator decimal = table.resolveDecimalSeparator(powerColumns);
+    Matcher largeUnit = LARGE_POWER_UNIT.matcher(table.title());
+    String unitStatement =
+        largeUnit.find() && hasOnlySmallValues(table, powerColumns, decimal)
+            ? largeUnit.group()
+            : extractUnitStatement(table.title());
+    SeriesUnit unit = resolveUnit(table.withTitle(unitStatement), columns, requestedUnit);
     return new EmhassPlan(
         rows, table.createTimeline(day), cell -> decimal.parseNumber(cell) * unit.watts());
+  }
+
+  /** Returns whether the powers may be in kW or MW, even if the title only has a rating. */
+  private static boolean hasOnlySmallValues(
+      SeriesTable table, List<Column> powerColumns, DecimalSeparator decimal) {
+    double peak =
+        table.rows().stream()
+            .flatMap(row -> row.streamCells(powerColumns))
+            .filter(decimal::isNumber)
+            .mapToDouble(cell -> Math.abs(decimal.parseNumber(cell)))
+            .max()
+            .orElse(0);
+    return peak > 0 && peak < MIN_PEAK_WATTS;
   }
 
   /** Omits converted copies, such as "P_grid (kW)" beside "P_grid". */

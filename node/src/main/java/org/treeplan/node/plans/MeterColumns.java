@@ -32,9 +32,11 @@ final class MeterColumns {
   /** The characters that enumerate three phases. OBIS codes begin with 2, 4 and 6. */
   private static final Set<String> PHASE_ENUMERATIONS = Set.of("123", "abc", "rst", "uvw", "246");
 
+  /** The short words must end a word, unlike in "plant" or "Grundlast". */
   private static final Pattern PLAN_NAME =
       Pattern.compile(
-          "(?i)plan|opti[oe]|variant|s[cz]enario|alt(ernati|\\P{L})|candidate|choice|schedule|profi|strateg|program|case|mode|run");
+          "(?i)plan(n|ung)|opti[oe]|variant|s[cz]enario|alternati|candidate|choice|schedule|profi|strateg|program"
+              + "|(plans?|alt|case|model{0,2}|run)(?-i:(?!\\p{Ll}))");
 
   private static final Pattern MEASUREMENT_NAME =
       Pattern.compile("(?i)power|energ|leistung|vermogen|channel|kana+l|circuit");
@@ -168,10 +170,13 @@ final class MeterColumns {
    */
   private static boolean mayBePhase(Series plan, List<Series> siblings) {
     String name = plan.column.getName();
-    if (siblings.size() != PHASE_COUNT - 1 || PLAN_NAME.matcher(name).find()) {
+    if (siblings.size() != PHASE_COUNT - 1) {
       return false;
     }
     int index = Arrays.mismatch(name.toCharArray(), siblings.get(0).column.getName().toCharArray());
+    if (PLAN_NAME.matcher(new StringBuilder(name).replace(index, index + 1, " ")).find()) {
+      return false;
+    }
     String enumeration =
         Stream.concat(Stream.of(plan), siblings.stream())
             .map(series -> series.column.getName().substring(index, index + 1))

@@ -3,6 +3,7 @@ package org.treeplan.node.series;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The stripped cells of a CSV record, without trailing empty cells. */
 public record CsvRow(long lineNumber, List<String> cells) {
@@ -52,5 +53,12 @@ public record CsvRow(long lineNumber, List<String> cells) {
           "%s: found %s cells, expected %s as in the header"
               .formatted(describeLine(), cells.size(), columnCount));
     }
+  }
+
+  /** Returns the cells of {@code columns}, which must be in order, up to the end of this row. */
+  public Stream<String> streamCells(List<Column> columns) {
+    return columns.stream()
+        .takeWhile(column -> column.index() < cells.size())
+        .map(column -> getCell(column.index()));
   }
 }

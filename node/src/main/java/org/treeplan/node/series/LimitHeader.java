@@ -33,7 +33,7 @@ record LimitHeader(String text) {
           "(?i)(?<!(power|energy|max|maximum) )"
               + PARTICIPLE
               + "(?=:|\\W+(\\d|(from|for|by|on|at|with|via|data|to excel|to csv|von|vom|am|aus|op|uit|door)\\b))"
-              + "|(data|daten|csv|excel|scada).?export|^export(?= of( \\w+)* limits$)|export.?dat(e|um)|^export(?=\\W+\\d+[-./]\\d+[-./])");
+              + "|(data|daten|csv|excel|scada).?export|^export(?= (from|aus|uit) (excel|scada)$)|^export(?= of( \\w+)* limits$)|export.?dat(e|um)|^export(?=\\W+\\d+[-./]\\d+[-./])");
 
   /** Distinguishes a title above the header "kW" from a header such as "export limit". */
   boolean mayBeTitle() {

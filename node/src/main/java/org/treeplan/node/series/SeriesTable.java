@@ -57,11 +57,7 @@ public record SeriesTable(
             () ->
                 DecimalSeparator.inferFrom(
                     Stream.concat(costRow.stream(), rows.stream())
-                        .flatMap(
-                            row ->
-                                valueColumns.stream()
-                                    .takeWhile(column -> column.index() < row.cells().size())
-                                    .map(column -> row.getCell(column.index())))
+                        .flatMap(row -> row.streamCells(valueColumns))
                         .toList(),
                     delimiter));
   }

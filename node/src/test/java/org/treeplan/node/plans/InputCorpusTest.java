@@ -15,8 +15,10 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.PlanSet;
@@ -46,6 +48,26 @@ class InputCorpusTest {
     } else {
       assertThat(input.summarizeValues()).isEqualTo(expected);
     }
+  }
+
+  @Test
+  @ExpectedToFail("The legs of a split-phase supply have the same headers")
+  void readsPlansThatAreNamedLikePhases() {
+    String text =
+        IntStream.range(0, 24)
+            .mapToObj(hour -> "%02d:00,%d,%d\n".formatted(hour, hour < 8 ? 1 : 0, hour < 2 ? 4 : 0))
+            .collect(Collectors.joining("", "time,L1 charging (kW),L2 charging (kW)\n", ""));
+    assertThat(new Input(text, "plans", TestDays.createDay("2027-02-17"), "-").summarizeValues())
+        .isEqualTo("00:00=1000 08:00=0; 00:00=4000 02:00=0");
+  }
+
+  @Test
+  @ExpectedToFail("A flag that excludes rows has the same cells")
+  void readsALimitBesideAnInformativeFlag() {
+    String text = "from,to,limit (kW),reviewed\n08:00,09:00,120,0\n17:00,20:00,150,1\n";
+    var input = new Input(text, "upper-limit", TestDays.createDay("2027-02-17"), "column=limit");
+    assertThat(input.summarizeValues())
+        .isEqualTo("00:00=none 08:00=120000 09:00=none 17:00=150000 20:00=none");
   }
 
   private record Input(String text, String kind, DeliveryDay day, String options) {
