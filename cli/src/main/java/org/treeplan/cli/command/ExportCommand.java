@@ -158,6 +158,9 @@ public final class ExportCommand implements Callable<Integer> {
       if (run.isFinal()) {
         return run;
       }
+      if (run.isCancelled()) {
+        continue;
+      }
       if (run.isAbandoned()) {
         throw new IllegalStateException(StatusPrinter.describeAbandonedRun(run));
       }

@@ -73,7 +73,9 @@ public final class HomesCommand implements Callable<Integer> {
 
   private String findRunId(RunClient runs) throws IOException, InterruptedException {
     Optional<RunView> run =
-        date == null ? runs.findNewestRun() : runs.listRuns(date).stream().findFirst();
+        date == null
+            ? runs.findNewestRun()
+            : runs.listRuns(date).stream().filter(other -> !other.isCancelled()).findFirst();
     return run.orElseThrow(
             () ->
                 new IllegalStateException("there is no run" + (date == null ? "" : " for " + date)))

@@ -66,6 +66,10 @@ final class StatusPrinter {
   }
 
   static String describeAbandonedRun(RunView run) {
+    if (run.isCancelled()) {
+      return "run %s was cancelled, and the homes keep the earlier result; amend it with %s"
+          .formatted(run.id(), Warning.formatRepeatCommand(run.date().toString()));
+    }
     return "run %s was unfinished in the restored backup; repeat it with %s"
         .formatted(run.id(), Warning.formatRepeatCommand(run.date().toString()));
   }

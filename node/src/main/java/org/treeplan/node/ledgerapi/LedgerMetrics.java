@@ -106,9 +106,14 @@ final class LedgerMetrics {
     LedgerState state = ledger.getLocalState();
     newestRun =
         state.listRuns().stream()
+            .filter(run -> !state.isCancelled(run.id()))
             .max(Comparator.comparingInt(RunStatus::number))
             .map(run -> RunViews.createRunView(run, state));
-    List<RunView> runs = CurrentRuns.listRuns(state, clock.instant());
+    // The date of a cancelled run has a result, so it has missed no cutoff.
+    List<RunView> runs =
+        CurrentRuns.listRuns(state, clock.instant()).stream()
+            .filter(run -> !run.isCancelled())
+            .toList();
     currentRunGauges.forEach(
         (gauge, series) ->
             series.register(

@@ -48,6 +48,13 @@ final class RunLogger {
   }
 
   private static void logState(RunView run) {
+    if (run.isAbandoned()) {
+      run.warnings()
+          .forEach(
+              warning ->
+                  LOG.warn("Run {}: {} {}", run.id(), warning.message(), warning.nextStep()));
+      return;
+    }
     if (run.latestRound() == null) {
       LOG.info(
           "Run {} is open to {} homes; it starts by {} and its cutoff is {}",

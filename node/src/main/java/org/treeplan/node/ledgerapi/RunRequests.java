@@ -108,7 +108,8 @@ final class RunRequests {
   /** Returns the run that the request with {@code nonce} has opened. */
   static Optional<RunStatus> findRun(LedgerState state, long nonce) {
     return state.listRuns().stream()
-        .filter(run -> run.request().nonce() == nonce && run.phase() != RunPhase.ABANDONED)
+        .filter(run -> run.request().nonce() == nonce)
+        .filter(run -> run.phase() != RunPhase.ABANDONED || state.isCancelled(run.id()))
         .findAny();
   }
 

@@ -120,4 +120,10 @@ public record RunView(
   public boolean isAbandoned() {
     return state.equals("abandoned");
   }
+
+  /** Returns whether this run is abandoned, but leaves the earlier result of its date in force. */
+  @JsonIgnore
+  public boolean isCancelled() {
+    return warnings.stream().anyMatch(warning -> warning.code().equals(RunWarnings.CANCELLED_CODE));
+  }
 }

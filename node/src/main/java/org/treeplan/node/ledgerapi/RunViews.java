@@ -154,14 +154,16 @@ final class RunViews {
         listLimits(limits.upperWatts()),
         replacement.orElse(null),
         countStatuses(attendance),
-        RunWarnings.listWarnings(
-            run,
-            attendance,
-            replacement,
-            violations,
-            nodes,
-            offsetCount,
-            state.getOmittedHomeCount(run.id())),
+        state.isCancelled(run.id())
+            ? List.of(RunWarnings.createCancellation(run))
+            : RunWarnings.listWarnings(
+                run,
+                attendance,
+                replacement,
+                violations,
+                nodes,
+                offsetCount,
+                state.getOmittedHomeCount(run.id())),
         NodeView.filterExactNodes(run.runGrid(), nodes),
         run.runGrid().omittedNodeIds(),
         run.runGrid().listUncheckedNodeIds());

@@ -17,6 +17,7 @@ import org.treeplan.protocol.run.RunStatus;
 
 /** Finds what is wrong with a run, and the operator's next step. The most severe comes first. */
 final class RunWarnings {
+  static final String CANCELLED_CODE = "cancelled";
   static final String WAIT_STEP = "Wait: the search is still running.";
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("HH:mm 'on' yyyy-MM-dd", Locale.ROOT);
@@ -62,6 +63,16 @@ final class RunWarnings {
     finder.checkDevices();
     finder.checkParticipation(offsetCount);
     return finder.warnings;
+  }
+
+  static Warning createCancellation(RunStatus run) {
+    return new Warning(
+        CANCELLED_CODE,
+        "This fresh run was cancelled before its first round, by a run for the next day or an outage past its cutoff.",
+        "The homes keep the earlier result. To change it, amend the day with "
+            + Warning.formatRepeatCommand(run.request().date())
+            + ".",
+        null);
   }
 
   static boolean isSearching(RunStatus run) {

@@ -24,6 +24,7 @@ function describeTiming(run, latest, nowMillis) {
       ? ["Final at", formatClockTime(Date.parse(run.finalized_at), run.time_zone), detail]
       : ["Time to last round", formatDuration(latest.elapsed_ms), detail];
   }
+  if (run.warnings.some((warning) => warning.code === "cancelled")) return ["Cancelled", "No result", "the earlier result stays"];
   if (run.state === "abandoned") return ["Abandoned", "No result", "by a restore; repeat the run"];
   const remainingMillis = Date.parse(run.cutoff) - nowMillis;
   const remaining = remainingMillis > 0 ? formatDuration(remainingMillis) : "Overdue";

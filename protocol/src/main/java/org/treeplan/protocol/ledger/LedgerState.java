@@ -174,6 +174,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         .map(run -> run.getSpec().id());
   }
 
+  /** Returns whether run {@code id} is an abandoned fresh run that has left the result in force. */
+  public synchronized boolean isCancelled(String id) {
+    return runs.getById(id).isCancelled();
+  }
+
   /** Returns {@link RunCatalog#computeRevision} of run {@code id}. */
   public synchronized int computeRunRevision(String id) {
     return runs.computeRevision(runs.getById(id));
@@ -458,9 +463,15 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
       run.releaseBatches(release.batches());
       if (lifecycle.usesFormat6()) {
         run.recordPlanLengths(release.batches());
+        runs.findContinuedResult(run).ifPresent(result -> result.releaseBatches(release.batches()));
       }
     } else if (command instanceof Command.RecordSketches sketches) {
       run.recordSketches(sketches.sketches(), lifecycle.usesFormat6());
+      if (lifecycle.usesFormat6()) {
+        runs.findContinuedResult(run)
+            .ifPresent(
+                result -> result.recordSuccessorSketches(run.getSpec(), sketches.sketches()));
+      }
     } else if (command instanceof Command.StoreBatches store) {
       run.storeBatches(store.batches());
     } else if (command instanceof Command.AddStoredBatch add) {

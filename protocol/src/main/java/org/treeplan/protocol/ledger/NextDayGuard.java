@@ -9,8 +9,8 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
- * Decides which amendments must not change load after midnight, on which the next day's result
- * depends. See journal/0351-amendments-and-the-next-day.md.
+ * Decides which amendments and fresh runs must not change load after midnight, on which the next
+ * day's result depends. See journal/0351-amendments-and-the-next-day.md.
  */
 final class NextDayGuard {
   /** Leaves the homes a join period between an amendment's cutoff and the next day's last round. */
@@ -31,9 +31,12 @@ final class NextDayGuard {
     return request.amendment().filter(Amendment::tracksNextDay).isPresent();
   }
 
-  /** Returns whether the next day has a result, or may have one before an amendment ends. */
+  /**
+   * Returns whether the next day has a result, or with {@code includesOpenRuns}, may have one
+   * before the run of {@code request} ends.
+   */
   static boolean freezesNextDay(
-      RunCatalog runs, RunRequest request, boolean hasBase, boolean usesFormat6) {
+      RunCatalog runs, RunRequest request, boolean includesOpenRuns, boolean usesFormat6) {
     String nextDate = LocalDate.parse(request.date()).plusDays(1).toString();
     boolean mayEndFirst =
         usesFormat6
@@ -43,16 +46,29 @@ final class NextDayGuard {
             : runs.findNewest(nextDate, RunPhase::isActive)
                 .filter(next -> next.getRequest().cutoffMillis() <= request.cutoffMillis())
                 .isPresent();
-    return runs.findResult(nextDate).isPresent()
-        || (hasBase && tracksNextDay(request) && mayEndFirst);
+    return runs.findResult(nextDate).isPresent() || (includesOpenRuns && mayEndFirst);
   }
 
   /** Returns the amendment that could still change load on the date of {@code next}. */
   static Optional<RunRecord> findUnfrozenAmendment(RunCatalog runs, RunRequest next) {
-    String previousDate = LocalDate.parse(next.date()).minusDays(1).toString();
+    String previousDate = getPreviousDate(next);
     return runs.listUnfinished().stream()
         .filter(other -> canChangeNextDay(other.getRequest(), previousDate))
         .findFirst();
+  }
+
+  /** Returns the fresh run that could still drop shifts on the date of {@code next}. */
+  static Optional<RunRecord> findFreshRun(RunCatalog runs, RunRequest next, long nowMillis) {
+    return runs.findNewest(getPreviousDate(next), RunPhase::isActive)
+        .filter(
+            run ->
+                run.getRequest().dropsShifts()
+                    && run.getRequest().includesLookahead()
+                    && nowMillis < run.getEndMillis());
+  }
+
+  private static String getPreviousDate(RunRequest request) {
+    return LocalDate.parse(request.date()).minusDays(1).toString();
   }
 
   private static boolean canChangeNextDay(RunRequest request, String date) {

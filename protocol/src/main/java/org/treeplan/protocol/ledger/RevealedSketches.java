@@ -38,6 +38,27 @@ record RevealedSketches(long[] words) {
     }
 
     /**
+     * Returns sketches that {@link #mapSketches} converts to {@code sketches}, if that has one per
+     * zone. A merged zone's sketch is assigned to its first base zone.
+     */
+    Optional<long[]> mapToBaseZones(long[] sketches) {
+      int width = SelectionSketch.WIDTH;
+      if (sketches.length != zoneCount * width) {
+        return Optional.empty();
+      }
+      long[] baseSketches = new long[baseZoneCount * width];
+      for (int zone = 0; zone < zoneCount; zone++) {
+        int offset = zone * width;
+        listBaseZones(zone).stream()
+            .min(Integer::compare)
+            .ifPresent(
+                baseZone ->
+                    System.arraycopy(sketches, offset, baseSketches, baseZone * width, width));
+      }
+      return Optional.of(baseSketches);
+    }
+
+    /**
      * Returns {@code guard} with all sums of one sketch per merged zone, which include every
      * revealed total. Returns empty if the sums would leave less than half of a zone's capacity for
      * new totals.

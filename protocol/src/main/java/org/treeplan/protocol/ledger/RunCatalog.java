@@ -105,10 +105,7 @@ final class RunCatalog {
    */
   long[] listRecordedKeys(String date) {
     return streamByDate(date)
-        .filter(
-            run ->
-                run.getPhase() != RunPhase.ABANDONED
-                    || getById(run.getSpec().id()).getPhase() != RunPhase.ABANDONED)
+        .filter(run -> !getById(run.getSpec().id()).isLostOrReopened())
         .mapToLong(run -> run.getSpec().key())
         .toArray();
   }
@@ -159,9 +156,16 @@ final class RunCatalog {
         && findResult(run.getRequest().date()).equals(Optional.of(run));
   }
 
+  /** Returns the result that the next run continues if {@code run} is cancelled or reopened. */
+  Optional<RunRecord> findContinuedResult(RunRecord run) {
+    return run.getRequest()
+        .findParent()
+        .filter(unused -> run.getPhase() == RunPhase.JOINING)
+        .map(parent -> getByKey(parent.run()));
+  }
+
   Optional<RunRecord> findByNonce(long nonce) {
-    return findNewest(
-        run -> run.getRequest().nonce() == nonce && run.getPhase() != RunPhase.ABANDONED);
+    return findNewest(run -> run.getRequest().nonce() == nonce && !run.isLostOrReopened());
   }
 
   /** Discards old details of final runs. Every final round is kept. */
@@ -217,7 +221,7 @@ final class RunCatalog {
   /** A run whose id has passed to another one never had a round, so it hides no result. */
   private boolean decidesResult(RunRecord run) {
     return run.getPhase() == RunPhase.FINAL
-        || (run.getPhase() == RunPhase.ABANDONED && getById(run.getSpec().id()).equals(run));
+        || (run.isLostOrReopened() && getById(run.getSpec().id()).equals(run));
   }
 
   /** An abandoned run hides earlier results, because it may have replaced them after the backup. */

@@ -207,7 +207,7 @@ record RunLifecycle(
             && NextDayGuard.freezesNextDay(runs, request, true, true)),
         message,
         id,
-        "load after midnight, which the next day's result counts");
+        "load after midnight, which the next day's run counts");
   }
 
   /**
@@ -236,11 +236,17 @@ record RunLifecycle(
   }
 
   /**
-   * Returns the amendment that could move load into the date of {@code request} too late for it.
+   * Returns the amendment or fresh run that could change load on the date of {@code request} too
+   * late for it.
    */
   private Optional<RunRecord> findConflictingAmendment(RunRequest request) {
-    return NextDayGuard.findUnfrozenAmendment(runs, request)
+    return findUnfrozenRun(request)
         .filter(run -> usesFormat6() && NextDayGuard.mayCloseFirst(request, run.getRequest()));
+  }
+
+  private Optional<RunRecord> findUnfrozenRun(RunRequest next) {
+    return NextDayGuard.findUnfrozenAmendment(runs, next)
+        .or(() -> NextDayGuard.findFreshRun(runs, next, nowMillis).filter(unused -> usesFormat6()));
   }
 
   /**
@@ -329,21 +335,33 @@ record RunLifecycle(
 
   /** Finalizes {@code run}, which freezes its date in an amendment of the previous date. */
   void finalizeRun(RunRecord run) {
+    // The homes have followed the result since the cutoff, and may have begun its shifts.
+    if (canCancel(run) && nowMillis > run.getRequest().cutoffMillis()) {
+      run.cancelRun();
+      return;
+    }
     run.finalizeRun(nowMillis);
     run.getRequest()
         .findParent()
         .ifPresent(base -> Inheritance.copyBackups(runs.getByKey(base.run()), run));
-    NextDayGuard.findUnfrozenAmendment(runs, run.getRequest()).ifPresent(this::freezeNextDay);
+    findUnfrozenRun(run.getRequest()).ifPresent(this::freezeNextDay);
+  }
+
+  private boolean canCancel(RunRecord run) {
+    return usesFormat6() && run.getRequest().dropsShifts() && run.getPhase() == RunPhase.JOINING;
   }
 
   /**
    * A specification is immutable and a round is never withdrawn, so {@code amendment} opens again
-   * if it has no round, and otherwise ends at its latest one.
+   * if it has no round, and otherwise ends at its latest one. A fresh run cannot freeze a slot, so
+   * it is cancelled instead of opening again.
    */
   private void freezeNextDay(RunRecord amendment) {
     RunSpec spec = amendment.getSpec();
     Optional<Long> resultKey = findBase(spec.request()).map(base -> base.getSpec().key());
-    if (amendment.getPhase() == RunPhase.JOINING
+    if (canCancel(amendment)) {
+      amendment.cancelRun();
+    } else if (amendment.getPhase() == RunPhase.JOINING
         && nowMillis < spec.getCloseAtMillis()
         && resultKey.equals(spec.request().findBase().map(Amendment.Ancestor::run))) {
       openRun(
@@ -391,7 +409,12 @@ record RunLifecycle(
   private RunRequest resolveAmendment(RunRequest request, Optional<RunRecord> base) {
     boolean isAmendment = request.amendment().isPresent();
     boolean freezesNextDay =
-        isAmendment && NextDayGuard.freezesNextDay(runs, request, base.isPresent(), usesFormat6());
+        isAmendment
+            && NextDayGuard.freezesNextDay(
+                runs,
+                request,
+                base.isPresent() && NextDayGuard.tracksNextDay(request),
+                usesFormat6());
     if (base.isPresent()) {
       return Inheritance.createRequest(base.get(), request, freezesNextDay);
     }

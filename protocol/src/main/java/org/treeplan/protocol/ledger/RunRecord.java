@@ -68,7 +68,8 @@ final class RunRecord {
       Anchors anchors,
       PlanLengths planLengths,
       RevealedSketches revealedSketches,
-      List<SubtractedBatch> subtractedBatches) {
+      List<SubtractedBatch> subtractedBatches,
+      boolean isCancelled) {
     RunState getState() {
       if (isAbandoned) {
         return RunState.ABANDONED;
@@ -105,6 +106,7 @@ final class RunRecord {
   private long finalizedAtMillis;
   private long homeSeedShare;
   private boolean hasOpenedJoins;
+  private boolean isCancelled;
 
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
@@ -137,6 +139,7 @@ final class RunRecord {
     planLengths = snapshot.planLengths();
     revealedSketches = snapshot.revealedSketches();
     subtractedBatches = snapshot.subtractedBatches();
+    isCancelled = snapshot.isCancelled();
     state = snapshot.getState();
   }
 
@@ -309,6 +312,13 @@ final class RunRecord {
     }
   }
 
+  /** Records a total that {@code successor}, which continues this result, is about to reveal. */
+  void recordSuccessorSketches(RunSpec successor, long[] sketches) {
+    mapZones(successor.roster(), successor.runGrid())
+        .mapToBaseZones(sketches)
+        .ifPresent(baseSketches -> recordSketches(baseSketches, true));
+  }
+
   void discardCheckpoint() {
     checkpoint = new byte[0];
     guard = PublicationGuard.EMPTY;
@@ -340,7 +350,8 @@ final class RunRecord {
         anchors,
         planLengths,
         revealedSketches,
-        subtractedBatches);
+        subtractedBatches,
+        isCancelled);
   }
 
   RoundLog getRoundLog() {
@@ -558,6 +569,22 @@ final class RunRecord {
     discardSelections();
   }
 
+  /** Abandons a run without a round. No home has followed it, so it hides no result. */
+  void cancelRun() {
+    require(state == RunState.INHERITING, describeState());
+    abandonRun();
+    isCancelled = true;
+  }
+
+  boolean isCancelled() {
+    return isCancelled;
+  }
+
+  /** Returns whether a restore has abandoned this run, or its id has passed to another. */
+  boolean isLostOrReopened() {
+    return state == RunState.ABANDONED && !isCancelled;
+  }
+
   void recordAttendance(AttendanceUpdate update, long nowMillis) {
     if (getPhase().isActive()) {
       attendance = attendance.applyUpdate(update, tokens.getSize(), nowMillis);
@@ -683,6 +710,7 @@ final class RunRecord {
 
   /** Returns a round whose tokens are retained; the latest if {@code number} is empty. */
   Round getRoundWithTokens(Optional<Integer> number) {
+    NOT_FOUND.require(!isCancelled, "run %s was cancelled before its first round", spec.id());
     NOT_FOUND.require(
         state != RunState.ABANDONED,
         "run %s was abandoned by a restore of the ledger; the operator must repeat it",

@@ -5,7 +5,10 @@ public enum RunPhase {
   JOINING,
   OPTIMIZING,
   FINAL,
-  /** Was unfinished in a restored backup. It has no rounds and never resumes. */
+  /**
+   * Was unfinished in a restored backup, or is a cancelled fresh run. It has no rounds and never
+   * resumes.
+   */
   ABANDONED;
 
   public boolean isActive() {

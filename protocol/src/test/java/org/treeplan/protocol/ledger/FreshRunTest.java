@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 
 /**
@@ -49,9 +51,6 @@ class FreshRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a fresh run is checked against the next day only when it opens",
-      withExceptions = AssertionError.class)
   void endsBeforeTheNextDayHasAResult() {
     String id = ledger.openRun(createRequest()).getSpec().id();
 
@@ -61,9 +60,6 @@ class FreshRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the final entry commits the anchors however late it is applied",
-      withExceptions = AssertionError.class)
   void replacesNoResultAfterAnOutageIntoTheDeliveryDay() {
     long key = ledger.openRun(createRequest()).getSpec().key();
     ledger.nowMillis = Instant.parse("2027-01-12T12:00:00Z").toEpochMilli();
@@ -71,6 +67,54 @@ class FreshRunTest {
     ledger.execute(new Command.FinalizeIfDue(key));
 
     assertThat(ledger.state.findReplacement(DATE + "-1")).isEmpty();
+  }
+
+  @Test
+  void isRefusedBesideARunOfTheNextDayThatMayCloseFirst() {
+    ledger.openRun(ledger.createRequest("2027-01-13"));
+
+    ledger.assertRefused(new Command.OpenRun(createRequest()), "load after midnight");
+  }
+
+  @Test
+  void leavesTheResultAndItsReleasedBatchesToTheNextRunWhenCancelled() {
+    RunRequest request = createRequest();
+    long key = ledger.openRun(request).getSpec().key();
+    var batch = new OfferTable(new int[] {1, 2}, new long[] {5, 6}, new byte[2], new byte[0]);
+    ledger.execute(new Command.ReleaseBatches(key, 0, List.of(batch)));
+    ledger.openRun(ledger.createRequest("2027-01-13"));
+
+    assertThat(ledger.openRun(request).isCancelled()).as("a repeated request").isTrue();
+    RunRecord amendment = ledger.openRun(createRequest().withAmendment(Amendment.REQUESTED));
+
+    assertThat(amendment.getRequest().findBase().map(base -> ledger.state.getRunId(base.run())))
+        .contains(DATE + "-1");
+    assertThat(amendment.getAnchors().released().groups())
+        .extracting(OfferTable::agents)
+        .containsExactly(batch.agents());
+    assertThat(ledger.state.<long[]>readRuns(runs -> runs.listRecordedKeys(DATE))).contains(key);
+  }
+
+  @Test
+  void endsAtItsLatestRoundAJoinPeriodBeforeTheNextDayStarts() {
+    ledger.openRun(createRequest()).startWithoutRoot(ledger.nowMillis);
+
+    RunRequest next = ledger.openRun(ledger.createRequest("2027-01-13")).getRequest();
+
+    assertThat(ledger.state.findReplacement(DATE + "-1")).contains(DATE + "-2");
+    assertThat(next.waitsForStart()).isTrue();
+  }
+
+  /** A disconnected host follows its latest round from the cutoff on. */
+  @Test
+  void keepsACommittedRoundAfterAnOutage() {
+    RunRecord run = ledger.openRun(createRequest());
+    run.startWithoutRoot(ledger.nowMillis);
+    ledger.nowMillis = Instant.parse("2027-01-12T12:00:00Z").toEpochMilli();
+
+    ledger.execute(new Command.FinalizeIfDue(run.getSpec().key()));
+
+    assertThat(ledger.state.findReplacement(DATE + "-1")).contains(DATE + "-2");
   }
 
   @Test

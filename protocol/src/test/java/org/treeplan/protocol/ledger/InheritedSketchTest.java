@@ -3,6 +3,7 @@ package org.treeplan.protocol.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.protocol.ledger.TestLedger.DATE;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,21 @@ class InheritedSketchTest {
 
     assertThat(readSketches(baseline)).isEqualTo(createSketches(10, 2));
     assertGuard(baseline, createSketches(10), createSketches(2, 1));
+  }
+
+  @Test
+  void keepsTheSketchOfACancelledFreshRunWithMergedZones() {
+    ledger.setFeeders(0, 1);
+    ledger.completeFirstRun(ledger.createRequest(DATE), 9, 9, 9, 9);
+    ledger.setFeeders();
+    long key =
+        ledger.openRun(ledger.createFreshRequest(DATE, TestLedger.MIN_MOVERS)).getSpec().key();
+    ledger.execute(new Command.RecordSketches(key, 0, createSketches(7)));
+    ledger.advanceClock(Duration.ofHours(1));
+    ledger.execute(new Command.FinalizeIfDue(key));
+
+    assertThat(ledger.state.isCancelled(DATE + "-2")).isTrue();
+    assertGuard(openAmendment(), createSketches(7, 0));
   }
 
   /** Completes a run that reveals {@code totals} in turn, and commits the last. */

@@ -137,8 +137,11 @@ public final class TestLedger {
         new Command.CommitJoins(
             run.getSpec().key(),
             0,
-            TestRounds.createContent(
-                TestRounds.createTotal(joinedWatts), tokens, Integer.MAX_VALUE)));
+            TestRounds.splitByZone(
+                run.getSpec(),
+                tokens,
+                TestRounds.createContent(
+                    TestRounds.createTotal(joinedWatts), tokens, Integer.MAX_VALUE))));
     return finalizeRun(run);
   }
 

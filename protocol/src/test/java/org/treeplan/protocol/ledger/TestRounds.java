@@ -1,10 +1,12 @@
 package org.treeplan.protocol.ledger;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.TokenTable;
@@ -30,6 +32,26 @@ final class TestRounds {
         addedLimitWatts,
         ZoneTotals.NONE,
         new long[0],
+        ZoneTotals.NONE);
+  }
+
+  /** Assigns the whole total of {@code content} to the first zone of {@code spec}. */
+  static Command.RoundContent splitByZone(
+      RunSpec spec, TokenTable tokens, Command.RoundContent content) {
+    if (spec.getGrid().isEmpty()) {
+      return content;
+    }
+    List<long[]> totals =
+        IntStream.range(0, spec.getGrid().getZoneCount())
+            .mapToObj(zone -> zone == 0 ? content.total() : new long[content.total().length])
+            .toList();
+    return new Command.RoundContent(
+        content.total(),
+        content.blinding(),
+        content.updates(),
+        content.addedLimitWatts(),
+        ZoneTotals.of(totals),
+        RoundValidator.computeBlindings(spec, totals, tokens),
         ZoneTotals.NONE);
   }
 
