@@ -66,7 +66,7 @@ public record ReleasedOffers(List<OfferTable> groups, Reversals reversals) {
     return groups.stream().anyMatch(group -> group.hasUnknownOffer(trait));
   }
 
-  OfferTable findOffersOf(int[] agents) {
+  public OfferTable findOffersOf(int[] agents) {
     Set<Integer> numbers = Arrays.stream(agents).boxed().collect(Collectors.toSet());
     return groups.stream()
         .map(group -> group.filterRows(row -> numbers.contains(group.agents()[row])))

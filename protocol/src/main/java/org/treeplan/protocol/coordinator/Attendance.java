@@ -53,7 +53,10 @@ final class Attendance {
   /** The members that the root has been told of as active, and not as absent since. */
   private final BitSet coveredAgents = new BitSet();
 
-  private final Map<Integer, Integer> faultCounts = new TreeMap<>();
+  /** The members of the planned batch. A faulty one is polled for that, and stays excluded. */
+private BitSet batchMembers = new BitSet();
+
+private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
   private final Accusations accusations = new Accusations();
 
@@ -83,7 +86,8 @@ final class Attendance {
 
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
-    boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
+    if (kind == IterationKind.JOIN && isFaulty(agent) && batchMembers.get(agent)) { return true; }
+boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
     if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
       return false;
     }
@@ -125,7 +129,9 @@ final class Attendance {
     Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
   }
 
-  int getPollingGateway(int agent) {
+  void setBatchMembers(BitSet agents) { batchMembers = agents; }
+
+int getPollingGateway(int agent) {
     return pollingGateways[agent];
   }
 

@@ -31,7 +31,10 @@ final class BatchGate {
   /** With this share of the cohorts, the others come in a batch instead of delaying round 0. */
   private static final double MIN_FIRST_COHORT_SHARE = 0.9;
 
-  private final CoordinatedRun run;
+  /** A faulty member is no longer polled after this many batches of an epoch have lacked it. */
+private static final int MAX_FAULTY_MISS_COUNT = 3;
+
+private final CoordinatedRun run;
   private final Committer committer;
   private final Consumer<Boolean> changeHorizon;
 
@@ -50,7 +53,9 @@ final class BatchGate {
 
   private BitSet retriedAgents = new BitSet();
 
-  private int firstAttemptCount;
+  private final Map<Integer, Integer> missCountsByFaultyAgent = new TreeMap<>();
+
+private int firstAttemptCount;
   private long firstAttemptNanos;
 
   BatchGate(
@@ -132,10 +137,9 @@ final class BatchGate {
     selectBatches()
         .forEach(
             batch ->
-                Arrays.stream(batch.agents())
-                    .map(run.rosterPolicy.roster()::findIndex)
-                    .forEach(planned::set));
+                streamIndexes(batch).forEach(planned::set));
     plannedAgents = planned;
+run.attendance.setBatchMembers(planned);
     boolean isFirst = !hasRounds && createRule().released().groups().isEmpty();
     BitSet dayOnlyZones = isFirst ? findDayOnlyZones() : new BitSet();
     return agent ->
@@ -213,6 +217,7 @@ final class BatchGate {
     lackedAgents.stream()
         .filter(agent -> !run.attendance.isReachable(agent, nowNanos))
         .forEach(run.offsets::recordMissing);
+run.attendance.streamFaulty().filter(lackedAgents::get).forEach(agent -> missCountsByFaultyAgent.merge(agent, 1, Integer::sum));
     if (permitted.isEmpty() || !run.openingPolicy.isPrivate()) {
       onRecorded.accept(permitted);
       return;
@@ -224,10 +229,33 @@ final class BatchGate {
 
   private List<OfferTable> selectBatches(IntPredicate filter) {
     return listOffersByZone(filter).values().stream()
-        .map(offers -> new LostBatchRule(createZoneRule(offers)).selectBatch(offers))
-        .filter(batch -> batch.getSize() > 0)
-        .toList();
-  }
+        .map(this::selectBatch).filter(batch -> batch.getSize() > 0).toList(); }
+
+/**
+ * A device that fails in a role after the release stays in its group. If that is too small to split, only its reply, which is checked like any other, admits the healthy members.
+ */
+private OfferTable selectBatch(OfferTable offers) {
+var rule = new LostBatchRule(createZoneRule(offers));
+OfferTable batch = rule.selectBatch(offers);
+if (batch.getSize() > 0) { return batch; }
+OfferTable faulty = listFaultyOffers(getZone(offers));
+if (faulty.getSize() == 0) { return batch; }
+OfferTable completed = rule.selectBatch(offers.appendRows(faulty));
+return streamIndexes(completed).allMatch(run.attendance::isFaulty) ? batch : completed;
+}
+
+/** Returns the released offers of the faulty members of {@code zone} that may still reply. */
+private OfferTable listFaultyOffers(int zone) {
+long nowNanos = run.scheduler.getNanoTime();
+int[] numbers = run.attendance.streamFaulty()
+ .filter(agent -> run.zones.getZone(agent) == zone && run.attendance.isReachable(agent, nowNanos) && missCountsByFaultyAgent.getOrDefault(agent, 0) < MAX_FAULTY_MISS_COUNT)
+ .map(run::getAgentNumber).toArray();
+return numbers.length == 0 ? OfferTable.EMPTY : createRule().released().findOffersOf(numbers);
+}
+
+private IntStream streamIndexes(OfferTable offers) { return Arrays.stream(offers.agents()).map(run.rosterPolicy.roster()::findIndex); }
+
+private int getZone(OfferTable offers) { return streamIndexes(offers).map(run.zones::getZone).findFirst().orElse(0); }
 
   private Map<Integer, OfferTable> listOffersByZone(IntPredicate filter) {
     Map<Integer, IntStream.Builder> agentsByZone = new TreeMap<>();
@@ -256,12 +284,7 @@ final class BatchGate {
 
   /** Returns the rule for the zone of {@code offers}. */
   private CarryOverRule createZoneRule(OfferTable offers) {
-    int zone =
-        Arrays.stream(offers.agents())
-            .map(run.rosterPolicy.roster()::findIndex)
-            .map(run.zones::getZone)
-            .findFirst()
-            .orElse(0);
+    int zone = getZone(offers);
     return new CarryOverRule(
         createRule(),
         (int)

@@ -79,9 +79,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no batch follows two lost attempts at round 0",
-      withExceptions = Violation.class)
   void homesJoinAfterTwoFaultyRoots() {
     assertFinalRun(Name.RANDOM_ENROLLED, 920562);
   }
