@@ -76,7 +76,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false);
+    runs = new RunCatalog(bufferFactory, false, 0);
   }
 
   @Override
@@ -104,7 +104,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             runs.isRestored(),
             grid,
             writeOutcomes.createSnapshot(),
-            clocks),
+            clocks, runs.getResumedAtMillis()),
         runs.getAll());
   }
 
@@ -116,7 +116,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
+    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored(), snapshot.head().resumedAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());
@@ -444,8 +444,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         setting.key(), (key, previous) -> setting.value().isEmpty() ? null : setting.value());
   }
 
-  private static void finalizeIfDue(RunRecord run, RunLifecycle lifecycle) {
-    if (run.isDue(lifecycle.nowMillis())) {
+  private void finalizeIfDue(RunRecord run, RunLifecycle lifecycle) {
+    if (runs.isDue(run, lifecycle.nowMillis())) {
       lifecycle.finalizeRun(run);
     }
   }
@@ -458,7 +458,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     if (command instanceof Command.CommitRound commit) {
       run.commitRound(commit, nowMillis);
     } else if (command instanceof Command.SetHorizon horizon) {
-      run.setHorizon(horizon.includesLookahead());
+      lifecycle.setHorizon(run, horizon.includesLookahead());
     } else if (command instanceof Command.ReleaseBatches release) {
       run.releaseBatches(release.batches());
       if (lifecycle.usesFormat6()) {

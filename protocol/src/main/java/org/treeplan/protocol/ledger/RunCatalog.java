@@ -1,5 +1,9 @@
 package org.treeplan.protocol.ledger;
 
+import org.treeplan.protocol.run.RunRequest;
+import java.time.ZoneId;
+import java.time.Instant;
+import java.time.LocalDate;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
@@ -40,9 +44,12 @@ final class RunCatalog {
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
+  /** When the first run after the latest restore opened; 0 without one, or before format 6. */
+private long resumedAtMillis;
 
-    this.bufferFactory = bufferFactory;
+RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored, long resumedAtMillis) {
+this.resumedAtMillis = resumedAtMillis;
+this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
 
@@ -50,7 +57,18 @@ final class RunCatalog {
     return isRestored;
   }
 
-  void markRestored() {
+  long getResumedAtMillis() { return resumedAtMillis; }
+
+/**
+ * Returns whether {@code request} is the first after a restore, or is for the day on which that one opened or the next. Daily operation opens no run for a later date.
+ */
+boolean mayRepeatLostRun(RunRequest request) {
+if (isRestored || resumedAtMillis == 0) { return isRestored; }
+LocalDate resumedDate = LocalDate.ofInstant(Instant.ofEpochMilli(resumedAtMillis), ZoneId.of(request.timeZone()));
+return List.of(resumedDate, resumedDate.plusDays(1)).contains(LocalDate.parse(request.date()));
+}
+
+void markRestored() {
     isRestored = true;
     listUnfinished().forEach(RunRecord::abandonRun);
   }
@@ -69,7 +87,8 @@ final class RunCatalog {
 
   void addOpenedRun(RunRecord run) {
     add(run);
-    isRestored = false;
+    resumedAtMillis = isRestored ? run.getSpec().windowStartMillis() : resumedAtMillis;
+isRestored = false;
   }
 
   /** Returns the id of the next run for {@code date}. */
@@ -114,7 +133,10 @@ final class RunCatalog {
     return getAll().stream().filter(run -> run.getPhase().isActive()).toList();
   }
 
-  RunRecord getByKey(long key) {
+  /** Returns whether {@code run} must become final, for its own cutoff or for the next day. */
+boolean isDue(RunRecord run, long nowMillis) { return run.isDue(nowMillis) || NextDayGuard.isOvertaken(this, run, nowMillis); }
+
+RunRecord getByKey(long key) {
     return Optional.ofNullable(runsByKey.get(key))
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has key " + key));
   }

@@ -37,14 +37,14 @@ final class RunFinalizer {
     pendingCommands.values().removeIf(CompletableFuture::isDone);
     if (!pendingCommands.containsKey(key)) {
       state
-          .readRuns(runs -> findDueCommand(runs.getByKey(key), nowMillis))
+          .readRuns(runs -> findDueCommand(runs, runs.getByKey(key), nowMillis))
           .ifPresent(command -> pendingCommands.put(key, ledger.execute(command)));
     }
   }
 
-  private Optional<Command> findDueCommand(RunRecord run, long nowMillis) {
+  private Optional<Command> findDueCommand(RunCatalog runs, RunRecord run, long nowMillis) {
     RunSpec spec = run.getSpec();
-    if (run.isDue(nowMillis)) {
+    if (runs.isDue(run, nowMillis)) {
       return Optional.of(new Command.FinalizeIfDue(spec.key()));
     }
     if (!run.isClosed() || run.getPhase() == RunPhase.FINAL) {

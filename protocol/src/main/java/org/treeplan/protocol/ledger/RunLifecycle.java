@@ -219,7 +219,8 @@ record RunLifecycle(
       RunRequest resolved = delayStart(inheritMinMovers(request));
       openRun(resolved, createRoster(resolved));
     }
-    requests.forEach(request -> findConflictingAmendment(request).ifPresent(this::freezeNextDay));
+    // A first run with a round searches on until it is overtaken.
+requests.forEach(request -> findConflictingAmendment(request).filter(run -> run.getPhase() == RunPhase.JOINING || !NextDayGuard.isUnfrozenFirstRun(run)).ifPresent(this::freezeNextDay));
   }
 
   /**
@@ -236,7 +237,7 @@ record RunLifecycle(
   }
 
   /**
-   * Returns the amendment or fresh run that could change load on the date of {@code request} too
+   * Returns the run that could change load on the date of {@code request} too
    * late for it.
    */
   private Optional<RunRecord> findConflictingAmendment(RunRequest request) {
@@ -246,7 +247,7 @@ record RunLifecycle(
 
   private Optional<RunRecord> findUnfrozenRun(RunRequest next) {
     return NextDayGuard.findUnfrozenAmendment(runs, next)
-        .or(() -> NextDayGuard.findFreshRun(runs, next, nowMillis).filter(unused -> usesFormat6()));
+        .or(() -> NextDayGuard.findFreshRun(runs, next, nowMillis).or(() -> NextDayGuard.findUnfrozenFirstRun(runs, next)).filter(unused -> usesFormat6()));
   }
 
   /**
@@ -256,9 +257,7 @@ record RunLifecycle(
     return findConflictingAmendment(request)
         .filter(amendment -> amendment.getPhase() == RunPhase.OPTIMIZING)
         .map(
-            unused ->
-                JoinPeriod.prepareReopening(request, Instant.ofEpochMilli(nowMillis))
-                    .withFixedStart())
+            previous -> NextDayGuard.delayStart(request, previous, nowMillis))
         .orElse(request);
   }
 
@@ -347,7 +346,13 @@ record RunLifecycle(
     findUnfrozenRun(run.getRequest()).ifPresent(this::freezeNextDay);
   }
 
-  private boolean canCancel(RunRecord run) {
+  /** A first run gets its lookahead from the homes' plans, so the next day may have opened since. */
+void setHorizon(RunRecord run, boolean includesLookahead) {
+run.setHorizon(includesLookahead);
+if (usesFormat6() && NextDayGuard.isUnfrozenFirstRun(run) && NextDayGuard.freezesNextDay(runs, run.getRequest(), true, true)) { freezeNextDay(run); }
+}
+
+private boolean canCancel(RunRecord run) {
     return usesFormat6() && run.getRequest().dropsShifts() && run.getPhase() == RunPhase.JOINING;
   }
 
@@ -367,8 +372,7 @@ record RunLifecycle(
       openRun(
           JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
           spec.roster());
-    } else {
-      finalizeRun(amendment);
+    } else if (amendment.getPhase() == RunPhase.OPTIMIZING || spec.request().findParent().isPresent()) { finalizeRun(amendment);
     }
   }
 
@@ -413,7 +417,7 @@ record RunLifecycle(
             && NextDayGuard.freezesNextDay(
                 runs,
                 request,
-                base.isPresent() && NextDayGuard.tracksNextDay(request),
+                (base.isPresent() || usesFormat6()) && NextDayGuard.tracksNextDay(request),
                 usesFormat6());
     if (base.isPresent()) {
       return Inheritance.createRequest(base.get(), request, freezesNextDay);
@@ -436,7 +440,7 @@ record RunLifecycle(
 
   /** The members report the runs that a restore has lost, unless they have lost their disks too. */
   private boolean isRepeat(RunRequest request) {
-    return runs.isRestored()
+    return runs.mayRepeatLostRun(request)
         || runs.findNewest(request.date(), phase -> true)
             .filter(run -> version < LedgerFormat.ANCHOR_VERSION || mayHaveOpenedPlans(run))
             .isPresent();

@@ -117,7 +117,6 @@ class LostRunTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
   void protectsALaterRunIfAllHomesHaveLostTheirDisks() {
     planDay(original, 1);
     restoreLedger(known -> KnownRounds.NONE);
@@ -125,6 +124,15 @@ class LostRunTest {
   }
 
   @Test
+@ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
+void protectsARunAWeekAheadIfAllHomesHaveLostTheirDisks() {
+planDay(original, 7);
+restoreLedger(known -> KnownRounds.NONE);
+
+assertThat(planDay(restored, 7)).isEqualTo(MIN_MOVERS);
+}
+
+@Test
   void countsTheHomesOfALostBatchOnceTheyReviseInALaterRun() {
     loseRevisions(MIN_MOVERS + 1);
     assertThat(revisePlans(restored, 0, HOME_COUNT, 2)).isEqualTo(MIN_MOVERS + 1);
