@@ -5,7 +5,7 @@
 **Cause.** Such a node stays in the run's grid, so that its limit applies to its earlier homes (journal 0665). The API listed every node of that grid as enforced.
 
 **Fix.** Runs and rounds list only the nodes whose totals are exact, so exports, `status` and the dashboard agree. An unmet limit of the earlier homes is still a warning.
-The UFTP export per node names the nodes that it omits; only a tester's script has checked that.
+The UFTP export per node names the nodes that it omits, which `ExportCommandTest` checks.
 
 **Test.** `GridRoutesTest.publishesNoTotalOfANodeThatHasGainedOrLostHomes`, which failed before.
 

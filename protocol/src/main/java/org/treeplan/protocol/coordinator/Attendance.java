@@ -54,9 +54,9 @@ final class Attendance {
   private final BitSet coveredAgents = new BitSet();
 
   /** The members of the planned batch. A faulty one is polled for that, and stays excluded. */
-private BitSet batchMembers = new BitSet();
+  private BitSet batchMembers = new BitSet();
 
-private final Map<Integer, Integer> faultCounts = new TreeMap<>();
+  private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
   private final Accusations accusations = new Accusations();
 
@@ -86,8 +86,10 @@ private final Map<Integer, Integer> faultCounts = new TreeMap<>();
 
   /** Returns whether an iteration of {@code kind} polls {@code agent}, and records it if so. */
   boolean beginPoll(int agent, int gateway, IterationKind kind, long nowNanos) {
-    if (kind == IterationKind.JOIN && isFaulty(agent) && batchMembers.get(agent)) { return true; }
-boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
+    if (kind == IterationKind.JOIN && isFaulty(agent) && batchMembers.get(agent)) {
+      return true;
+    }
+    boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gateway;
     if (isSettled && (kind == IterationKind.ROLL_CALL || isFaulty(agent))) {
       return false;
     }
@@ -129,9 +131,11 @@ boolean isSettled = settledAgents.get(agent) && pollingGateways[agent] == gatewa
     Arrays.stream(reply.requestingAgents()).forEach(settledAgents::clear);
   }
 
-  void setBatchMembers(BitSet agents) { batchMembers = agents; }
+  void setBatchMembers(BitSet agents) {
+    batchMembers = agents;
+  }
 
-int getPollingGateway(int agent) {
+  int getPollingGateway(int agent) {
     return pollingGateways[agent];
   }
 

@@ -32,9 +32,9 @@ final class BatchGate {
   private static final double MIN_FIRST_COHORT_SHARE = 0.9;
 
   /** A faulty member is no longer polled after this many batches of an epoch have lacked it. */
-private static final int MAX_FAULTY_MISS_COUNT = 3;
+  private static final int MAX_FAULTY_MISS_COUNT = 3;
 
-private final CoordinatedRun run;
+  private final CoordinatedRun run;
   private final Committer committer;
   private final Consumer<Boolean> changeHorizon;
 
@@ -55,7 +55,7 @@ private final CoordinatedRun run;
 
   private final Map<Integer, Integer> missCountsByFaultyAgent = new TreeMap<>();
 
-private int firstAttemptCount;
+  private int firstAttemptCount;
   private long firstAttemptNanos;
 
   BatchGate(
@@ -134,12 +134,9 @@ private int firstAttemptCount;
    */
   IntPredicate planBatch(boolean hasRounds) {
     BitSet planned = new BitSet();
-    selectBatches()
-        .forEach(
-            batch ->
-                streamIndexes(batch).forEach(planned::set));
+    selectBatches().forEach(batch -> streamIndexes(batch).forEach(planned::set));
     plannedAgents = planned;
-run.attendance.setBatchMembers(planned);
+    run.attendance.setBatchMembers(planned);
     boolean isFirst = !hasRounds && createRule().released().groups().isEmpty();
     BitSet dayOnlyZones = isFirst ? findDayOnlyZones() : new BitSet();
     return agent ->
@@ -217,7 +214,10 @@ run.attendance.setBatchMembers(planned);
     lackedAgents.stream()
         .filter(agent -> !run.attendance.isReachable(agent, nowNanos))
         .forEach(run.offsets::recordMissing);
-run.attendance.streamFaulty().filter(lackedAgents::get).forEach(agent -> missCountsByFaultyAgent.merge(agent, 1, Integer::sum));
+    run.attendance
+        .streamFaulty()
+        .filter(lackedAgents::get)
+        .forEach(agent -> missCountsByFaultyAgent.merge(agent, 1, Integer::sum));
     if (permitted.isEmpty() || !run.openingPolicy.isPrivate()) {
       onRecorded.accept(permitted);
       return;
@@ -229,33 +229,52 @@ run.attendance.streamFaulty().filter(lackedAgents::get).forEach(agent -> missCou
 
   private List<OfferTable> selectBatches(IntPredicate filter) {
     return listOffersByZone(filter).values().stream()
-        .map(this::selectBatch).filter(batch -> batch.getSize() > 0).toList(); }
+        .map(this::selectBatch)
+        .filter(batch -> batch.getSize() > 0)
+        .toList();
+  }
 
-/**
- * A device that fails in a role after the release stays in its group. If that is too small to split, only its reply, which is checked like any other, admits the healthy members.
- */
-private OfferTable selectBatch(OfferTable offers) {
-var rule = new LostBatchRule(createZoneRule(offers));
-OfferTable batch = rule.selectBatch(offers);
-if (batch.getSize() > 0) { return batch; }
-OfferTable faulty = listFaultyOffers(getZone(offers));
-if (faulty.getSize() == 0) { return batch; }
-OfferTable completed = rule.selectBatch(offers.appendRows(faulty));
-return streamIndexes(completed).allMatch(run.attendance::isFaulty) ? batch : completed;
-}
+  /**
+   * A device that fails in a role after the release stays in its group. If that is too small to
+   * split, only its reply, which is checked like any other, admits the healthy members.
+   */
+  private OfferTable selectBatch(OfferTable offers) {
+    var rule = new LostBatchRule(createZoneRule(offers));
+    OfferTable batch = rule.selectBatch(offers);
+    if (batch.getSize() > 0) {
+      return batch;
+    }
+    OfferTable faulty = listFaultyOffers(getZone(offers));
+    if (faulty.getSize() == 0) {
+      return batch;
+    }
+    OfferTable completed = rule.selectBatch(offers.appendRows(faulty));
+    return streamIndexes(completed).allMatch(run.attendance::isFaulty) ? batch : completed;
+  }
 
-/** Returns the released offers of the faulty members of {@code zone} that may still reply. */
-private OfferTable listFaultyOffers(int zone) {
-long nowNanos = run.scheduler.getNanoTime();
-int[] numbers = run.attendance.streamFaulty()
- .filter(agent -> run.zones.getZone(agent) == zone && run.attendance.isReachable(agent, nowNanos) && missCountsByFaultyAgent.getOrDefault(agent, 0) < MAX_FAULTY_MISS_COUNT)
- .map(run::getAgentNumber).toArray();
-return numbers.length == 0 ? OfferTable.EMPTY : createRule().released().findOffersOf(numbers);
-}
+  /** Returns the released offers of the faulty members of {@code zone} that may still reply. */
+  private OfferTable listFaultyOffers(int zone) {
+    long nowNanos = run.scheduler.getNanoTime();
+    int[] numbers =
+        run.attendance
+            .streamFaulty()
+            .filter(
+                agent ->
+                    run.zones.getZone(agent) == zone
+                        && run.attendance.isReachable(agent, nowNanos)
+                        && missCountsByFaultyAgent.getOrDefault(agent, 0) < MAX_FAULTY_MISS_COUNT)
+            .map(run::getAgentNumber)
+            .toArray();
+    return numbers.length == 0 ? OfferTable.EMPTY : createRule().released().findOffersOf(numbers);
+  }
 
-private IntStream streamIndexes(OfferTable offers) { return Arrays.stream(offers.agents()).map(run.rosterPolicy.roster()::findIndex); }
+  private IntStream streamIndexes(OfferTable offers) {
+    return Arrays.stream(offers.agents()).map(run.rosterPolicy.roster()::findIndex);
+  }
 
-private int getZone(OfferTable offers) { return streamIndexes(offers).map(run.zones::getZone).findFirst().orElse(0); }
+  private int getZone(OfferTable offers) {
+    return streamIndexes(offers).map(run.zones::getZone).findFirst().orElse(0);
+  }
 
   private Map<Integer, OfferTable> listOffersByZone(IntPredicate filter) {
     Map<Integer, IntStream.Builder> agentsByZone = new TreeMap<>();

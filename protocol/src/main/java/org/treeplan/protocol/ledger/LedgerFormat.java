@@ -37,7 +37,8 @@ public final class LedgerFormat {
       boolean isRestored,
       GridDefinition grid,
       WriteOutcomes.Snapshot writeOutcomes,
-      ClockReadings clocks, long resumedAtMillis) {}
+      ClockReadings clocks,
+      long resumedAtMillis) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}

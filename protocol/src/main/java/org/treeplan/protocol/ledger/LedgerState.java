@@ -104,7 +104,8 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             runs.isRestored(),
             grid,
             writeOutcomes.createSnapshot(),
-            clocks, runs.getResumedAtMillis()),
+            clocks,
+            runs.getResumedAtMillis()),
         runs.getAll());
   }
 
@@ -116,7 +117,9 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored(), snapshot.head().resumedAtMillis());
+    runs =
+        new RunCatalog(
+            bufferFactory, snapshot.head().isRestored(), snapshot.head().resumedAtMillis());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());

@@ -10,8 +10,8 @@ import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 
 /**
- * Decides which runs must not change load after midnight, on which the next
- * day's result depends. See journal/0351-amendments-and-the-next-day.md.
+ * Decides which runs must not change load after midnight, on which the next day's result depends.
+ * See journal/0351-amendments-and-the-next-day.md.
  */
 final class NextDayGuard {
   /** Leaves the homes a join period between an amendment's cutoff and the next day's last round. */
@@ -69,45 +69,69 @@ final class NextDayGuard {
   }
 
   /** Returns the first run that could still move load into the date of {@code next}. */
-static Optional<RunRecord> findUnfrozenFirstRun(RunCatalog runs, RunRequest next) {
-return runs.listUnfinished().stream()
- .filter(run -> run.getRequest().date().equals(getPreviousDate(next)))
- .filter(NextDayGuard::isUnfrozenFirstRun).findFirst();
-}
+  static Optional<RunRecord> findUnfrozenFirstRun(RunCatalog runs, RunRequest next) {
+    return runs.listUnfinished().stream()
+        .filter(run -> run.getRequest().date().equals(getPreviousDate(next)))
+        .filter(NextDayGuard::isUnfrozenFirstRun)
+        .findFirst();
+  }
 
+  static boolean isUnfrozenFirstRun(RunRecord run) {
+    RunRequest request = run.getRequest();
+    return request.findParent().isEmpty() && isUnfrozen(request) && request.includesLookahead();
+  }
 
-static boolean isUnfrozenFirstRun(RunRecord run) {
-RunRequest request = run.getRequest();
-return request.findParent().isEmpty() && isUnfrozen(request)
- && request.includesLookahead();
-}
+  /**
+   * Returns whether the first run {@code run} must end, a join period before the next day starts.
+   */
+  static boolean isOvertaken(RunCatalog runs, RunRecord run, long nowMillis) {
+    return run.getPhase() == RunPhase.OPTIMIZING
+        && isUnfrozenFirstRun(run)
+        && runs.listUnfinished().stream()
+            .map(RunRecord::getSpec)
+            .filter(
+                next ->
+                    next.wasOpenedInFormat6()
+                        && getPreviousDate(next.request()).equals(run.getRequest().date())
+                        && mayCloseFirst(next.request(), run.getRequest()))
+            .anyMatch(
+                next ->
+                    nowMillis
+                        >= next.request().startAtMillis()
+                            - computeJoinMillis(next.request(), next.getWindowStartMillis()));
+  }
 
-/** Returns whether the first run {@code run} must end, a join period before the next day starts. */
-static boolean isOvertaken(RunCatalog runs, RunRecord run, long nowMillis) {
-return run.getPhase() == RunPhase.OPTIMIZING && isUnfrozenFirstRun(run)
- && runs.listUnfinished().stream().map(RunRecord::getSpec)
-  .filter(next -> next.wasOpenedInFormat6() && getPreviousDate(next.request()).equals(run.getRequest().date()) && mayCloseFirst(next.request(), run.getRequest()))
-  .anyMatch(next -> nowMillis >= next.request().startAtMillis() - computeJoinMillis(next.request(), next.getWindowStartMillis()));
-}
+  /**
+   * Returns {@code next} with a start that leaves the homes a join period to carry over the load of
+   * {@code previous}, which has a round. A first run has no result to fall back on, so it may
+   * search for up to half of the window of {@code next}. Another run ends at once.
+   */
+  static RunRequest delayStart(RunRequest next, RunRecord previous, long nowMillis) {
+    long joinMillis = computeJoinMillis(next, nowMillis);
+    long startMillis =
+        isUnfrozenFirstRun(previous)
+            ? Math.min(
+                previous.getRequest().cutoffMillis() + joinMillis,
+                (nowMillis + next.cutoffMillis()) / 2)
+            : 0;
+    RunRequest delayed = JoinPeriod.prepareReopening(next, Instant.ofEpochMilli(nowMillis));
+    return delayed
+        .withSearch(delayed.search(), Math.max(delayed.startAtMillis(), startMillis))
+        .withFixedStart();
+  }
 
-/**
- * Returns {@code next} with a start that leaves the homes a join period to carry over the load of {@code previous}, which has a round.
- * A first run has no result to fall back on, so it may search for up to half of the window of {@code next}. Another run ends at once.
- */
-static RunRequest delayStart(RunRequest next, RunRecord previous, long nowMillis) {
-long joinMillis = computeJoinMillis(next, nowMillis);
-long startMillis = isUnfrozenFirstRun(previous) ? Math.min(previous.getRequest().cutoffMillis() + joinMillis, (nowMillis + next.cutoffMillis()) / 2) : 0;
-RunRequest delayed = JoinPeriod.prepareReopening(next, Instant.ofEpochMilli(nowMillis));
-return delayed.withSearch(delayed.search(), Math.max(delayed.startAtMillis(), startMillis)).withFixedStart();
-}
+  private static long computeJoinMillis(RunRequest request, long openedAtMillis) {
+    return JoinPeriod.computeJoinDeadline(
+                Instant.ofEpochMilli(openedAtMillis), Instant.ofEpochMilli(request.cutoffMillis()))
+            .toEpochMilli()
+        - openedAtMillis;
+  }
 
-private static long computeJoinMillis(RunRequest request, long openedAtMillis) {
-return JoinPeriod.computeJoinDeadline(Instant.ofEpochMilli(openedAtMillis), Instant.ofEpochMilli(request.cutoffMillis())).toEpochMilli() - openedAtMillis;
-}
+  private static boolean isUnfrozen(RunRequest request) {
+    return tracksNextDay(request) && !request.amendment().orElseThrow().freezesNextDay();
+  }
 
-private static boolean isUnfrozen(RunRequest request) { return tracksNextDay(request) && !request.amendment().orElseThrow().freezesNextDay(); }
-
-private static String getPreviousDate(RunRequest request) {
+  private static String getPreviousDate(RunRequest request) {
     return LocalDate.parse(request.date()).minusDays(1).toString();
   }
 

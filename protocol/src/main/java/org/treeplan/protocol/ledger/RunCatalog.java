@@ -1,12 +1,11 @@
 package org.treeplan.protocol.ledger;
 
-import org.treeplan.protocol.run.RunRequest;
-import java.time.ZoneId;
-import java.time.Instant;
-import java.time.LocalDate;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -26,6 +25,7 @@ import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -45,11 +45,11 @@ final class RunCatalog {
   private boolean isRestored;
 
   /** When the first run after the latest restore opened; 0 without one, or before format 6. */
-private long resumedAtMillis;
+  private long resumedAtMillis;
 
-RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored, long resumedAtMillis) {
-this.resumedAtMillis = resumedAtMillis;
-this.bufferFactory = bufferFactory;
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored, long resumedAtMillis) {
+    this.resumedAtMillis = resumedAtMillis;
+    this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
 
@@ -57,18 +57,24 @@ this.bufferFactory = bufferFactory;
     return isRestored;
   }
 
-  long getResumedAtMillis() { return resumedAtMillis; }
+  long getResumedAtMillis() {
+    return resumedAtMillis;
+  }
 
-/**
- * Returns whether {@code request} is the first after a restore, or is for the day on which that one opened or the next. Daily operation opens no run for a later date.
- */
-boolean mayRepeatLostRun(RunRequest request) {
-if (isRestored || resumedAtMillis == 0) { return isRestored; }
-LocalDate resumedDate = LocalDate.ofInstant(Instant.ofEpochMilli(resumedAtMillis), ZoneId.of(request.timeZone()));
-return List.of(resumedDate, resumedDate.plusDays(1)).contains(LocalDate.parse(request.date()));
-}
+  /**
+   * Returns whether {@code request} is the first after a restore, or is for the day on which that
+   * one opened or the next. Daily operation opens no run for a later date.
+   */
+  boolean mayRepeatLostRun(RunRequest request) {
+    if (isRestored || resumedAtMillis == 0) {
+      return isRestored;
+    }
+    LocalDate resumedDate =
+        LocalDate.ofInstant(Instant.ofEpochMilli(resumedAtMillis), ZoneId.of(request.timeZone()));
+    return List.of(resumedDate, resumedDate.plusDays(1)).contains(LocalDate.parse(request.date()));
+  }
 
-void markRestored() {
+  void markRestored() {
     isRestored = true;
     listUnfinished().forEach(RunRecord::abandonRun);
   }
@@ -88,7 +94,7 @@ void markRestored() {
   void addOpenedRun(RunRecord run) {
     add(run);
     resumedAtMillis = isRestored ? run.getSpec().windowStartMillis() : resumedAtMillis;
-isRestored = false;
+    isRestored = false;
   }
 
   /** Returns the id of the next run for {@code date}. */
@@ -134,9 +140,11 @@ isRestored = false;
   }
 
   /** Returns whether {@code run} must become final, for its own cutoff or for the next day. */
-boolean isDue(RunRecord run, long nowMillis) { return run.isDue(nowMillis) || NextDayGuard.isOvertaken(this, run, nowMillis); }
+  boolean isDue(RunRecord run, long nowMillis) {
+    return run.isDue(nowMillis) || NextDayGuard.isOvertaken(this, run, nowMillis);
+  }
 
-RunRecord getByKey(long key) {
+  RunRecord getByKey(long key) {
     return Optional.ofNullable(runsByKey.get(key))
         .orElseThrow(() -> new RefusedException(NOT_FOUND, "no run has key " + key));
   }

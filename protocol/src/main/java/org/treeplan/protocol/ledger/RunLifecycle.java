@@ -220,7 +220,13 @@ record RunLifecycle(
       openRun(resolved, createRoster(resolved));
     }
     // A first run with a round searches on until it is overtaken.
-requests.forEach(request -> findConflictingAmendment(request).filter(run -> run.getPhase() == RunPhase.JOINING || !NextDayGuard.isUnfrozenFirstRun(run)).ifPresent(this::freezeNextDay));
+    requests.forEach(
+        request ->
+            findConflictingAmendment(request)
+                .filter(
+                    run ->
+                        run.getPhase() == RunPhase.JOINING || !NextDayGuard.isUnfrozenFirstRun(run))
+                .ifPresent(this::freezeNextDay));
   }
 
   /**
@@ -236,10 +242,7 @@ requests.forEach(request -> findConflictingAmendment(request).filter(run -> run.
         .orElse(request);
   }
 
-  /**
-   * Returns the run that could change load on the date of {@code request} too
-   * late for it.
-   */
+  /** Returns the run that could change load on the date of {@code request} too late for it. */
   private Optional<RunRecord> findConflictingAmendment(RunRequest request) {
     return findUnfrozenRun(request)
         .filter(run -> usesFormat6() && NextDayGuard.mayCloseFirst(request, run.getRequest()));
@@ -247,7 +250,11 @@ requests.forEach(request -> findConflictingAmendment(request).filter(run -> run.
 
   private Optional<RunRecord> findUnfrozenRun(RunRequest next) {
     return NextDayGuard.findUnfrozenAmendment(runs, next)
-        .or(() -> NextDayGuard.findFreshRun(runs, next, nowMillis).or(() -> NextDayGuard.findUnfrozenFirstRun(runs, next)).filter(unused -> usesFormat6()));
+        .or(
+            () ->
+                NextDayGuard.findFreshRun(runs, next, nowMillis)
+                    .or(() -> NextDayGuard.findUnfrozenFirstRun(runs, next))
+                    .filter(unused -> usesFormat6()));
   }
 
   /**
@@ -256,8 +263,7 @@ requests.forEach(request -> findConflictingAmendment(request).filter(run -> run.
   private RunRequest delayStart(RunRequest request) {
     return findConflictingAmendment(request)
         .filter(amendment -> amendment.getPhase() == RunPhase.OPTIMIZING)
-        .map(
-            previous -> NextDayGuard.delayStart(request, previous, nowMillis))
+        .map(previous -> NextDayGuard.delayStart(request, previous, nowMillis))
         .orElse(request);
   }
 
@@ -346,13 +352,19 @@ requests.forEach(request -> findConflictingAmendment(request).filter(run -> run.
     findUnfrozenRun(run.getRequest()).ifPresent(this::freezeNextDay);
   }
 
-  /** A first run gets its lookahead from the homes' plans, so the next day may have opened since. */
-void setHorizon(RunRecord run, boolean includesLookahead) {
-run.setHorizon(includesLookahead);
-if (usesFormat6() && NextDayGuard.isUnfrozenFirstRun(run) && NextDayGuard.freezesNextDay(runs, run.getRequest(), true, true)) { freezeNextDay(run); }
-}
+  /**
+   * A first run gets its lookahead from the homes' plans, so the next day may have opened since.
+   */
+  void setHorizon(RunRecord run, boolean includesLookahead) {
+    run.setHorizon(includesLookahead);
+    if (usesFormat6()
+        && NextDayGuard.isUnfrozenFirstRun(run)
+        && NextDayGuard.freezesNextDay(runs, run.getRequest(), true, true)) {
+      freezeNextDay(run);
+    }
+  }
 
-private boolean canCancel(RunRecord run) {
+  private boolean canCancel(RunRecord run) {
     return usesFormat6() && run.getRequest().dropsShifts() && run.getPhase() == RunPhase.JOINING;
   }
 
@@ -372,7 +384,9 @@ private boolean canCancel(RunRecord run) {
       openRun(
           JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
           spec.roster());
-    } else if (amendment.getPhase() == RunPhase.OPTIMIZING || spec.request().findParent().isPresent()) { finalizeRun(amendment);
+    } else if (amendment.getPhase() == RunPhase.OPTIMIZING
+        || spec.request().findParent().isPresent()) {
+      finalizeRun(amendment);
     }
   }
 

@@ -105,48 +105,50 @@ class NextDayGuardTest {
   }
 
   @ParameterizedTest
-@CsvSource({"2027-01-20,2027-01-21", "2027-01-21,2027-01-20"})
-void freezesAFirstRunBesideARunOfTheNextDay(String firstDate, String secondDate) {
-openRun(firstDate, 1_000_000, Amendment.REQUESTED);
-openRun(secondDate, 1_000_000, Amendment.REQUESTED);
+  @CsvSource({"2027-01-20,2027-01-21", "2027-01-21,2027-01-20"})
+  void freezesAFirstRunBesideARunOfTheNextDay(String firstDate, String secondDate) {
+    openRun(firstDate, 1_000_000, Amendment.REQUESTED);
+    openRun(secondDate, 1_000_000, Amendment.REQUESTED);
 
-assertThat(isFrozen("2027-01-20-1")).isTrue(); assertThat(isFrozen("2027-01-21-1")).isFalse(); }
+    assertThat(isFrozen("2027-01-20-1")).isTrue();
+    assertThat(isFrozen("2027-01-21-1")).isFalse();
+  }
 
-@Test
-void freezesAFirstRunOnceItsHomesAddTheLookahead() {
-String id = "2027-01-20-1";
-openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
-long key = getKey(id);
-apply(new Command.SetHorizon(key, 0, false));
-openRun("2027-01-21", 500_000, Amendment.REQUESTED);
-finalizeAtCutoff("2027-01-21-1");
-assertThat(getKey(id)).isEqualTo(key);
+  @Test
+  void freezesAFirstRunOnceItsHomesAddTheLookahead() {
+    String id = "2027-01-20-1";
+    openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
+    long key = getKey(id);
+    apply(new Command.SetHorizon(key, 0, false));
+    openRun("2027-01-21", 500_000, Amendment.REQUESTED);
+    finalizeAtCutoff("2027-01-21-1");
+    assertThat(getKey(id)).isEqualTo(key);
 
-apply(new Command.SetHorizon(key, 0, true));
+    apply(new Command.SetHorizon(key, 0, true));
 
-assertThat(isFrozen(id)).isTrue();
-}
+    assertThat(isFrozen(id)).isTrue();
+  }
 
-@Test
-void letsAFirstRunSearchUntilAJoinPeriodBeforeTheNextDayStarts() {
-String id = "2027-01-20-1";
-openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
-state.readRuns(runs -> runs.getById(id)).startWithoutRoot(nowMillis);
+  @Test
+  void letsAFirstRunSearchUntilAJoinPeriodBeforeTheNextDayStarts() {
+    String id = "2027-01-20-1";
+    openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
+    state.readRuns(runs -> runs.getById(id)).startWithoutRoot(nowMillis);
 
-openRun("2027-01-21", 900_000, Amendment.REQUESTED);
+    openRun("2027-01-21", 900_000, Amendment.REQUESTED);
 
-RunRequest next = state.getRun("2027-01-21-1").request();
-assertThat(next.waitsForStart()).isTrue();
-assertThat(next.startAtMillis()).isEqualTo(500_000);
-nowMillis = 469_999;
-apply(new Command.FinalizeIfDue(getKey(id)));
-assertThat(state.getRun(id).phase()).isEqualTo(RunPhase.OPTIMIZING);
-nowMillis++;
-apply(new Command.FinalizeIfDue(getKey(id)));
-assertThat(state.getRun(id).phase()).isEqualTo(RunPhase.FINAL);
-}
+    RunRequest next = state.getRun("2027-01-21-1").request();
+    assertThat(next.waitsForStart()).isTrue();
+    assertThat(next.startAtMillis()).isEqualTo(500_000);
+    nowMillis = 469_999;
+    apply(new Command.FinalizeIfDue(getKey(id)));
+    assertThat(state.getRun(id).phase()).isEqualTo(RunPhase.OPTIMIZING);
+    nowMillis++;
+    apply(new Command.FinalizeIfDue(getKey(id)));
+    assertThat(state.getRun(id).phase()).isEqualTo(RunPhase.FINAL);
+  }
 
-private void finalizeTheNextDay() {
+  private void finalizeTheNextDay() {
     openRun("2027-01-13", 500_000, Amendment.REQUESTED);
     finalizeAtCutoff("2027-01-13-1");
   }
@@ -180,9 +182,12 @@ private void finalizeTheNextDay() {
         .isInstanceOf(Reply.Opened.class);
   }
 
-  private boolean isFrozen() { return isFrozen(AMENDMENT); }
+  private boolean isFrozen() {
+    return isFrozen(AMENDMENT);
+  }
 
-private boolean isFrozen(String id) { return state.getRun(id).request().amendment().orElseThrow().freezesNextDay();
+  private boolean isFrozen(String id) {
+    return state.getRun(id).request().amendment().orElseThrow().freezesNextDay();
   }
 
   private long getKey(String id) {

@@ -124,15 +124,15 @@ class LostRunTest {
   }
 
   @Test
-@ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
-void protectsARunAWeekAheadIfAllHomesHaveLostTheirDisks() {
-planDay(original, 7);
-restoreLedger(known -> KnownRounds.NONE);
+  @ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
+  void protectsARunAWeekAheadIfAllHomesHaveLostTheirDisks() {
+    planDay(original, 7);
+    restoreLedger(known -> KnownRounds.NONE);
 
-assertThat(planDay(restored, 7)).isEqualTo(MIN_MOVERS);
-}
+    assertThat(planDay(restored, 7)).isEqualTo(MIN_MOVERS);
+  }
 
-@Test
+  @Test
   void countsTheHomesOfALostBatchOnceTheyReviseInALaterRun() {
     loseRevisions(MIN_MOVERS + 1);
     assertThat(revisePlans(restored, 0, HOME_COUNT, 2)).isEqualTo(MIN_MOVERS + 1);

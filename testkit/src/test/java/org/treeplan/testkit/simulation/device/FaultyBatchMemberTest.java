@@ -1,14 +1,5 @@
 package org.treeplan.testkit.simulation.device;
 
-import org.treeplan.testkit.simulation.scenario.Scenario;
-import org.treeplan.protocol.run.RunStatus;
-import org.treeplan.core.cost.Objective;
-import org.treeplan.core.optimize.SearchSettings;
-import org.treeplan.protocol.run.TreeSettings;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.testkit.simulation.LinkModel;
-import org.treeplan.testkit.simulation.ClusterShape;
-import org.treeplan.testkit.simulation.check.CheckedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
@@ -16,8 +7,17 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.testkit.simulation.ClusterShape;
+import org.treeplan.testkit.simulation.LinkModel;
+import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.device.DeviceFault.Defect;
 import org.treeplan.testkit.simulation.device.DeviceFault.Output;
+import org.treeplan.testkit.simulation.scenario.Scenario;
 
 /** Members of round 0 fail as the root after its release. Its 15 homes are too few to split. */
 class FaultyBatchMemberTest {
@@ -27,18 +27,27 @@ class FaultyBatchMemberTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void keepsNoHealthyHomeOut(int faultCount) {
-    var cluster = new CheckedCluster(1, new ClusterShape(HOME_COUNT, HOME_COUNT, HOME_COUNT, 3, 24, LinkModel.DATA_CENTER));
+    var cluster =
+        new CheckedCluster(
+            1, new ClusterShape(HOME_COUNT, HOME_COUNT, HOME_COUNT, 3, 24, LinkModel.DATA_CENTER));
     var injector = DeviceFaultInjector.attachTo(cluster, new SplittableRandom(1), true);
     for (int fault = 0; fault < faultCount; fault++) {
       injector.addFault(new DeviceFault(Defect.FLIPPED_BIT, Output.ROOT_JOINS), 1);
     }
-    RunRequest request = cluster.createRequest(TreeSettings.create(2, 8, MIN_MOVERS, 1), SearchSettings.create(Objective.of("peak")), 3 * SECOND, 30 * SECOND, false);
+    RunRequest request =
+        cluster.createRequest(
+            TreeSettings.create(2, 8, MIN_MOVERS, 1),
+            SearchSettings.create(Objective.of("peak")),
+            3 * SECOND,
+            30 * SECOND,
+            false);
     cluster.submitPlans(request, IntStream.range(0, HOME_COUNT - 1), 0);
     cluster.openRun(request, 0);
 
     new Scenario(cluster, 0).execute();
 
-    RunStatus run = cluster.getSimulation().getLog().getCommittedState().getRun(cluster.getLatestRun().getId());
+    RunStatus run =
+        cluster.getSimulation().getLog().getCommittedState().getRun(cluster.getLatestRun().getId());
     assertThat(run.joinedCount()).isEqualTo(HOME_COUNT - 1);
     assertThat(run.health().faultyAgents()).hasSize(faultCount);
   }
