@@ -103,6 +103,14 @@ record DayPlan(
         .orElse((name, slot) -> false);
   }
 
+  /** Returns this plan with the setpoints of {@code served} if their version is damaged. */
+  DayPlan recoverSetpoints(ServedPlan served) {
+    return version.isPresent() || instruction.versionMillis() == 0
+        ? this
+        : new DayPlan(
+            day, instruction, round, version, watts, Setpoints.parseSeries(served.setpoints()));
+  }
+
   /** Returns this plan with the power and the setpoints of {@code served} in its elapsed slots. */
   DayPlan keepElapsedSlots(ServedPlan served) {
     return new DayPlan(
@@ -157,7 +165,8 @@ record DayPlan(
         setpoints.formatSeries(),
         elapsedSlotCount,
         round.map(KnownRound::run).orElse(0L),
-        round.flatMap(known -> known.findRoundNumber(agent)).orElse(0));
+        round.flatMap(known -> known.findRoundNumber(agent)).orElse(0),
+        instruction.versionMillis());
   }
 
   /** Returns whether {@link #watts} have a carry-over that no run has been offered. */

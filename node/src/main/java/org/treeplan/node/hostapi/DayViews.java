@@ -80,7 +80,7 @@ final class DayViews {
     Optional<RunRequest> request = resolved.round().map(KnownRound::request);
     return new Day(
         resolved.view(),
-        version.filter(PlanVersion::isOptedOut).isPresent(),
+        isOptedOut(resolved, date),
         version
             .map(stored -> PlanView.listPlans(stored.getSubmitted(), day).plans())
             .orElse(List.of()),
@@ -98,6 +98,17 @@ final class DayViews {
         request.map(known -> known.search().objective().name()).orElse(null),
         computePrices(resolved.round(), KnownRound::initialTotalWatts),
         computePrices(resolved.round(), KnownRound::totalWatts));
+  }
+
+  /** An earlier version stands in for a damaged one, and lacks its opt-out. */
+  private boolean isOptedOut(Resolved resolved, String date) {
+    return resolved
+        .version()
+        .filter(
+            version ->
+                version.isOptedOut()
+                    || store.hasPersistentOptOut(resolved.selection().agent(), date))
+        .isPresent();
   }
 
   /** Skips the amendments that kept the agent's plan. Empty if no round counts the instruction. */
@@ -186,7 +197,7 @@ final class DayViews {
         date,
         view.source(),
         view.isFinal(),
-        resolved.version().filter(PlanVersion::isOptedOut).isPresent(),
+        isOptedOut(resolved, date),
         view.plan().planIndex(),
         view.plan().id(),
         view.plan().isDefault(),

@@ -100,7 +100,8 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                   followed.setpoints().formatSeries(),
                   current.elapsedSlotCount(),
                   current.run(),
-                  current.round()));
+                  current.round(),
+                  current.versionMillis()));
     }
   }
 
@@ -356,7 +357,13 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                         .flatMap(
                             plans ->
                                 store.findVersion(
-                                    agent.number(), day.date().toString(), plans, openedAtMillis))))
+                                    agent.number(),
+                                    day.date().toString(),
+                                    plans,
+                                    instruction.versionMillis() > 0
+                                        ? instruction.versionMillis()
+                                        : openedAtMillis))))
+        .map(plan -> plan.recoverSetpoints(served))
         .map(plan -> previous.map(plan::continueFrom).orElse(plan).keepElapsedSlots(served));
   }
 

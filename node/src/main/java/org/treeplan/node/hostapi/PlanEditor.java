@@ -303,7 +303,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
       return createVersion(agent, day, received);
     }
     PlanVersion carried = refreshVersion(agent, day, known.withAnnotations(received.annotations()));
-    if (awaitsRun(agent, day, known)
+    if (isForOtherRun(agent, day, known)
         || !received.annotations().equals(known.getSubmitted().annotations())) {
       checkNearestPlan(
           followed, carried, received.filledSlotCount(), schedule.createCarryOver(agent, day));
@@ -313,12 +313,10 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         .orElseGet(() -> carried.continueFrom(followed));
   }
 
-  /**
-   * A version that awaits its run keeps its own values, which show whether it can continue the day.
-   */
+  /** A version of another run keeps its own values, which show whether it can continue the day. */
   private PlanVersion updateVersion(AgentConfig agent, DeliveryDay day, PlanVersion version) {
     PlanVersion carried = refreshVersion(agent, day, version);
-    return awaitsRun(agent, day, version)
+    return isForOtherRun(agent, day, version)
         ? carried
         : carried.continueFrom(schedule.findFollowedPlan(agent, day));
   }
@@ -328,12 +326,13 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         agent, day, schedule.isFinal(day.date().plusDays(1)) ? version : version.releaseNextDay());
   }
 
-  private boolean awaitsRun(AgentConfig agent, DeliveryDay day, PlanVersion version) {
-    return version.isReserved()
+  private boolean isForOtherRun(AgentConfig agent, DeliveryDay day, PlanVersion version) {
+    return (version.isReserved()
+            || store.listLatest(agent.number(), day.date().toString()).size() > 1)
         && schedule
             .findPlan(agent, day)
-            .flatMap(plan -> plan.instruction().plan().plans())
-            .filter(version::hasPlans)
+            .flatMap(DayPlan::version)
+            .filter(version::hasSameReservation)
             .isEmpty();
   }
 

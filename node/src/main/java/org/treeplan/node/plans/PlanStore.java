@@ -127,8 +127,10 @@ public final class PlanStore implements PlanSource {
   }
 
   @Override
-  public List<PlanSet> listEligibleVersions(int agent, String date, long openedAtMillis) {
-    return listLatest(agent, date, openedAtMillis).stream().map(PlanVersion::getPlans).toList();
+  public long getReservedAfterMillis(int agent, String date, long openedAtMillis) {
+    return findLatest(agent, date, openedAtMillis)
+        .map(PlanVersion::getReservedAfterMillis)
+        .orElse(0L);
   }
 
   @Override
@@ -275,9 +277,7 @@ public final class PlanStore implements PlanSource {
     }
   }
 
-  /**
-   * Returns whether the agent's next submission for {@code date} is reduced to its default plan.
-   */
+  @Override
   public boolean hasPersistentOptOut(int agent, String date) {
     DateStore store = dates.get(date);
     return findLatest(agent, date)

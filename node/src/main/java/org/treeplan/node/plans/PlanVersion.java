@@ -102,6 +102,10 @@ public final class PlanVersion {
     return reservedAfterMillis > 0;
   }
 
+  public boolean hasSameReservation(PlanVersion other) {
+    return reservedAfterMillis == other.reservedAfterMillis;
+  }
+
   /** Lowers a reservation that is over a minute after {@code maxMillis}, which is an estimate. */
   public PlanVersion limitReservation(long maxMillis) {
     return reservedAfterMillis > maxMillis + 60_000 ? withReservation(maxMillis) : this;

@@ -82,7 +82,8 @@ public final class ServedFiles {
     if (!Arrays.equals(earlier.watts(), plan.watts())
         || !earlier.setpoints().equals(plan.setpoints())
         || earlier.run() != plan.run()
-        || earlier.round() != plan.round()) {
+        || earlier.round() != plan.round()
+        || earlier.versionMillis() != plan.versionMillis()) {
       changedShards.add(shard);
     }
   }

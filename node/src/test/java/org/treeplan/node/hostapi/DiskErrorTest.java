@@ -117,6 +117,45 @@ class DiskErrorTest extends HomeRoutesFixture {
     assertThat(store.hasPersistentOptOut(0, "2027-02-02")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 10, 20})
+  void aDamagedOptOutStaysInForce(int hour) throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    commitPlan(1);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+    setHour(hour);
+    assertChargingHours(18);
+
+    damageSecondSegment();
+
+    assertChargingHours(18);
+    setHour(20);
+    assertChargingHours(18);
+    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
+    assertChargingHours(18);
+  }
+
+  @Test
+  void aDamagedRevisionKeepsItsInstructionUntilNewPlansArrive() throws IOException {
+    putPlans(TODAY, -1, 18, 4);
+    commitPlan(1);
+    setHour(1);
+    putPlans(TODAY, -1, 15);
+    setHour(10);
+
+    damageSecondSegment();
+
+    assertChargingHours(15);
+    sendRequest("GET", "days/" + TODAY.date(), "");
+    putPlans(TODAY, -1, 16);
+    assertChargingHours(16);
+  }
+
+  private void damageSecondSegment() throws IOException {
+    Files.write(directory.resolve("plans/2027-02-02/000000000002-0.segment"), new byte[9]);
+    restartHost();
+  }
+
   private String fetchHealth() {
     return server.sendRequest("GET", "/health", "none", "").body();
   }

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -342,6 +344,71 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     storeRound(ledger.openRun(now, true).createRound(now, List.of()));
 
     assertChargingHours(26, 43);
+  }
+
+  @Test
+  void aLostAmendmentAfterAnOptOutErasesNoLoad() throws IOException {
+    putPlans(TODAY, -1, 5);
+    commitPlan(0);
+    submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 20));
+    setHour(1);
+    commitPlan(0);
+    setHour(10);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    loseRun(2);
+
+    assertChargingHours(20);
+  }
+
+  @Test
+  void anOptOutKeepsTheReservedPlansThatAnAmendmentHasTaken() throws IOException {
+    putPlans(TODAY, -1, 16);
+    commitPlan(0);
+    submitPlans(
+        TODAY,
+        "?next_run=true",
+        createCarPlan(TODAY, 0, 36, 12, 22),
+        createCarPlan(TODAY, 0, 36, 16, 22));
+    setHour(10);
+    ledger.openRun(now, false).commitPlan(store, 1);
+    setHour(14);
+    storeRound(ledger.createRound(now, List.of()));
+    setHour(20);
+    assertChargingHours(16, 22);
+
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    assertChargingHours(16, 22);
+  }
+
+  @Test
+  void anAmendmentSkipsReservedPlansOfEqualPowerThatSwapTwoLoads() throws IOException {
+    var plan = new HashMap<>(createCarPlan(TODAY, 0, 36, 2, 18));
+    plan.put(
+        "payload", Map.of("P_deferrable0", createSeries(2), "P_deferrable1", createSeries(18)));
+    submitPlans(TODAY, "", plan);
+    commitPlan(0);
+    JsonNode expected = getInstruction(TODAY).get("payload");
+    plan.put(
+        "payload", Map.of("P_deferrable0", createSeries(18), "P_deferrable1", createSeries(2)));
+    assertThat(submitPlans(TODAY, "?next_run=true", plan)).isEqualTo(200);
+    setHour(10);
+
+    commitPlan(0);
+
+    assertThat(getInstruction(TODAY).get("payload")).isEqualTo(expected);
+  }
+
+  @Test
+  void aSelectionBeforeAFinalDayOutlastsTheLoadOfTheDefaultPlan() throws IOException {
+    putPlans(TODAY, -1, 4, 28, 13);
+    setHour(3);
+    storeRound(ledger.openRun(now, true).commitPlan(store, 2).createRound(now, List.of()));
+
+    setHour(6);
+
+    assertThat(listScheduledHours()).containsExactly(13);
   }
 
   private void loseRun(long run) {

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.FixedLoad;
@@ -76,6 +75,12 @@ class HomeScheduleTest {
 
     /** The submissions that are neither replaced nor lost, newest first. */
     final List<Request> requests = new ArrayList<>();
+
+    /** The reservation of the request in force at the last check since midnight; -1 without one. */
+    long servedReservation = -1;
+
+    /** The run and the round of that check. */
+    Optional<String> servedRound = Optional.empty();
 
     Day(int number) {
       this.number = number;
@@ -159,17 +164,11 @@ class HomeScheduleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a device runs twice after reserved plans at a host that has missed a run",
-      withExceptions = AssertionError.class)
   void aRunThatIsLearnedLateRepeatsNoLoad() throws IOException {
     newForecastsAndPlanLengthsRunEveryDeviceOnce(5061);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an elapsed slot changes after a lost run and a replaced disk",
-      withExceptions = AssertionError.class)
   void aLostRunAndAReplacedDiskChangeNoElapsedSlot() throws IOException {
     faultsAndLateRequestsChangeNoElapsedSlot(5093);
   }
@@ -373,17 +372,37 @@ class HomeScheduleTest {
     }
     // Plans that equal the last ones would be a retry, which includes the earlier load.
     long[] localCosts = random.longs(hours.length, 0, 1_000_000).toArray();
-    day.submitted =
+    Submission submission =
         variesPlans && day.getCurrentHour() > 2 && random.nextBoolean()
             ? parseLatePlans(day, watts, localCosts)
             : new Submission(
                 new PlanSet(watts, localCosts, 0),
                 Arrays.stream(watts).map(plan -> createAnnotation(day, plan)).toList());
+    history.add("hours " + Arrays.toString(hours) + " of " + watts[0].length);
+    try {
+      editor.submitPlans(AGENT, day.calendar, submission, reservedAfterMillis);
+    } catch (RefusedException refusal) {
+      assertThat(Arrays.stream(watts))
+          .as("%s after %s", refusal, history)
+          .anyMatch(plan -> movesForecastEnergy(day, plan));
+      return;
+    }
+    day.submitted = submission;
     day.hasPlans = true;
     day.requests.removeIf(request -> request.reservedAfterMillis() >= reservedAfterMillis);
     day.requests.add(0, new Request(day.submitted, reservedAfterMillis));
-    history.add("hours " + Arrays.toString(hours) + " of " + watts[0].length);
-    editor.submitPlans(AGENT, day.calendar, day.submitted, reservedAfterMillis);
+  }
+
+  /** The guide takes any change for a load that leaves the imported energy exactly as it was. */
+  private boolean movesForecastEnergy(Day day, int[] plan) {
+    int[] served = day.findInstruction().orElseThrow().plan().values();
+    int[] changes =
+        IntStream.range(0, Math.min(plan.length, served.length))
+            .map(hour -> Math.max(0, plan[hour]) - Math.max(0, served[hour]))
+            .toArray();
+    return variesPlans
+        && Arrays.stream(changes).sum() == 0
+        && Arrays.stream(changes).limit(Math.max(0, day.getCurrentHour())).sum() != 0;
   }
 
   /** Returns the power without the day's own device. */
@@ -549,6 +568,8 @@ class HomeScheduleTest {
       return;
     }
     history.add("restored");
+    List<int[]> instructions =
+        planned.stream().map(day -> day.findInstruction().orElseThrow().plan().values()).toList();
     // A backup has no setpoints.
     elapsedSetpoints.clear();
     directory = random.nextBoolean() ? oldDisk : root.resolve("empty-" + history.size());
@@ -560,7 +581,17 @@ class HomeScheduleTest {
         DurableFiles.deleteRecursively(directory.resolve("plans").resolve(day.date));
         startHost();
       }
+      KnownRound counted = day.ledger.createRound(now, List.of());
+      if (!Arrays.equals(
+              rounds.getServedPlan(0, day.date).watts(), instructions.get(planned.indexOf(day)))
+          && rounds.getRounds(day.date).rounds().stream()
+              .anyMatch(round -> round.findToken(0).equals(counted.findToken(0)))) {
+        // Nor can one that has the committed token tell that its record is outdated.
+        DurableFiles.deleteRecursively(directory.resolve("rounds/served").resolve(day.date));
+        startHost();
+      }
       day.submitted = null;
+      day.servedReservation = -1;
       day.requests.clear();
       day.isOptedOut = store.hasPersistentOptOut(0, day.date);
       KnownRound result = day.ledger.createRound(now, List.of(day.ledger.restorePlan(store)));
@@ -608,11 +639,17 @@ class HomeScheduleTest {
     assertThat(latest.getSubmitted())
         .as("%s", history)
         .usingRecursiveComparison()
-        .ignoringFields("filledSlotCount")
+        // Only the parser of a late plan knows that count, which is not stored.
+        .ignoringFields(
+            day.submitted.filledSlotCount() > 0 ? new String[] {"filledSlotCount"} : new String[0])
         .isEqualTo(day.submitted);
     assertThat(store.hasPersistentOptOut(0, day.date)).as("%s", history).isEqualTo(day.isOptedOut);
-    Request request =
-        findRequestInForce(day, rounds.getRounds(day.date).findInForce(now.toEpochMilli()));
+    Optional<KnownRound> round = rounds.getRounds(day.date).findInForce(now.toEpochMilli());
+    Request request = findRequestInForce(day, round);
+    if (day.getCurrentHour() >= 0) {
+      day.servedReservation = request.reservedAfterMillis();
+      day.servedRound = describeRound(round);
+    }
     PlanVersion followed = findVersion(day, request);
     assertThat(followed.isOptedOut()).as("%s", history).isEqualTo(day.isOptedOut);
     assertThat(reader.requireInstruction(AGENT, day.date).version().orElseThrow())
@@ -632,39 +669,55 @@ class HomeScheduleTest {
   }
 
   /**
-   * Returns the newest submission that is not reserved, or whose run has opened and that has a plan
-   * which runs the device once.
+   * Returns the newest submission that {@code round} may use and that has a plan which runs the
+   * device once. From midnight on, only another round or a new submission changes the result.
    */
   private Request findRequestInForce(Day day, Optional<KnownRound> round) {
-    Request chosen =
+    Optional<Request> served =
         day.requests.stream()
-            .filter(
-                request ->
-                    request.reservedAfterMillis() == 0
-                        || round.isEmpty()
-                        || (request.reservedAfterMillis() < round.get().openedAtMillis()
-                            && canContinue(day, request, createFixedLoad(day, round.get()))
-                            && canContinue(
-                                day,
-                                request,
-                                createElapsedLoad(
-                                    day,
-                                    Duration.between(
-                                            day.calendar.getStart(),
-                                            Instant.ofEpochMilli(round.get().openedAtMillis()))
-                                        .toHours()))))
-            .findFirst()
-            .orElseThrow();
-    // A lost or missed run may have made the home follow other plans, whose device has since run.
-    FixedLoad elapsed = createElapsedLoad(day, day.getCurrentHour());
-    return Stream.concat(Stream.of(chosen), day.requests.stream())
-        .filter(request -> canContinue(day, request, elapsed))
+            .filter(request -> request.reservedAfterMillis() <= day.servedReservation)
+            .findFirst();
+    if (served.isPresent() && round.isPresent() && describeRound(round).equals(day.servedRound)) {
+      return served.get();
+    }
+    long openedAtMillis = round.map(KnownRound::openedAtMillis).orElse(Long.MAX_VALUE);
+    return day.requests.stream()
+        .filter(request -> request.reservedAfterMillis() < openedAtMillis)
+        .filter(request -> served.equals(Optional.of(request)) || canTakeOver(day, request, round))
         .findFirst()
-        .orElse(chosen);
+        .or(() -> served)
+        .orElseThrow();
   }
 
-  private boolean canContinue(Day day, Request request, FixedLoad fixed) {
-    return findContinuingPlans(day, findVersion(day, request).getPlans(), fixed).length > 0;
+  private static Optional<String> describeRound(Optional<KnownRound> round) {
+    return round.map(known -> known.runId() + known.findRoundNumber(0));
+  }
+
+  private boolean canTakeOver(Day day, Request request, Optional<KnownRound> round) {
+    PlanSet plans = findVersion(day, request).getPlans();
+    if (request.reservedAfterMillis() > 0 && round.isPresent()) {
+      // The frozen slots end one hour after the last elapsed one, and one plan must fit both ends.
+      int frozenCount = round.get().request().getFrozenSlotCount();
+      if (!canContinue(
+              day,
+              plans,
+              createFixedLoad(day, round.get(), frozenCount),
+              createElapsedLoad(day, frozenCount - 1))
+          || !canContinue(day, plans, createFixedLoad(day, round.get()))) {
+        return false;
+      }
+    }
+    return canContinue(day, plans, createElapsedLoad(day, day.getCurrentHour()));
+  }
+
+  private static boolean canContinue(Day day, PlanSet plans, FixedLoad... loads) {
+    return IntStream.range(0, plans.getPlanCount())
+        .map(index -> findHour(day, plans.getWatts(index)))
+        .anyMatch(
+            hour ->
+                Stream.of(loads)
+                    .noneMatch(
+                        fixed -> crossesBoundary(fixed, findHour(day, fixed.watts()), hour)));
   }
 
   private static FixedLoad createElapsedLoad(Day day, long hour) {
@@ -675,9 +728,14 @@ class HomeScheduleTest {
   }
 
   private static FixedLoad createFixedLoad(Day day, KnownRound round) {
+    return createFixedLoad(
+        day, round, Math.max(round.request().getFrozenSlotCount(), round.countElapsedSlots()));
+  }
+
+  private static FixedLoad createFixedLoad(Day day, KnownRound round, int slotCount) {
     return new FixedLoad(
         day.findInstruction().orElseThrow().plan().values(),
-        Math.max(round.request().getFrozenSlotCount(), round.countElapsedSlots()),
+        slotCount,
         Optional.of(day.calendar.getSlotCount())
             .filter(unused -> round.request().amendment().orElseThrow().freezesNextDay()));
   }

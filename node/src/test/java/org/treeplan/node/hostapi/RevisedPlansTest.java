@@ -437,7 +437,7 @@ class RevisedPlansTest extends HomeRoutesFixture {
                     .getServed()
                     .putPlan(
                         "2027-02-02",
-                        new ServedPlan(agent, new int[96], Optional.empty(), 1, 0, 0)));
+                        new ServedPlan(agent, new int[96], Optional.empty(), 1, 0, 0, 0)));
 
     rounds.getServed().syncChanges();
     restartHost();

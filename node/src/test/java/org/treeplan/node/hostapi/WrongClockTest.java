@@ -43,6 +43,21 @@ class WrongClockTest extends HomeRoutesFixture {
     assertChargingHours(2);
   }
 
+  /** The host has the inputs of the test above, but its clock was right, and it was then paused. */
+  @Test
+  void anOfflineOptOutBeforeAPauseLosesNoLoad() throws IOException {
+
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    connectHost(1);
+    restartOffline(1);
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    assertChargingHours(18);
+    connectHost(10);
+    assertChargingHours(18);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {10, -5})
   void theLedgersTimeCorrectsARevisionUnderAFastClock(int hour) throws IOException {

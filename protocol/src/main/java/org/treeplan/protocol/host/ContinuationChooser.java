@@ -1,6 +1,5 @@
 package org.treeplan.protocol.host;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,16 +67,18 @@ record ContinuationChooser(
   private Comparator<Integer> compareByLoads() {
     FixedLoad elapsed = served.toFixedLoad();
     long[] distances = new long[plans.getPlanCount()];
+    long[] roundDistances = new long[distances.length];
     if (IntStream.range(0, distances.length)
         .allMatch(index -> elapsed.computeDistanceWatts(plans.getWatts(index)) > 0)) {
-      Arrays.setAll(
-          distances,
-          index -> {
-            LoadChanges loads = setpoints.compareLoads(index, served);
-            return loads.computeDistanceWatts(elapsed) + loads.computeDistanceWatts(atRound);
-          });
+      var fixed = new FixedLoad(served.watts(), served.elapsedSlotCount(), atRound.nextDaySlot());
+      for (int index = 0; index < distances.length; index++) {
+        LoadChanges loads = setpoints.compareLoads(index, served);
+        distances[index] = loads.computeDistanceWatts(fixed);
+        roundDistances[index] = loads.computeDistanceWatts(atRound);
+      }
     }
-    return Comparator.comparingLong(index -> distances[index]);
+    return Comparator.<Integer>comparingLong(index -> distances[index])
+        .thenComparingLong(index -> roundDistances[index]);
   }
 
   private Comparator<Integer> compareByDistance(FixedLoad load) {

@@ -47,19 +47,19 @@ record InheritedResult(
   }
 
   @Override
-  public Optional<PlanSet> chooseVersion(int index, List<PlanSet> eligible) {
+  public Optional<PlanSet> chooseVersion(int index, PlanSet latest) {
     RunRequest request = definition.spec().request();
+    long openedAtMillis = definition.spec().openedAtMillis();
     if (hasOutdatedPlans(index)) {
       return Optional.empty();
     }
-    return eligible.size() < 2
-        ? eligible.stream().findFirst()
-        : createFinder(index)
-            .chooseVersion(
-                eligible,
-                request,
-                definition.spec().openedAtMillis(),
-                request.getFrozenSlotCount());
+    return environment
+                .plans()
+                .getReservedAfterMillis(
+                    roster.getAgentNumber(index), request.date(), openedAtMillis)
+            == 0
+        ? Optional.of(latest)
+        : createFinder(index).chooseVersion(request, openedAtMillis);
   }
 
   @Override

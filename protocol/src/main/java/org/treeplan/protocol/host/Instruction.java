@@ -6,8 +6,11 @@ import org.treeplan.protocol.member.Selection;
  * The plan that an agent should follow.
  *
  * @param countedAs how the known round counts the agent, which may be at another plan
+ * @param versionMillis the earliest opening time of a run that may use the plan's version; 0 if the
+ *     plan is of no current version
  */
-public record Instruction(Source source, Selection plan, Selection.Kind countedAs) {
+public record Instruction(
+    Source source, Selection plan, Selection.Kind countedAs, long versionMillis) {
   /** Where the plan comes from. */
   public enum Source {
     /** The committed token names it. */

@@ -1,19 +1,17 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.RecommendationChooser;
 import org.treeplan.core.plan.FixedLoad;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.host.Instruction.Source;
+import org.treeplan.protocol.host.VersionChooser.Version;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.member.HorizonPlans;
-import org.treeplan.protocol.member.PlanSetpoints;
 import org.treeplan.protocol.member.PlanSource;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.member.SelectionReader;
@@ -44,17 +42,17 @@ public record InstructionFinder(
    * Returns the instruction while {@code round} is in force. It is empty if the agent has no plan.
    */
   public Optional<Instruction> findInstruction(Optional<KnownRound> round) {
-    return round.isPresent()
-        ? followRound(round.get())
-        : source
-            .findLatestVersion(identity.getNumber(), date, Long.MAX_VALUE)
-            .map(this::keepServedVersion)
-            .map(
-                plans ->
-                    followDefault(
-                        plans,
-                        createChooser(plans).chooseDefault(),
-                        Selection.Kind.STANDARD_PROFILE));
+    if (round.isPresent()) {
+      return followRound(round.get());
+    }
+    return createVersionChooser()
+        .chooseWithoutRound()
+        .map(
+            version ->
+                followDefault(
+                    version,
+                    createChooser(version).chooseDefault(),
+                    Selection.Kind.STANDARD_PROFILE));
   }
 
   /** Returns whether the newest round counts the agent by a plan set that is not stored. */
@@ -105,18 +103,16 @@ public record InstructionFinder(
 
   /** Returns the instruction of the result that the run of {@code request} amends, if known. */
   public Optional<Instruction> findAmendedInstruction(RunRequest request) {
-    var before =
-        new InstructionFinder(
-            identity,
-            source,
-            date,
-            rounds,
-            served.withElapsedSlotCount(
-                Math.min(served.elapsedSlotCount(), request.getFrozenSlotCount())));
     return request
         .findBase()
         .flatMap(base -> rounds.findRound(base.run()))
-        .flatMap(base -> before.findInstruction(Optional.of(base)));
+        .flatMap(base -> findEarlierInstruction(Optional.of(base), request.getFrozenSlotCount()));
+  }
+
+  /** Returns the instruction of {@code round}, which ignores the record from {@code endSlot} on. */
+  private Optional<Instruction> findEarlierInstruction(Optional<KnownRound> round, int endSlot) {
+    ServedPlan earlier = served.withElapsedSlotCount(Math.min(served.elapsedSlotCount(), endSlot));
+    return new InstructionFinder(identity, source, date, rounds, earlier).findInstruction(round);
   }
 
   /**
@@ -125,74 +121,36 @@ public record InstructionFinder(
    */
   int findIndexBefore(RunRequest request, long openedAtMillis, PlanSet plans) {
     Optional<Selection> followed = findAmendedInstruction(request).map(Instruction::plan);
+    var version = new Version(plans, openedAtMillis);
     if (followed.isEmpty()) {
-      return createChooser(plans).chooseDefault();
+      return createChooser(version).chooseDefault();
     }
     return followed.get().plans().filter(plans::hasSameContent).isPresent()
         ? followed.get().planIndex()
         : createChooser(
-                plans,
+                version,
                 request,
-                openedAtMillis,
                 FixedLoad.NONE,
                 createFixedLoad(followed.get().watts(), request, request.getFrozenSlotCount()))
             .chooseDefault();
   }
 
-  /**
-   * Returns the newest of the {@code eligible} versions that can continue the instruction. Plans
-   * that were reserved for a later run have not been checked against the slots that elapsed since.
-   */
-  Optional<PlanSet> chooseVersion(
-      List<PlanSet> eligible, RunRequest request, long openedAtMillis, int fixedSlotCount) {
-    if (eligible.size() < 2) {
-      return eligible.stream().findFirst();
-    }
-    int[] followedWatts =
-        served.isPresent() ? served.watts() : getWatts(findAmendedInstruction(request));
-    var moved =
-        new MovedEnergy(
-            createFixedLoad(followedWatts, request, fixedSlotCount),
-            request.getDaySlotCount(),
-            request.slotSeconds());
-    int firstSlot = KnownRound.countElapsedSlots(request, openedAtMillis);
-    return eligible.stream()
-        .filter(plans -> canContinue(moved, plans, openedAtMillis, firstSlot))
-        .findFirst()
-        .or(() -> Optional.of(eligible.get(eligible.size() - 1)));
+  /** Returns the plans that the agent offers to the run of {@code request}. */
+  Optional<PlanSet> chooseVersion(RunRequest request, long openedAtMillis) {
+    return createVersionChooser()
+        .chooseForRun(request, openedAtMillis, count -> findFixedLoad(request, count))
+        .map(Version::plans);
   }
 
-  /**
-   * Returns {@code preferred}, unless only another version continues the elapsed slots. A run that
-   * is lost or learned late changes which reservations apply.
-   */
-  private PlanSet keepServedVersion(PlanSet preferred) {
-    Optional<RunRequest> request =
-        Stream.concat(rounds.rounds().stream(), rounds.lostRounds().stream())
-            .map(KnownRound::request)
-            .findFirst();
-    if (!served.isPresent() || request.isEmpty()) {
-      return preferred;
-    }
-    List<PlanSet> versions =
-        source.listEligibleVersions(identity.getNumber(), date, Long.MAX_VALUE);
-    if (versions.size() < 2) {
-      return preferred;
-    }
-    var moved =
-        new MovedEnergy(
-            served.toFixedLoad(), request.get().getDaySlotCount(), request.get().slotSeconds());
-    return Stream.concat(Stream.of(preferred), versions.stream())
-        .filter(plans -> canContinue(moved, plans, Long.MAX_VALUE, served.elapsedSlotCount()))
-        .findFirst()
-        .orElse(preferred);
+  private VersionChooser createVersionChooser() {
+    return new VersionChooser(identity.getNumber(), source, date, rounds, served);
   }
 
-  private boolean canContinue(
-      MovedEnergy moved, PlanSet plans, long openedAtMillis, int firstSlot) {
-    PlanSetpoints setpoints = getSetpoints(plans, openedAtMillis, moved.daySlotCount());
-    return moved.permitsNearestPlan(
-        plans, index -> setpoints.compareLoads(index, served), firstSlot);
+  private FixedLoad findFixedLoad(RunRequest request, int slotCount) {
+    return createFixedLoad(
+        served.isPresent() ? served.watts() : getWatts(findAmendedInstruction(request)),
+        request,
+        slotCount);
   }
 
   private static int[] getWatts(Optional<Instruction> instruction) {
@@ -210,13 +168,9 @@ public record InstructionFinder(
   }
 
   private Optional<Instruction> followRound(KnownRound round) {
-    Optional<PlanSet> latest =
-        chooseVersion(
-                source.listEligibleVersions(identity.getNumber(), date, round.openedAtMillis()),
-                round.request(),
-                round.openedAtMillis(),
-                round.countFixedSlots())
-            .map(this::keepServedVersion);
+    Optional<Version> latest =
+        createVersionChooser()
+            .chooseForRound(round, count -> findFixedLoad(round.request(), count));
     Token token = getToken(round);
     SelectionReader reader = createReader(round);
     Selection committed = reader.resolve(token, 0);
@@ -227,23 +181,63 @@ public record InstructionFinder(
               .map(plan -> reader.decryptBackup(plan.backup().ciphertext()).toFollowedPlan())
               .orElse(committed);
     }
-    if (committed.planIndex() >= 0 && hasOutdatedPlans(round)) {
-      latest = Optional.empty();
+    if (committed.planIndex() >= 0
+        && (hasOutdatedPlans(round)
+            || latest.filter(version -> hasOutdatedPlans(round, version.millis())).isPresent())) {
+      return Optional.of(followCommittedPlan(committed, 0));
     }
     Selection selection = committed;
     if (selection.planIndex() < 0
         || latest
-            .filter(plans -> isFormat4Revision(round.request(), plans, selection))
+            .filter(version -> isFormat4Revision(round.request(), version.plans(), selection))
             .isPresent()) {
-      return latest.map(plans -> recommendPlan(round, plans, selection.kind()));
+      return latest
+          .or(() -> createVersionChooser().findVersion(round.openedAtMillis()))
+          .map(version -> recommendPlan(round, version, selection.kind()));
     }
     return Optional.of(
         latest
-            .map(plans -> followSelection(round, plans, selection))
-            .orElseGet(
-                () ->
-                    new Instruction(
-                        Source.SELECTION, selection.toFollowedPlan(), selection.kind())));
+            .map(version -> followSelection(round, version, selection))
+            .orElseGet(() -> followWithoutVersion(round, selection)));
+  }
+
+  /**
+   * Only the record has the plan of a damaged revision or opt-out. Without one, the counted plans
+   * stand for the latest version.
+   */
+  private Instruction followWithoutVersion(KnownRound round, Selection committed) {
+    Instruction counted =
+        committed
+            .plans()
+            .map(plans -> new Version(plans, round.openedAtMillis()))
+            .map(
+                version ->
+                    source.hasPersistentOptOut(identity.getNumber(), date)
+                        ? followOptOut(round, version, committed)
+                        : followSelection(round, version, committed))
+            .orElseGet(() -> followCommittedPlan(committed, served.versionMillis()));
+    if (served.versionMillis() == 0
+        || Arrays.equals(served.keepElapsedSlots(counted.plan().watts()), served.watts())) {
+      return counted;
+    }
+    return new Instruction(
+        Source.NEAREST,
+        new Selection(
+            identity.getNumber(), Selection.Kind.PLAN, -1, served.watts(), Optional.empty()),
+        committed.kind(),
+        served.versionMillis());
+  }
+
+  private Instruction followOptOut(KnownRound round, Version counted, Selection committed) {
+    int index = createChooser(round, counted, true).chooseDefault();
+    return index == committed.planIndex()
+        ? followSelection(round, counted, committed)
+        : followDefault(counted, index, committed.kind());
+  }
+
+  private static Instruction followCommittedPlan(Selection committed, long versionMillis) {
+    return new Instruction(
+        Source.SELECTION, committed.toFollowedPlan(), committed.kind(), versionMillis);
   }
 
   /**
@@ -305,8 +299,9 @@ public record InstructionFinder(
         .isPresent();
   }
 
-  private Instruction followSelection(KnownRound round, PlanSet plans, Selection committed) {
-    ContinuationChooser chooser = createChooser(round, plans, true);
+  private Instruction followSelection(KnownRound round, Version version, Selection committed) {
+    PlanSet plans = version.plans();
+    ContinuationChooser chooser = createChooser(round, version, true);
     int nearestIndex = chooser.chooseNearest(committed);
     // A candidate with the counted load keeps the total exact, whichever plan is the default now.
     int index =
@@ -322,7 +317,7 @@ public record InstructionFinder(
                 round.request(), served.keepElapsedSlots(plans.getWatts(index)), committed.watts());
     Source other = plans.getPlanCount() == 1 ? Source.DEFAULT : Source.NEAREST;
     return createInstruction(
-        isCommitted ? Source.SELECTION : other, plans, index, committed.kind());
+        isCommitted ? Source.SELECTION : other, version, index, committed.kind());
   }
 
   private static boolean hasCountedLoad(RunRequest request, int[] watts, Selection committed) {
@@ -331,13 +326,14 @@ public record InstructionFinder(
     return start < end && Arrays.equals(watts, start, end, committed.countedWatts(), start, end);
   }
 
-  private Instruction recommendPlan(KnownRound round, PlanSet plans, Selection.Kind countedAs) {
-    ContinuationChooser chooser = createChooser(round, plans, false);
+  private Instruction recommendPlan(KnownRound round, Version version, Selection.Kind countedAs) {
+    PlanSet plans = version.plans();
+    ContinuationChooser chooser = createChooser(round, version, false);
     int followedIndex = chooser.chooseDefault();
     if (plans.getPlanCount() == 1
         || !HorizonPlans.canCount(plans, round.request())
         || round.totalWatts().length != round.request().getSlotCount()) {
-      return followDefault(plans, followedIndex, countedAs);
+      return followDefault(version, followedIndex, countedAs);
     }
     RunRequest request =
         round
@@ -355,63 +351,45 @@ public record InstructionFinder(
                         candidates,
                         objective.dropFrozenSlots(round.totalWatts()),
                         identity.deriveRecommendationSeed(round.run())));
-    return createInstruction(Source.RECOMMENDATION, plans, chooser.choosePlan(index), countedAs);
+    return createInstruction(Source.RECOMMENDATION, version, chooser.choosePlan(index), countedAs);
   }
 
-  private Instruction followDefault(PlanSet plans, int index, Selection.Kind countedAs) {
+  private Instruction followDefault(Version version, int index, Selection.Kind countedAs) {
     return createInstruction(
-        index == plans.getDefaultIndex() ? Source.DEFAULT : Source.RECOMMENDATION,
-        plans,
+        index == version.plans().getDefaultIndex() ? Source.DEFAULT : Source.RECOMMENDATION,
+        version,
         index,
         countedAs);
   }
 
-  private ContinuationChooser createChooser(PlanSet plans) {
+  private ContinuationChooser createChooser(Version version) {
+    PlanSet plans = version.plans();
     return new ContinuationChooser(
         plans,
         served,
-        getSetpoints(plans, Long.MAX_VALUE, plans.getSlotCount()),
+        createVersionChooser().getSetpoints(version, plans.getSlotCount()),
         getFixedLoad(plans),
         FixedLoad.NONE);
   }
 
   private ContinuationChooser createChooser(
-      PlanSet plans,
-      RunRequest request,
-      long openedAtMillis,
-      FixedLoad atSubmission,
-      FixedLoad atRound) {
+      Version version, RunRequest request, FixedLoad atSubmission, FixedLoad atRound) {
     return new ContinuationChooser(
-        plans,
+        version.plans(),
         served,
-        getSetpoints(plans, openedAtMillis, request.getDaySlotCount()),
+        createVersionChooser().getSetpoints(version, request.getDaySlotCount()),
         atSubmission,
         atRound);
   }
 
-  private PlanSetpoints getSetpoints(PlanSet plans, long openedAtMillis, int daySlotCount) {
-    return served.setpoints().isEmpty()
-        ? PlanSetpoints.NONE
-        : source.getSetpoints(identity.getNumber(), date, plans, openedAtMillis, daySlotCount);
-  }
-
-  private ContinuationChooser createChooser(KnownRound round, PlanSet plans, boolean isCounted) {
-    FixedLoad atSubmission = getFixedLoad(plans);
+  private ContinuationChooser createChooser(KnownRound round, Version version, boolean isCounted) {
+    FixedLoad atSubmission = getFixedLoad(version.plans());
     if (round.replansElapsedSlots()) {
       boolean isRoundNewer = round.countElapsedSlots() >= atSubmission.elapsedSlotCount();
       return createChooser(
-          plans,
-          round.request(),
-          round.openedAtMillis(),
-          isRoundNewer ? FixedLoad.NONE : atSubmission,
-          FixedLoad.NONE);
+          version, round.request(), isRoundNewer ? FixedLoad.NONE : atSubmission, FixedLoad.NONE);
     }
-    return createChooser(
-        plans,
-        round.request(),
-        round.openedAtMillis(),
-        atSubmission,
-        findLoadBefore(round, isCounted));
+    return createChooser(version, round.request(), atSubmission, findLoadBefore(round, isCounted));
   }
 
   /** Returns what the agent had been told for the slots that {@code round} cannot change. */
@@ -431,7 +409,8 @@ public record InstructionFinder(
     }
     return slotCount == 0 && !freezesNextDay
         ? FixedLoad.NONE
-        : createFixedLoad(getWatts(findInstruction(previous)), request, slotCount);
+        : createFixedLoad(
+            getWatts(findEarlierInstruction(previous, slotCount)), request, slotCount);
   }
 
   private boolean isContinuedBy(KnownRound earlier, KnownRound later) {
@@ -445,7 +424,8 @@ public record InstructionFinder(
   }
 
   private Instruction createInstruction(
-      Source origin, PlanSet plans, int index, Selection.Kind countedAs) {
+      Source origin, Version version, int index, Selection.Kind countedAs) {
+    PlanSet plans = version.plans();
     return new Instruction(
         origin,
         new Selection(
@@ -454,6 +434,7 @@ public record InstructionFinder(
             index,
             served.keepElapsedSlots(plans.getWatts(index)),
             Optional.of(plans)),
-        countedAs);
+        countedAs,
+        version.millis());
   }
 }

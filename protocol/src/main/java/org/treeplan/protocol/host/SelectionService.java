@@ -120,15 +120,19 @@ final class SelectionService {
             .isPresent();
   }
 
-  /** Returns the start of the run in which {@code agent} has made its token. */
+  /**
+   * Returns the start of the run that counted the shift or the anchor of {@code agent}, whichever
+   * is later.
+   */
   private static long getStartMillis(Reply.Tokens round, int agent) {
-    int epoch = Scope.getEpoch(round.tokens().get(findRow(round, agent)).iteration());
-    return round
-        .startMillisByRun()[
-        (int)
-            round.request().getAncestors().stream()
-                .takeWhile(ancestor -> ancestor.lastEpoch() < epoch)
-                .count()];
+    int row = findRow(round, agent);
+    int epoch = Scope.getEpoch(round.tokens().get(row).iteration());
+    long shiftIndex =
+        round.request().getAncestors().stream()
+            .takeWhile(ancestor -> ancestor.lastEpoch() < epoch)
+            .count();
+    int anchorIndex = round.anchorRunIndexes().length == 0 ? 0 : round.anchorRunIndexes()[row];
+    return round.startMillisByRun()[(int) Math.max(shiftIndex, anchorIndex)];
   }
 
   /** Stores the selections of the last {@code round} at the ledger, each encrypted to its agent. */

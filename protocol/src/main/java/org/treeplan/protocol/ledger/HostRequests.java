@@ -27,6 +27,7 @@ import org.treeplan.protocol.runtime.LruCache;
 import org.treeplan.protocol.runtime.Peers;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
 import org.treeplan.protocol.topology.RosterIndex;
 
 /** Authorizes and serves the requests of hosts. A host can act only for its own agents. */
@@ -248,6 +249,8 @@ final class HostRequests {
     IntStream.range(0, numbers.length)
         .filter(row -> run.getBackupTable().hasBackup(numbers[row]))
         .forEach(backedUpRows::set);
+    TokenTable tokens =
+        run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray());
     return new Reply.Tokens(
         spec.key(),
         spec.id(),
@@ -259,7 +262,7 @@ final class HostRequests {
             .mapToObj(this::getAgent)
             .mapToLong(AgentRecord::dailyWattHours)
             .toArray(),
-        run.getTokens(round, Arrays.stream(numbers).map(roster::findIndex).toArray()),
+        tokens,
         spec.openedAtMillis(),
         Aggregate.getWatts(round.total()),
         round.isFinal() || (run.isClosed() && selector.round().isEmpty()),
@@ -272,7 +275,8 @@ final class HostRequests {
                     .map(ancestor -> runs.getByKey(ancestor.run())),
                 Stream.of(run))
             .mapToLong(this::getStartMillis)
-            .toArray());
+            .toArray(),
+        Inheritance.findAnchorRunIndexes(runs, run, tokens, numbers));
   }
 
   /** A run starts before its start time once all agents are ready. */

@@ -128,6 +128,28 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
     return earlier;
   }
 
+  /**
+   * Returns, for each of the {@code tokens} of {@code agents} (numbers), how many ancestors of
+   * {@code run} precede the run that counted its anchor. Empty without ancestors.
+   */
+  static int[] findAnchorRunIndexes(
+      RunCatalog runs, RunRecord run, TokenTable tokens, int[] agents) {
+    List<Amendment.Ancestor> ancestors = run.getRequest().getAncestors();
+    int[] indexes = new int[ancestors.isEmpty() ? 0 : agents.length];
+    for (int age = 0; age < ancestors.size(); age++) {
+      RunRecord ancestor = runs.getByKey(ancestors.get(age).run());
+      if (ancestor.hasSelections()) {
+        TokenTable earlier = selectTokens(ancestor, ancestor.getTokens(), agents);
+        for (int row = 0; row < agents.length; row++) {
+          if (earlier.get(row).getAnchorDigest() != tokens.get(row).getAnchorDigest()) {
+            indexes[row] = age + 1;
+          }
+        }
+      }
+    }
+    return indexes;
+  }
+
   /** Returns none for a run of ledger format 5 or older, which counts new agents in all slots. */
   private static BitSet findAddedRows(RunRecord parent, RunRecord run, int[] agents) {
     if (!run.getSpec().wasOpenedInFormat6()) {

@@ -31,10 +31,8 @@ public interface BaseResult {
     return plans.getDefaultIndex();
   }
 
-  /**
-   * Returns the one of {@link PlanSource#listEligibleVersions} that the agent offers to the run.
-   */
-  default Optional<PlanSet> chooseVersion(int index, List<PlanSet> eligible) {
-    return eligible.stream().findFirst();
+  /** Returns the plans that the agent offers to the run: {@code latest}, or earlier ones. */
+  default Optional<PlanSet> chooseVersion(int index, PlanSet latest) {
+    return Optional.of(latest);
   }
 }

@@ -276,11 +276,10 @@ final class MemberPlans {
   private void loadLatest() {
     isLatestCurrent = true;
     Optional<PlanSet> stored =
-        baseResult
-            .chooseVersion(
-                context.getIndex(),
-                source.listEligibleVersions(
-                    identity.getNumber(), request.date(), context.getSpec().openedAtMillis()))
+        source
+            .findLatestVersion(
+                identity.getNumber(), request.date(), context.getSpec().openedAtMillis())
+            .flatMap(plans -> baseResult.chooseVersion(context.getIndex(), plans))
             .filter(plans -> HorizonPlans.canCount(plans, request));
     withholdsLatest =
         stored

@@ -65,11 +65,16 @@ public interface PlanSource {
   }
 
   /**
-   * Returns {@link #findLatestVersion} and, if that was reserved for later runs, the versions that
-   * earlier runs use, newest first.
+   * Returns the time after which a run must open to use {@link #findLatestVersion}, or 0 if that is
+   * not reserved.
    */
-  default List<PlanSet> listEligibleVersions(int agent, String date, long openedAtMillis) {
-    return findLatestVersion(agent, date, openedAtMillis).stream().toList();
+  default long getReservedAfterMillis(int agent, String date, long openedAtMillis) {
+    return 0;
+  }
+
+  /** Returns whether the agent's next submission is reduced to its default plan. */
+  default boolean hasPersistentOptOut(int agent, String date) {
+    return false;
   }
 
   /** Returns the setpoints of {@code plans} in the run that opened at {@code openedAtMillis}. */

@@ -12,10 +12,19 @@ import org.treeplan.core.plan.FixedLoad;
  * @param elapsedSlotCount the slots that had ended when the instruction was last derived
  * @param run the key of the run that was then in force, or 0
  * @param round that run's round
+ * @param versionMillis the earliest opening time of a run that may use the plan's version; 0 if the
+ *     plan is of no current version
  */
 public record ServedPlan(
-    int agent, int[] watts, Optional<String> setpoints, int elapsedSlotCount, long run, int round) {
-  public static final ServedPlan NONE = new ServedPlan(-1, new int[0], Optional.empty(), 0, 0, 0);
+    int agent,
+    int[] watts,
+    Optional<String> setpoints,
+    int elapsedSlotCount,
+    long run,
+    int round,
+    long versionMillis) {
+  public static final ServedPlan NONE =
+      new ServedPlan(-1, new int[0], Optional.empty(), 0, 0, 0, 0);
 
   public boolean isPresent() {
     return watts.length > 0;
@@ -26,7 +35,7 @@ public record ServedPlan(
   }
 
   public ServedPlan withElapsedSlotCount(int count) {
-    return new ServedPlan(agent, watts, setpoints, count, run, round);
+    return new ServedPlan(agent, watts, setpoints, count, run, round, versionMillis);
   }
 
   /**

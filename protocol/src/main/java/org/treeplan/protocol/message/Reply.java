@@ -59,6 +59,8 @@ public sealed interface Reply {
    * @param initialTotalWatts the total of round 0
    * @param earlierTokens the starts of the runs since the first with frozen slots, oldest first. An
    *     amendment has at least its own
+   * @param anchorRunIndexes by row: the index into {@code startMillisByRun} of the run that counted
+   *     the anchor; empty without ancestors
    * @param startMillisByRun when each ancestor, oldest first, and then this run began to count
    *     plans
    */
@@ -78,7 +80,8 @@ public sealed interface Reply {
       int[] fallbackWatts,
       long[] initialTotalWatts,
       List<EarlierTokens> earlierTokens,
-      long[] startMillisByRun)
+      long[] startMillisByRun,
+      int[] anchorRunIndexes)
       implements Reply {}
 
   /**

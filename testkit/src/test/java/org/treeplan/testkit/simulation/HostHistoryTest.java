@@ -194,6 +194,49 @@ class HostHistoryTest {
     assertThat(getInstructedWatts(AGENT)).isEqualTo(run.getCountedWatts(AGENT));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCountedDefaultPlanReplacesAnEarlierRevisionOnAnOldDisk(int amendmentCount) {
+    run.openRun();
+    IntStream.range(0, TestRun.AGENT_COUNT).forEach(agent -> run.submitConstantPlan(agent, 900));
+    run.cluster.awaitFinalRuns();
+    long copyMillis = run.simulation.getWallClockMillis();
+    IntStream.range(0, TestRun.AGENT_COUNT)
+        .forEach(agent -> run.submitConstantPlan(agent, agent + 2));
+    for (int count = 0; count < amendmentCount; count++) {
+      run.runForSeconds(5);
+      run.cluster.openRun(run.createRequest(true).withAmendment(Amendment.REQUESTED), 0);
+      run.cluster.awaitFinalRuns();
+    }
+
+    run.getHost(AGENT).crashFor(SECOND);
+    run.getHost(AGENT).getDisk().dropVersions(1);
+    run.submitConstantPlan(AGENT, 1);
+    run.getHost(AGENT).getDisk().setRequestMillis(copyMillis);
+    run.runForSeconds(10);
+
+    assertThat(getInstructedWatts(AGENT)).containsOnly(AGENT + 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a receipt cannot foresee that too few homes take part to hide a plan",
+      withExceptions = AssertionError.class)
+  void aConnectedHomeIsCountedAsItsReceiptSaysIfTheOthersFail() {
+    TestRun homes = TestRun.createForHomes(1).openRun();
+    PlanSet plans = homes.submitConstantPlan(AGENT, 500);
+    homes.runForSeconds(5);
+    Admission receipt = checkAdmission(homes, AGENT, plans);
+
+    IntStream.range(0, TestRun.AGENT_COUNT)
+        .filter(agent -> agent != AGENT)
+        .forEach(agent -> homes.getHost(agent).crashFor(PERMANENT_NANOS));
+    homes.runForSeconds(130);
+
+    assertThat(List.of(receipt, checkAdmission(homes, AGENT, plans)))
+        .isNotEqualTo(List.of(Admission.AT_START, Admission.NEXT_RUN));
+  }
+
   @Test
   void anAmendmentPromisesNoAdmissionAtItsStart() {
     run.openRun().cluster.awaitFinalRuns();
