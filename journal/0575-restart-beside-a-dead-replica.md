@@ -6,17 +6,21 @@
 
 ## After a crash: no safe fix
 
+Two promises must stay: any two connected replicas that are running eventually confirm a write, and one old disk loses none, whatever the pauses and clocks.
+
 S runs, D is silent, and R boots. Compare two executions:
 
 1. D is dead. R crashed and boots with its current disk.
 2. D is only cut off from S. From the moment of R's crash in 1, R is cut off from S too, and confirms a write with D. Then D dies, and R boots with its disk of that moment.
 
-S and R have the same state and messages in both. Serving in 1 therefore loses a confirmed write in 2, with one old disk of three.
+The first promise makes 2 possible. It need not look longer than 1: S's machine can be suspended meanwhile with its clocks, and R's clock can return with its disk.
+S and R then have the same state, messages and clock readings in both. Serving in 1 therefore loses a confirmed write in 2, with one old disk of three.
 
 | option | verdict |
 | --- | --- |
 | A counter in the configuration directory | A machine's snapshot rolls it back too |
 | S and R agree to fence a silent D | Excludes 2, but R and D could then not serve when the partition moves from D to S, which they do today |
+| That fence as a lease, within which R must restart | Confirmed writes would depend on S's clock running during a suspension |
 | Wait for some time, then proceed | Execution 2 can last as long |
 
 ## After SIGTERM: fixed

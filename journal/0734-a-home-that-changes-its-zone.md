@@ -6,7 +6,10 @@
 moves. If nobody else has a choice, or in the frozen slots, that is the plan itself; otherwise moves that keep their energy leave its daily energy. Only `min_movers` such homes per pair of zones
 could move, as a new kind of batch, and only while they are online.
 
-A limit could be checked without the total, by reserving the home's power limit at both feeders. The default of 100 kW makes that too coarse, and it was not built.
+**Nor does a check that withholds the total.** Let no home have a choice, let T be the new feeder's published total, and x the home's plan. An exact check of a limit L tells whether max(T + x) <= L.
+The operator chooses L in each amendment, so 17 of them find that maximum to the watt within 100 kW. If one slot of T is far above the others, that is the home's load in this slot.
+A private verdict must therefore be the same for all plans. If it never calls an exceeded limit met, it has to assume the home's power limit, 100 kW by default, and then calls met limits exceeded.
+The only verdict that is both private and true is the present one: not checked.
 
 **Test.** `ChangedGridTest.checksTheLimitsOfTheNodesBetweenWhichAHomeHasMoved`, an expected failure.
 
