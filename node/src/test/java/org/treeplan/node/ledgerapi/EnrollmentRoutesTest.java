@@ -96,21 +96,24 @@ class EnrollmentRoutesTest {
   }
 
   @Test
-void erasesAHomeThatWasReplacedRemovedAndInvitedAgain() throws IOException {
-enrollAndRemoveHome();
-readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
-readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
-inviteHome();
+  void erasesAHomeThatWasReplacedRemovedAndInvitedAgain() throws IOException {
+    enrollAndRemoveHome();
+    readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
+    readSuccess(replica.sendRequest("DELETE", "/v1/agents/home", ""));
+    inviteHome();
 
-advanceClockPastRetention();
+    advanceClockPastRetention();
 
-assertThat(new String(replica.captureSnapshot(), StandardCharsets.ISO_8859_1)).contains("host-0-0", "feeder").doesNotContain("home");
-for (String path : List.of("/v1/agents", "/v1/grid", "/v1/runs", "/v1/runs/2027-01-12-1/agents.csv")) {
-assertThat(replica.sendRequest("GET", path, "").body()).doesNotContain("\"home\"", "\nhome,");
-}
-}
+    assertThat(new String(replica.captureSnapshot(), StandardCharsets.ISO_8859_1))
+        .contains("host-0-0", "feeder")
+        .doesNotContain("home");
+    for (String path :
+        List.of("/v1/agents", "/v1/grid", "/v1/runs", "/v1/runs/2027-01-12-1/agents.csv")) {
+      assertThat(replica.sendRequest("GET", path, "").body()).doesNotContain("\"home\"", "\nhome,");
+    }
+  }
 
-@Test
+  @Test
   void keepsTheGridNodeOfAnErasedHomeThatIsEnrolledAgain() {
     enrollAndRemoveHome();
     readSuccess(enrollDevice(inviteHome(), secondKeys, AGENT_KEY));
