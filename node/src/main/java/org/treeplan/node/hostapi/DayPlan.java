@@ -5,6 +5,8 @@ import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
@@ -60,20 +62,22 @@ record DayPlan(
             .map(current -> current.getPlans().getWatts(instruction.plan().planIndex()))
             .orElse(watts);
     Optional<CarryOver> carryOver = carried.flatMap(PlanVersion::findCarryOver);
-    Setpoints loads = previous.setpoints.dropSlots(previous.day.getSlotCount());
+    Setpoints instructed = previous.getSetpointsAfterMidnight();
+    BiPredicate<String, Integer> isRemoved =
+        carried
+            .map(this::findRemovedLoads)
+            .orElseGet(
+                () ->
+                    new CarriedLoads(instructed, previous.getWattsAfterMidnight(), setpoints, watts)
+                        .findRemovedLoads(true));
+    Setpoints loads =
+        carryOver.map(change -> change.omitRepeatedMoves(instructed, isRemoved)).orElse(instructed);
     Setpoints own =
         carryOver
             .map(CarryOver::includedLoads)
             .filter(Optional::isPresent)
             .map(included -> setpoints.updateRepeatedLoads(Setpoints.parseSeries(included), loads))
             .orElse(setpoints);
-    BiPredicate<String, Integer> isRemoved =
-        carried
-            .map(this::findRemovedLoads)
-            .orElseGet(
-                () ->
-                    new CarriedLoads(loads, previous.getWattsAfterMidnight(), setpoints, watts)
-                        .findRemovedLoads(true));
     // A final day crops the power of a longer revision. A load that this cuts off is completed.
     int carriedSlotCount = previous.getWattsAfterMidnight().length;
     return new DayPlan(
@@ -186,7 +190,10 @@ record DayPlan(
         instruction
             .plan()
             .plans()
-            .map(plans -> estimateDeviceWatts(plans, day.getSlotCount()))
+            .map(
+                plans ->
+                    estimateDeviceWatts(
+                        () -> computeExcessWatts(plans, day.getSlotCount(), this::readSetpointsAfterMidnight)))
             .orElse(new int[0]);
     return new CarryOver(
         getWattsAfterMidnight(),
@@ -194,72 +201,96 @@ record DayPlan(
         powerLimitWatts,
         true,
         deviceWatts,
-        setpoints.dropSlots(day.getSlotCount()).formatLoads(),
+        getSetpointsAfterMidnight().formatLoads(),
         mayRemoveLoads);
   }
 
   /** Returns the next day's {@code next} with this instruction's load after midnight. */
   PlanVersion carryInto(PlanVersion next) {
-    int[] defaultWatts =
-        instruction.plan().plans().map(set -> set.getWatts(set.getDefaultIndex())).orElse(watts);
-    int[] deviceWatts = estimateDeviceWatts(next.getSubmitted().plans(), 0);
     return next.findCarryOver()
-        .map(
-            stored ->
-                stored.withInstruction(
-                    getWattsAfterMidnight(),
-                    dropDaySlots(defaultWatts),
-                    this::formatDefaultLoads,
-                    deviceWatts,
-                    slot -> includesDevices(next.getSubmitted().plans(), slot, deviceWatts[slot])))
-        .map(next::withCarryOver)
+        .map(stored -> next.withCarryOver(updateCarryOver(stored, next)))
         .orElse(next);
   }
 
-  /**
-   * Returns the deferrable loads after midnight. Without such setpoints, those are the power above
-   * the lowest of {@code plans}, in which that midnight is at {@code midnightSlot}.
-   */
-  private int[] estimateDeviceWatts(PlanSet plans, int midnightSlot) {
+  private CarryOver updateCarryOver(CarryOver stored, PlanVersion next) {
+    int nextSlotCount =
+        new DeliveryDay(day.date().plusDays(1), day.timeZone(), day.slotSeconds()).getSlotCount();
     int[] carried = getWattsAfterMidnight();
-    return setpoints
-        .sumDeferrableLoads(day.getSlotCount(), watts.length)
-        .orElseGet(
-            () -> {
-              int[] excess = new int[carried.length];
-              for (int slot = 0;
-                  slot < Math.min(carried.length, plans.getSlotCount() - midnightSlot);
-                  slot++) {
-                for (int index = 0; index < plans.getPlanCount(); index++) {
-                  excess[slot] =
-                      Math.max(
-                          excess[slot], carried[slot] - plans.getWatts(index)[midnightSlot + slot]);
-                }
-              }
-              return excess;
-            });
+    // Only slots that the plans do not include are compared with them.
+    int[] excess =
+        carried.length <= stored.includedWatts().length
+            ? new int[carried.length]
+            : computeExcessWatts(
+                next.getSubmitted().plans(),
+                0,
+                index -> next.getSubmitted().parseSetpoints(index, nextSlotCount));
+    int[] deviceWatts = estimateDeviceWatts(() -> excess);
+    return (stored.lacksInstruction() ? includeDefaultPlan(stored, deviceWatts) : stored)
+        .withInstruction(
+            next,
+            nextSlotCount,
+            carried,
+            getSetpointsAfterMidnight(),
+            deviceWatts,
+            slot ->
+                slot < next.getSubmitted().plans().getSlotCount()
+                    && excess[slot] <= deviceWatts[slot] / 2);
+  }
+
+  private CarryOver includeDefaultPlan(CarryOver stored, int[] deviceWatts) {
+    DayPlan defaultPlan =
+        instruction.plan().plans().map(plans -> selectCandidate(plans.getDefaultIndex())).orElse(this);
+    return stored.withDefaultPlan(
+        defaultPlan.getWattsAfterMidnight(),
+        defaultPlan.getSetpointsAfterMidnight().formatLoads(),
+        getWattsAfterMidnight(),
+        deviceWatts);
+  }
+
+  /** Returns this day with the power and the setpoints of the candidate {@code index}. */
+  DayPlan selectCandidate(int index) {
+    return new DayPlan(
+        day,
+        instruction,
+        round,
+        version,
+        instruction.plan().plans().orElseThrow().getWatts(index),
+        version.map(stored -> stored.readSetpoints(index, day.getSlotCount())).orElse(Setpoints.NONE));
+  }
+
+  private Setpoints readSetpointsAfterMidnight(int index) {
+    return selectCandidate(index).getSetpointsAfterMidnight();
+  }
+
+  /** Returns the deferrable loads after midnight, or the excess if no setpoint names them. */
+  private int[] estimateDeviceWatts(Supplier<int[]> computeExcess) {
+    return setpoints.sumDeferrableLoads(day.getSlotCount(), watts.length).orElseGet(computeExcess);
   }
 
   /**
-   * Returns whether each of the next day's {@code plans} has most of {@code deviceWatts} in {@code
-   * slot}.
+   * Returns the power after midnight above the lowest of {@code plans}, in which that midnight is
+   * at {@code midnightSlot}. Allows for batteries and curtailment.
+   *
+   * @param readSetpoints by index of {@code plans}, from that midnight
    */
-  private boolean includesDevices(PlanSet plans, int slot, int deviceWatts) {
-    return slot < plans.getSlotCount()
-        && IntStream.range(0, plans.getPlanCount())
-            .allMatch(
-                index ->
-                    watts[day.getSlotCount() + slot] - plans.getWatts(index)[slot]
-                        <= deviceWatts / 2);
+  private int[] computeExcessWatts(
+      PlanSet plans, int midnightSlot, IntFunction<Setpoints> readSetpoints) {
+    int[] carried = getWattsAfterMidnight();
+    Setpoints own = getSetpointsAfterMidnight();
+    int[] excess = new int[carried.length];
+    int slotCount = Math.min(carried.length, plans.getSlotCount() - midnightSlot);
+    for (int index = 0; index < plans.getPlanCount(); index++) {
+      Setpoints other = own.namesSupply() ? readSetpoints.apply(index) : Setpoints.NONE;
+      for (int slot = 0; slot < slotCount; slot++) {
+        int difference = carried[slot] - plans.getWatts(index)[midnightSlot + slot];
+        excess[slot] = Math.max(excess[slot], difference + own.subtractSupply(other, slot));
+      }
+    }
+    return excess;
   }
 
-  private Optional<String> formatDefaultLoads() {
-    return version.flatMap(
-        stored ->
-            stored
-                .readSetpoints(stored.getPlans().getDefaultIndex(), day.getSlotCount())
-                .dropSlots(day.getSlotCount())
-                .formatLoads());
+  private Setpoints getSetpointsAfterMidnight() {
+    return setpoints.dropSlots(day.getSlotCount());
   }
 
   int[] getWattsAfterMidnight() {

@@ -193,9 +193,9 @@ record Adjustments(
 
   private PlanSet addCarryOver(PlanSet submitted) {
     return carryOver
-        .filter(change -> change.addedWatts().length > 0)
+        .filter(CarryOver::changesPlans)
         .map(
-            change -> submitted.withWatts(index -> change.addTo(submitted.getWatts(index).clone())))
+            change -> submitted.withWatts(index -> change.addTo(submitted.getWatts(index).clone(), index)))
         .orElse(submitted);
   }
 }

@@ -1,22 +1,23 @@
 package org.treeplan.node.plans;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 
 /**
  * The change of the previous day's instruction after midnight since a day's plans were submitted.
  * All arrays start with the first slot of that day.
  *
  * @param includedWatts the previous day's instruction at the submission, which the plans include
- * @param addedWatts what each plan lacks; empty while that instruction is unchanged
+ * @param addedWatts the change that applies to all plans; empty while that instruction is unchanged
  * @param hasInstruction whether that instruction existed, even if it ended at midnight
  * @param includedDeviceWatts the part of {@code includedWatts} that is no base load
- * @param includedLoads the series of that instruction's deferrable loads, if any runs
+ * @param includedLoads the power setpoints of that instruction; empty if they are unknown
  * @param mayRemoveLoads false for first plans that precede the day and its result, which are taken
  *     to include those loads
+ * @param repeatedChanges what single plans already have of {@code addedWatts}
  */
 public record CarryOver(
     int[] includedWatts,
@@ -25,38 +26,62 @@ public record CarryOver(
     boolean hasInstruction,
     int[] includedDeviceWatts,
     Optional<String> includedLoads,
-    boolean mayRemoveLoads) {
+    boolean mayRemoveLoads,
+    Optional<RepeatedChanges> repeatedChanges) {
+  public CarryOver(
+      int[] includedWatts,
+      int[] addedWatts,
+      int powerLimitWatts,
+      boolean hasInstruction,
+      int[] includedDeviceWatts,
+      Optional<String> includedLoads,
+      boolean mayRemoveLoads) {
+    this(includedWatts, addedWatts, powerLimitWatts, hasInstruction, includedDeviceWatts, includedLoads, mayRemoveLoads, Optional.empty());
+  }
+
+  /** Returns whether the plans were submitted before the previous day had an instruction. */
+  public boolean lacksInstruction() {
+    return !hasInstruction && includedWatts.length == 0;
+  }
+
   /**
-   * Returns the change to {@code instructedWatts}. Where no instruction existed at the submission,
-   * the plans are taken to include the first {@code defaultWatts}. In slots that only one of the
-   * two instructions has, the plans keep their base load, and only {@code deviceWatts} come or go.
+   * Returns the carry-over of plans that are taken to include the previous day's default plan.
+   *
+   * @param deviceWatts the part of {@code instructedWatts} that is no base load
+   */
+  public CarryOver withDefaultPlan(
+      int[] defaultWatts, Optional<String> defaultLoads, int[] instructedWatts, int[] deviceWatts) {
+    int[] included =
+        Arrays.copyOf(defaultWatts, Math.min(defaultWatts.length, instructedWatts.length));
+    int[] devices = new int[included.length];
+    Arrays.setAll(
+        devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
+    return new CarryOver(
+        included, addedWatts, powerLimitWatts, true, devices, defaultLoads, mayRemoveLoads);
+  }
+
+  /**
+   * Returns the change to {@code instructedWatts} for the plans of {@code version}. In slots that
+   * only one of the two instructions has, the plans keep their base load, and only {@code
+   * deviceWatts} come or go.
    *
    * @param includesDevices by slot: whether the submitted plans already have the power of {@code
    *     deviceWatts}
    */
   public CarryOver withInstruction(
+      PlanVersion version,
+      int daySlotCount,
       int[] instructedWatts,
-      int[] defaultWatts,
-      Supplier<Optional<String>> formatDefaultLoads,
+      Setpoints instructed,
       int[] deviceWatts,
       IntPredicate includesDevices) {
-    if (!hasInstruction && includedWatts.length == 0) {
-      int[] included =
-          Arrays.copyOf(defaultWatts, Math.min(defaultWatts.length, instructedWatts.length));
-      int[] devices = new int[included.length];
-      Arrays.setAll(
-          devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
-      return new CarryOver(
-              included,
-              addedWatts,
-              powerLimitWatts,
-              true,
-              devices,
-              formatDefaultLoads.get(),
-              mayRemoveLoads)
-          .withInstruction(
-              instructedWatts, defaultWatts, formatDefaultLoads, deviceWatts, includesDevices);
-    }
+    Optional<String> instructedLoads = instructed.formatLoads();
+    Setpoints included = Setpoints.parseSeries(includedLoads);
+    Submission submitted = version.getSubmitted();
+    // The plans' own battery and curtailment setpoints replace those of the previous day.
+    Setpoints replaced =
+        included.retainNames(
+            submitted.parseSetpoints(submitted.plans().getDefaultIndex(), daySlotCount));
     int[] added =
         Arrays.copyOf(
             addedWatts,
@@ -69,7 +94,7 @@ public record CarryOver(
                 ? -includedDeviceWatts[slot]
                 : Math.min(0, added[slot]);
       } else if (slot < includedWatts.length) {
-        added[slot] = instructedWatts[slot] - includedWatts[slot];
+        added[slot] = instructedWatts[slot] - includedWatts[slot] + instructed.subtractSupply(replaced, slot);
       } else {
         added[slot] = includesDevices.test(slot) ? 0 : deviceWatts[slot];
       }
@@ -78,16 +103,25 @@ public record CarryOver(
     while (length > 0 && added[length - 1] == 0) {
       length--;
     }
-    return Arrays.equals(addedWatts, 0, addedWatts.length, added, 0, length)
-        ? this
-        : new CarryOver(
-            includedWatts,
-            Arrays.copyOf(added, length),
-            powerLimitWatts,
-            hasInstruction,
-            includedDeviceWatts,
-            includedLoads,
-            mayRemoveLoads);
+    boolean hasSameWatts = Arrays.equals(addedWatts, 0, addedWatts.length, added, 0, length);
+    if (hasSameWatts
+        && (instructedLoads.isEmpty()
+            || (includedLoads.isEmpty() && includedWatts.length > 0)
+            || instructedLoads.equals(
+                repeatedChanges.map(RepeatedChanges::instructedLoads).orElse(includedLoads)))) {
+      return this;
+    }
+    return new CarryOver(
+        includedWatts,
+        Arrays.copyOf(added, length),
+        powerLimitWatts,
+        hasInstruction,
+        includedDeviceWatts,
+        includedLoads,
+        mayRemoveLoads,
+        Optional.of(
+            new RepeatedChangeFinder(this, added, instructed, instructedWatts.length)
+                .findChanges(version, daySlotCount)));
   }
 
   /**
@@ -122,15 +156,43 @@ public record CarryOver(
    * of the previous day counts as a removal.
    */
   public BiPredicate<String, Integer> findRemovedLoads(Setpoints setpoints, int[] submittedWatts) {
-    return new CarriedLoads(
-            Setpoints.parseSeries(includedLoads), includedWatts, setpoints, submittedWatts)
+    return new CarriedLoads(Setpoints.parseSeries(includedLoads), includedWatts, setpoints, submittedWatts)
         .findRemovedLoads(mayRemoveLoads);
   }
 
+  /**
+   * Returns {@code instructed} without the changes of devices for which a plan keeps its own time.
+   *
+   * @param isRemoved the result of {@link #findRemovedLoads} for that plan
+   */
+  public Setpoints omitRepeatedMoves(Setpoints instructed, BiPredicate<String, Integer> isRemoved) {
+    List<String> names =
+        repeatedChanges.stream()
+            .flatMap(changes -> changes.movedLoads().stream())
+            .filter(name -> RepeatedChangeFinder.removesLoad(isRemoved, name, includedWatts.length))
+            .toList();
+    return names.isEmpty()
+        ? instructed
+        : instructed.copySeries(Setpoints.parseSeries(includedLoads), names);
+  }
+
+  /** Returns what the submitted plan {@code planIndex} lacks. */
+  int[] getAddedWatts(int planIndex) {
+    return repeatedChanges
+        .map(changes -> changes.subtractFrom(addedWatts, planIndex))
+        .orElse(addedWatts);
+  }
+
+  boolean changesPlans() {
+    return addedWatts.length > 0
+        || repeatedChanges.filter(changes -> !changes.powers().isEmpty()).isPresent();
+  }
+
   /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */
-  int[] addTo(int[] plan) {
-    for (int slot = 0; slot < Math.min(plan.length, addedWatts.length); slot++) {
-      long watts = (long) plan[slot] + addedWatts[slot];
+  int[] addTo(int[] plan, int planIndex) {
+    int[] added = getAddedWatts(planIndex);
+    for (int slot = 0; slot < Math.min(plan.length, added.length); slot++) {
+      long watts = (long) plan[slot] + added[slot];
       plan[slot] = (int) Math.max(-powerLimitWatts, Math.min(powerLimitWatts, watts));
     }
     return plan;

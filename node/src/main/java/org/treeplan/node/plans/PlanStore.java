@@ -163,8 +163,9 @@ public final class PlanStore implements PlanSource {
   @Override
   public int[] getCarriedWatts(int agent, String date, PlanSet plans) {
     return findVersion(agent, date, plans)
-        .flatMap(PlanVersion::findCarryOver)
-        .map(CarryOver::addedWatts)
+        .flatMap(
+            version ->
+                version.findCarryOver().map(change -> change.getAddedWatts(version.getSubmitted().plans().getDefaultIndex())))
         .orElse(new int[0]);
   }
 

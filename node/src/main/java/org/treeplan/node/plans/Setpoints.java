@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -74,6 +75,11 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
               }
             });
     return new Setpoints(payload, seriesByName);
+  }
+
+  static Setpoints ofSeries(String name, int[] values) {
+    List<Number> series = Arrays.stream(values).<Number>mapToObj(value -> value).toList();
+    return new Setpoints(Optional.empty(), new TreeMap<>(Map.of(name, series)));
   }
 
   /** Reads the result of {@link #formatSeries}. */
@@ -157,20 +163,53 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return withSeries(merged);
   }
 
-  /**
-   * Like {@link #formatSeries}, for the power setpoints that are not all 0. Empty unless a
-   * deferrable load runs.
-   */
+  /** Like {@link #formatSeries}, for the power setpoints. */
   public Optional<String> formatLoads() {
-    var running = new TreeMap<>(seriesByName);
-    running
-        .entrySet()
-        .removeIf(
-            series ->
-                !isPower(series.getKey())
-                    || series.getValue().stream().allMatch(value -> value.doubleValue() == 0));
-    var devices = new Setpoints(Optional.empty(), running);
-    return devices.streamDeferrableLoads().findAny().flatMap(unused -> devices.formatSeries());
+    var devices = new TreeMap<>(seriesByName);
+    devices.keySet().removeIf(name -> !isPower(name));
+    return new Setpoints(Optional.empty(), devices).formatSeries();
+  }
+
+  /** Returns the series that {@code other} has too. */
+  Setpoints retainNames(Setpoints other) {
+    var common = new TreeMap<>(seriesByName);
+    common.keySet().retainAll(other.seriesByName.keySet());
+    return new Setpoints(Optional.empty(), common);
+  }
+
+  /** Returns these series with those of {@code source} that are among {@code names}. */
+  Setpoints copySeries(Setpoints source, List<String> names) {
+    var merged = new TreeMap<>(seriesByName);
+    names.forEach(name -> merged.put(name, source.seriesByName.getOrDefault(name, List.of())));
+    return new Setpoints(Optional.empty(), merged);
+  }
+
+  /**
+   * Returns by how many watts the battery and the curtailment lower the power in {@code slot} more
+   * than those of {@code other}. Each counts only if both have a setpoint for it.
+   */
+  public int subtractSupply(Setpoints other, int slot) {
+    return subtractTotal(other, BATTERY, slot) - subtractTotal(other, CURTAILMENT, slot);
+  }
+
+  private int subtractTotal(Setpoints other, String name, int slot) {
+    OptionalDouble own = findTotal(name, slot);
+    return own.isEmpty()
+        ? 0
+        : (int) Math.round(own.getAsDouble() - other.findTotal(name, slot).orElse(own.getAsDouble()));
+  }
+
+  public boolean namesSupply() {
+    return seriesByName.keySet().stream()
+        .anyMatch(name -> name.startsWith(BATTERY) || name.startsWith(CURTAILMENT));
+  }
+
+  boolean namesLoads() {
+    return streamDeferrableLoads().findAny().isPresent();
+  }
+
+  int[] getWatts(String name, int slotCount) {
+    return IntStream.range(0, slotCount).map(slot -> (int) getValue(name, slot)).toArray();
   }
 
   /**
@@ -178,7 +217,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
    * of {@code included}.
    */
   public Setpoints updateRepeatedLoads(Setpoints included, Setpoints current) {
-    if (current.streamDeferrableLoads().findAny().isEmpty()) {
+    if (!current.namesLoads()) {
       return this;
     }
     var updated = new TreeMap<>(seriesByName);
@@ -253,8 +292,7 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
       Setpoints followed,
       int[] followedWatts,
       BiPredicate<String, Integer> isCarried) {
-    if (streamDeferrableLoads().findAny().isEmpty()
-        || followed.streamDeferrableLoads().findAny().isEmpty()) {
+    if (!namesLoads() || !followed.namesLoads()) {
       return LoadChanges.UNKNOWN;
     }
     int followedSlotCount = followed.getSlotCount();

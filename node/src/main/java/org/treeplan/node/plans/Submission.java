@@ -36,7 +36,7 @@ public record Submission(PlanSet plans, List<Annotation> annotations, int filled
             .sum();
   }
 
-  Setpoints parseSetpoints(int planIndex, int daySlotCount) {
+  public Setpoints parseSetpoints(int planIndex, int daySlotCount) {
     return Setpoints.parsePayload(
         getAnnotation(planIndex).payload(), daySlotCount, plans.getSlotCount());
   }

@@ -303,9 +303,6 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the carry-over adds a battery's change to the power, but not to its setpoint",
-      withExceptions = AssertionError.class)
   void aCarriedBatteryChangeAgreesWithItsSetpoint() throws IOException {
     var nextPlan = new HashMap<>(createCarPlan(TOMORROW, 0, 36, 2));
     nextPlan.put("payload", Map.of("P_batt", createSeries()));
@@ -379,9 +376,6 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the carry-over repeats a move that the next day's plans already have",
-      withExceptions = AssertionError.class)
   void aNightChargeThatBothDaysMoveIsCountedOnce() throws IOException {
     putPlans(TODAY, -1, 26);
     putPlans(TOMORROW, -1, 5);

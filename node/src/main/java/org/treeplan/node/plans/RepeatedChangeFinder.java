@@ -1,0 +1,164 @@
+package org.treeplan.node.plans;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the {@link RepeatedChanges} of a day's plans, so that each plan's power changes only as its
+ * setpoints do. All slots count from the start of that day.
+ *
+ * @param addedWatts the change that applies to all plans
+ * @param instructed the setpoints of the previous day's current instruction
+ * @param instructedSlotCount the slots in which that instruction has power
+ */
+record RepeatedChangeFinder(
+    CarryOver carryOver, int[] addedWatts, Setpoints instructed, int instructedSlotCount) {
+  /** Stands for the load of an instruction that names none. */
+  private static final String UNNAMED_LOAD = "P_deferrable0";
+
+  /** A plan's own setpoints, and by device and slot the included loads that it has removed. */
+  private record PlanLoads(Setpoints own, BiPredicate<String, Integer> isRemoved) {}
+
+  /** The power of a device in the instruction that the plans include, and in the current one. */
+  private record LoadChange(String name, int[] includedWatts, int[] currentWatts) {
+    int getWatts(int slot) {
+      return currentWatts[slot] - includedWatts[slot];
+    }
+
+    IntStream streamSlots() {
+      return IntStream.range(0, includedWatts.length).filter(slot -> getWatts(slot) != 0);
+    }
+
+    boolean isRemovedBy(PlanLoads plan) {
+      return removesLoad(plan.isRemoved(), name, includedWatts.length);
+    }
+
+    /** Returns the part of the change in {@code slot} that does not reach the plan's setpoint. */
+    int computeRepeatedWatts(PlanLoads plan, int slot) {
+      int ownWatts = (int) plan.own().getValue(name, slot);
+      if (ownWatts == 0) {
+        return plan.isRemoved().test(name, slot) ? getWatts(slot) : 0;
+      }
+      return includedWatts[slot] == 0 ? getWatts(slot) : Math.min(0, ownWatts + getWatts(slot));
+    }
+
+    boolean isPartOf(PlanLoads plan) {
+      return isRemovedBy(plan)
+          && streamSlots().allMatch(slot -> computeRepeatedWatts(plan, slot) == getWatts(slot));
+    }
+  }
+
+  static boolean removesLoad(BiPredicate<String, Integer> isRemoved, String name, int slotCount) {
+    return IntStream.range(0, slotCount).anyMatch(slot -> isRemoved.test(name, slot));
+  }
+
+  RepeatedChanges findChanges(PlanVersion version, int daySlotCount) {
+    Setpoints included = Setpoints.parseSeries(carryOver.includedLoads());
+    int includedSlotCount = carryOver.includedWatts().length;
+    Submission submitted = version.getSubmitted();
+    if (!instructed.namesLoads() || (!included.namesLoads() && includedSlotCount > 0)) {
+      return findUnnamedChanges(submitted);
+    }
+    List<LoadChange> changes =
+        Stream.concat(included.streamDeferrableLoads(), instructed.streamDeferrableLoads())
+            .distinct()
+            .map(
+                name ->
+                    new LoadChange(
+                        name,
+                        Arrays.copyOf(included.getWatts(name, includedSlotCount), addedWatts.length),
+                        Arrays.copyOf(instructed.getWatts(name, instructedSlotCount), addedWatts.length)))
+            .filter(change -> change.streamSlots().findAny().isPresent())
+            .toList();
+    PlanVersion complete = version.withOptOut(PlanVersion.OptOut.NONE);
+    return comparePlans(
+        changes,
+        submitted.plans().getPlanCount(),
+        index ->
+            new PlanLoads(
+                submitted.parseSetpoints(index, daySlotCount),
+                carryOver.findRemovedLoads(
+                    complete.readSetpoints(index, daySlotCount),
+                    submitted.plans().getWatts(index))));
+  }
+
+  /**
+   * Takes the large changes of the power for one load. Only a plan whose power has no room for that
+   * load has removed it, and only such a plan can have it at its new time.
+   */
+  private RepeatedChanges findUnnamedChanges(Submission submitted) {
+    int minWatts = -Arrays.stream(addedWatts).min().orElse(0) / 4;
+    int[] oldLoad = Arrays.stream(addedWatts).map(watts -> -watts > minWatts ? -watts : 0).toArray();
+    int[] newLoad = Arrays.stream(addedWatts).map(watts -> watts > minWatts ? watts : 0).toArray();
+    int[] included = Arrays.copyOf(carryOver.includedWatts(), addedWatts.length);
+    return comparePlans(
+        minWatts > 0 ? List.of(new LoadChange(UNNAMED_LOAD, oldLoad, newLoad)) : List.of(),
+        submitted.plans().getPlanCount(),
+        index -> {
+          int[] plan = submitted.plans().getWatts(index);
+          BiPredicate<String, Integer> isRemoved =
+              new CarriedLoads(
+                      Setpoints.ofSeries(UNNAMED_LOAD, oldLoad),
+                      carryOver.includedWatts(),
+                      Setpoints.NONE,
+                      plan)
+                  .findRemovedLoads(false);
+          boolean lacksOldLoad = removesLoad(isRemoved, UNNAMED_LOAD, oldLoad.length);
+          IntPredicate hasNewLoad =
+              slot -> plan[slot] - included[slot] >= CarriedLoads.MIN_MISSING_SHARE * newLoad[slot];
+          int[] ownLoad =
+              IntStream.range(0, Math.min(plan.length, newLoad.length))
+                  .map(slot -> lacksOldLoad && hasNewLoad.test(slot) ? newLoad[slot] : 0)
+                  .toArray();
+          return new PlanLoads(Setpoints.ofSeries(UNNAMED_LOAD, ownLoad), isRemoved);
+        });
+  }
+
+  private RepeatedChanges comparePlans(
+      List<LoadChange> changes, int planCount, IntFunction<PlanLoads> readLoads) {
+    List<PlanLoads> plans =
+        IntStream.range(0, changes.isEmpty() ? 0 : planCount).mapToObj(readLoads).toList();
+    var movedLoads = new ArrayList<String>();
+    int[][] watts = new int[plans.size()][addedWatts.length];
+    for (LoadChange change : changes) {
+      boolean isMoved = plans.stream().anyMatch(change::isPartOf);
+      if (isMoved) {
+        movedLoads.add(change.name());
+      }
+      List<Boolean> isRemovedByPlan = plans.stream().map(change::isRemovedBy).toList();
+      for (int slot : change.streamSlots().filter(this::isCarried).toArray()) {
+        // A device run that only some plans have at the load's new time is a second one. Without
+        // its power, the search would prefer those plans.
+        boolean isSameLoad =
+            change.includedWatts()[slot] != 0
+                || plans.stream().allMatch(plan -> plan.own().getValue(change.name(), slot) != 0);
+        for (int index = 0; index < plans.size(); index++) {
+          if (isMoved && isRemovedByPlan.get(index)) {
+            watts[index][slot] += change.getWatts(slot);
+          } else if (isSameLoad || isRemovedByPlan.get(index)) {
+            watts[index][slot] += change.computeRepeatedWatts(plans.get(index), slot);
+          }
+        }
+      }
+    }
+    return new RepeatedChanges(
+        instructed.formatLoads(),
+        movedLoads,
+        IntStream.range(0, watts.length)
+            .filter(index -> Arrays.stream(watts[index]).anyMatch(value -> value != 0))
+            .mapToObj(index -> new RepeatedChanges.RepeatedPower(index, watts[index]))
+            .toList());
+  }
+
+  /** In a slot that only one instruction has, the carry-over may already omit the loads. */
+  private boolean isCarried(int slot) {
+    return slot < Math.min(carryOver.includedWatts().length, instructedSlotCount)
+        || addedWatts[slot] != 0;
+  }
+}
