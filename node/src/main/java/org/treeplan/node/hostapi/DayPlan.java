@@ -13,6 +13,7 @@ import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.CarriedLoads;
 import org.treeplan.node.plans.CarryOver;
+import org.treeplan.node.plans.FollowedPlan;
 import org.treeplan.node.plans.PlanVersion;
 import org.treeplan.node.plans.Setpoints;
 import org.treeplan.protocol.host.Instruction;
@@ -90,9 +91,40 @@ record DayPlan(
             loads,
             (name, slot) ->
                 isRemoved.test(name, Math.max(0, Math.min(slot, carriedSlotCount - 1)))
-                    || (slot >= carriedSlotCount
-                        && !previous.setpoints.continuesLoad(
-                            name, previous.day.getSlotCount() + slot, previous.watts.length))));
+                    || (slot >= carriedSlotCount && !completesLoad(previous, name, slot))));
+  }
+
+  /**
+   * Returns whether {@code slot} is the rest of a device run, for which this plan has the power.
+   */
+  private boolean completesLoad(DayPlan previous, String name, int slot) {
+    int midnightSlot = previous.day.getSlotCount();
+    return previous.setpoints.continuesLoad(name, midnightSlot + slot, previous.watts.length)
+        && CarriedLoads.continuesLoad(
+            previous.getSetpointsAfterMidnight(),
+            name,
+            previous.watts.length - midnightSlot,
+            setpoints,
+            watts);
+  }
+
+  /** Returns this plan as it would be if {@code previous} ended after {@code slotCount} slots. */
+  DayPlan continueFromCropped(DayPlan previous, int slotCount) {
+    return create(day, instruction, round, version)
+        .continueFrom(
+            new DayPlan(
+                previous.day,
+                previous.instruction,
+                previous.round,
+                previous.version,
+                Arrays.copyOf(previous.watts, slotCount),
+                previous.setpoints.cropSlots(slotCount)));
+  }
+
+  /** Returns the values from {@code firstSlot} on, which starts at a midnight. */
+  FollowedPlan.NextDay toNextDay(int firstSlot) {
+    return new FollowedPlan.NextDay(
+        Arrays.copyOfRange(watts, firstSlot, watts.length), setpoints.dropSlots(firstSlot));
   }
 
   private BiPredicate<String, Integer> findRemovedLoads(PlanVersion stored) {
@@ -193,7 +225,9 @@ record DayPlan(
             .map(
                 plans ->
                     estimateDeviceWatts(
-                        () -> computeExcessWatts(plans, day.getSlotCount(), this::readSetpointsAfterMidnight)))
+                        () ->
+                            computeExcessWatts(
+                                plans, day.getSlotCount(), this::readSetpointsAfterMidnight)))
             .orElse(new int[0]);
     return new CarryOver(
         getWattsAfterMidnight(),
@@ -239,7 +273,11 @@ record DayPlan(
 
   private CarryOver includeDefaultPlan(CarryOver stored, int[] deviceWatts) {
     DayPlan defaultPlan =
-        instruction.plan().plans().map(plans -> selectCandidate(plans.getDefaultIndex())).orElse(this);
+        instruction
+            .plan()
+            .plans()
+            .map(plans -> selectCandidate(plans.getDefaultIndex()))
+            .orElse(this);
     return stored.withDefaultPlan(
         defaultPlan.getWattsAfterMidnight(),
         defaultPlan.getSetpointsAfterMidnight().formatLoads(),
@@ -255,7 +293,9 @@ record DayPlan(
         round,
         version,
         instruction.plan().plans().orElseThrow().getWatts(index),
-        version.map(stored -> stored.readSetpoints(index, day.getSlotCount())).orElse(Setpoints.NONE));
+        version
+            .map(stored -> stored.readSetpoints(index, day.getSlotCount()))
+            .orElse(Setpoints.NONE));
   }
 
   private Setpoints readSetpointsAfterMidnight(int index) {

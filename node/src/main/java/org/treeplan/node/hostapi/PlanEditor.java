@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,9 +12,9 @@ import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.config.AgentConfig;
 import org.treeplan.node.plans.CarryOver;
 import org.treeplan.node.plans.FollowedPlan;
+import org.treeplan.node.plans.OmittedLoadCheck;
 import org.treeplan.node.plans.PlanStore;
 import org.treeplan.node.plans.PlanVersion;
-import org.treeplan.node.plans.Setpoints;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.host.HostQueries;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -184,7 +185,7 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     }
     PlanVersion released = version.clearFixedLoad().clearAlignment(followed);
     try {
-      checkNearestPlan(followed, released, version.getAlignedSlotCount(), carryOver);
+      checkNearestPlan(followed, released, version.getAlignedSlotCount(), false, carryOver);
       return released.continueFrom(followed);
     } catch (RefusedException conflict) {
       LOG.warn(
@@ -196,12 +197,17 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   private static void checkNearestPlan(
-      FollowedPlan followed, PlanVersion version, int filledSlotCount, CarryOver carryOver) {
+      FollowedPlan followed,
+      PlanVersion version,
+      int filledSlotCount,
+      boolean startsInCurrentStep,
+      CarryOver carryOver) {
     followed.checkNearestPlan(
         new Submission(
             version.withOptOut(PlanVersion.OptOut.NONE).getPlans(),
             version.getSubmitted().annotations(),
-            filledSlotCount),
+            filledSlotCount,
+            startsInCurrentStep),
         carryOver);
   }
 
@@ -270,33 +276,68 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   private PlanVersion createVersion(AgentConfig agent, DeliveryDay day, Submission received) {
-    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    FollowedPlan followed = findFollowedPlans(agent, day);
     CarryOver carryOver = schedule.createCarryOver(agent, day);
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(received, carryOver, followed)
         .orElseGet(
             () -> {
-              if (followed.watts().length == 0) {
-                return PlanVersion.of(received).withCarryOver(carryOver);
-              }
-              PlanVersion aligned = PlanVersion.createAligned(received, followed, carryOver);
-              if (followed.freezesNextDay()) {
-                Optional<DayPlan> next =
-                    schedule
-                        .findPlan(agent, schedule.createDay(day.date().plusDays(1)))
-                        .filter(DayPlan::hasCalendarSlots);
-                followed.checkAddedLoad(
-                    received,
-                    next.map(DayPlan::watts).orElse(new int[0]),
-                    next.map(DayPlan::setpoints).orElse(Setpoints.NONE));
-              }
-              return aligned;
+              PlanVersion version =
+                  followed.watts().length == 0
+                      ? PlanVersion.of(received).withCarryOver(carryOver)
+                      : PlanVersion.createAligned(received, followed, carryOver);
+              schedule
+                  .findPlan(agent, day)
+                  .filter(DayPlan::hasCalendarSlots)
+                  .filter(plan -> plan.watts().length > received.plans().getSlotCount())
+                  .ifPresent(plan -> checkOmittedLoads(agent, plan, received));
+              return version;
             });
+  }
+
+  /** Returns the instruction of {@code day}, with that of the next day if it is final. */
+  private FollowedPlan findFollowedPlans(AgentConfig agent, DeliveryDay day) {
+    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    return followed.freezesNextDay()
+        ? findNextPlan(agent, day)
+            .map(next -> followed.withNextDay(next.toNextDay(0)))
+            .orElse(followed)
+        : followed;
+  }
+
+  private Optional<DayPlan> findNextPlan(AgentConfig agent, DeliveryDay day) {
+    return schedule
+        .findPlan(agent, schedule.createDay(day.date().plusDays(1)))
+        .filter(DayPlan::hasCalendarSlots);
+  }
+
+  /** Checks a revision that ends before {@code current}. */
+  private void checkOmittedLoads(AgentConfig agent, DayPlan current, Submission received) {
+    DeliveryDay day = current.day();
+    boolean isNextDayFinal = schedule.isFinal(day.date().plusDays(1));
+    var followed =
+        new FollowedPlan(
+            day,
+            current.watts(),
+            current.setpoints().formatSeries(),
+            OptionalInt.of(HomeSchedule.countElapsedSlots(day, schedule.getNow())),
+            isNextDayFinal);
+    findNextPlan(agent, day)
+        .map(
+            next ->
+                isNextDayFinal
+                    ? next
+                    : next.continueFromCropped(current, received.plans().getSlotCount()))
+        .map(next -> next.toNextDay(0))
+        .or(
+            () ->
+                Optional.of(current.toNextDay(day.getSlotCount())).filter(unused -> isNextDayFinal))
+        .ifPresent(next -> new OmittedLoadCheck(followed, next).checkPlans(received));
   }
 
   private PlanVersion repeatVersion(
       AgentConfig agent, DeliveryDay day, PlanVersion known, Submission received) {
-    FollowedPlan followed = schedule.findFollowedPlan(agent, day);
+    FollowedPlan followed = findFollowedPlans(agent, day);
     if (known.getAlignedSlotCount() > followed.elapsedSlotCount().orElse(0)
         && schedule.getNow().isBefore(schedule.createDay(day.date().plusDays(1)).getStart())) {
       // A fast clock has overwritten slots that have not elapsed.
@@ -306,7 +347,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
     if (isForOtherRun(agent, day, known)
         || !received.annotations().equals(known.getSubmitted().annotations())) {
       checkNearestPlan(
-          followed, carried, received.filledSlotCount(), schedule.createCarryOver(agent, day));
+          followed,
+          carried,
+          received.filledSlotCount(),
+          received.startsInCurrentStep(),
+          schedule.createCarryOver(agent, day));
     }
     return new VersionRestorer(schedule, agent, day)
         .findCountedVersion(received, schedule.createCarryOver(agent, day), followed)

@@ -22,7 +22,9 @@ import org.treeplan.protocol.member.Selection;
  * digest also covers a carry-over and an alignment, so each possible one is tried.
  */
 record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day) {
-  /** Bounds the pairs of a submitted plan and one of the previous day whose setpoints are compared. */
+  /**
+   * Bounds the pairs of a submitted plan and one of the previous day whose setpoints are compared.
+   */
   private static final int MAX_COMPARED_PLAN_COUNT = 2048;
 
   /** Returns whether a known round counts the agent by {@code version}. */
@@ -64,7 +66,10 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
                     .stream())
             .flatMap(changes -> changes);
     return Stream.concat(
-            Stream.concat(streamPreviousCarryOvers(MAX_COMPARED_PLAN_COUNT / received.plans().getPlanCount()), missingWatts.map(carryOver::withMissingWatts))
+            Stream.concat(
+                    streamPreviousCarryOvers(
+                        MAX_COMPARED_PLAN_COUNT / received.plans().getPlanCount()),
+                    missingWatts.map(carryOver::withMissingWatts))
                 .map(PlanVersion.of(received)::withCarryOver)
                 .map(this::addCarryOver),
             backup.stream()
@@ -98,7 +103,9 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
     return schedule.addCarryOver(agent, day, version);
   }
 
-  /** Returns the carry-overs of plans that include the previous day's instruction or a candidate. */
+  /**
+   * Returns the carry-overs of plans that include the previous day's instruction or a candidate.
+   */
   private Stream<CarryOver> streamPreviousCarryOvers(int maxCandidateCount) {
     return schedule.findPreviousPlan(agent, day).stream()
         .flatMap(
@@ -107,11 +114,14 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
                     Stream.of(previous),
                     previous.instruction().plan().plans().stream()
                         .flatMapToInt(plans -> IntStream.range(0, plans.getPlanCount()))
-                        .limit(maxCandidateCount).mapToObj(previous::selectCandidate)))
+                        .limit(maxCandidateCount)
+                        .mapToObj(previous::selectCandidate)))
         .flatMap(
             included ->
                 Stream.of(false, true)
-                    .map(mayRemoveLoads -> included.createCarryOver(agent.powerLimitWatts(), mayRemoveLoads)));
+                    .map(
+                        mayRemoveLoads ->
+                            included.createCarryOver(agent.powerLimitWatts(), mayRemoveLoads)));
   }
 
   /** Returns the previous day's instruction minus each of its candidates, after midnight. */

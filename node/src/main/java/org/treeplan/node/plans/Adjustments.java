@@ -195,7 +195,9 @@ record Adjustments(
     return carryOver
         .filter(CarryOver::changesPlans)
         .map(
-            change -> submitted.withWatts(index -> change.addTo(submitted.getWatts(index).clone(), index)))
+            change ->
+                submitted.withWatts(
+                    index -> change.addTo(submitted.getWatts(index).clone(), index)))
         .orElse(submitted);
   }
 }

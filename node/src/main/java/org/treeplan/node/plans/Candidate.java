@@ -88,12 +88,17 @@ record Candidate(
         IntStream.range(0, candidates.size())
             .mapToObj(index -> candidates.get(index).fillAnnotation(index, followed))
             .toList(),
-        candidates.stream().mapToInt(candidate -> candidate.series().firstSlot()).max().orElse(0));
+        candidates.stream().mapToInt(candidate -> candidate.series().firstSlot()).max().orElse(0),
+        candidates.stream().allMatch(candidate -> candidate.series().startsInCurrentStep()));
   }
 
   private Submission.Annotation fillAnnotation(int index, FollowedPlan followed) {
     Optional<String> payload =
-        Setpoints.fillPayload(annotation.payload(), followed, series.firstSlot(), watts.length);
+        Setpoints.fillPayload(
+            Setpoints.resamplePayload(annotation.payload(), series, watts.length),
+            followed,
+            series.firstSlot(),
+            watts.length);
     checkPayloadSize(
         describePlan(index, annotation.id().orElse(""))
             + ": payload with its setpoints from midnight",

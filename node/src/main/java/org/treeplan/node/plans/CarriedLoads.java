@@ -20,9 +20,15 @@ public final class CarriedLoads {
   /**
    * Consecutive slots in which only the previous day's instruction runs the device {@code name}.
    *
+   * @param mainSlots those with at least half of its highest power. A forecast can hide the others
    * @param adjacentSlots the nearest slot without a carried load on each side that has one
    */
-  private record Interval(String name, int startSlot, int endSlot, List<Integer> adjacentSlots) {
+  private record Interval(
+      String name,
+      int startSlot,
+      int endSlot,
+      List<Integer> mainSlots,
+      List<Integer> adjacentSlots) {
     IntStream streamSlots() {
       return IntStream.range(startSlot, endSlot);
     }
@@ -81,13 +87,55 @@ public final class CarriedLoads {
       for (int end = 0; end <= slotCount; end++) {
         if (end == slotCount || carried.getValue(name, end) == 0 || own.getValue(name, end) != 0) {
           if (start < end) {
-            intervals.add(new Interval(name, start, end, listAdjacentSlots(loadWatts, start, end)));
+            intervals.add(
+                new Interval(
+                    name,
+                    start,
+                    end,
+                    listMainSlots(name, start, end),
+                    listAdjacentSlots(loadWatts, start, end)));
           }
           start = end + 1;
         }
       }
     }
     return intervals;
+  }
+
+  private List<Integer> listMainSlots(String name, int start, int end) {
+    IntToDoubleFunction getWatts = slot -> Math.abs(carried.getValue(name, slot));
+    double peakWatts = IntStream.range(start, end).mapToDouble(getWatts).max().orElseThrow();
+    return IntStream.range(start, end)
+        .filter(slot -> getWatts.applyAsDouble(slot) >= peakWatts / 2)
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns whether the power {@code ownWatts} goes on at {@code endSlot} as a plan's would that
+   * still has {@code carried}'s load {@code name} there.
+   */
+  public static boolean continuesLoad(
+      Setpoints carried, String name, int endSlot, Setpoints own, int[] ownWatts) {
+    if (endSlot == 0 || endSlot >= ownWatts.length) {
+      return true;
+    }
+    double decrease =
+        subtractDevices(own, ownWatts, endSlot - 1, 0)
+            - subtractDevices(own, ownWatts, endSlot, 0)
+            + own.getValue(name, endSlot - 1);
+    double loadWatts = carried.getValue(name, endSlot);
+    return decrease - (carried.getValue(name, endSlot - 1) - loadWatts)
+        < MIN_MISSING_SHARE * loadWatts;
+  }
+
+  /** Returns the power in {@code slot} that {@code setpoints} do not account for. */
+  private static double subtractDevices(
+      Setpoints setpoints, int[] watts, int slot, double assumedBatteryWatts) {
+    return (double) watts[slot]
+        - setpoints.sumDeferrableLoads(slot, slot + 1).map(loads -> loads[0]).orElse(0)
+        + setpoints.findTotal(Setpoints.BATTERY, slot).orElse(assumedBatteryWatts)
+        - setpoints.findTotal(Setpoints.CURTAILMENT, slot).orElse(0);
   }
 
   private static List<Integer> listAdjacentSlots(int[] loadWatts, int start, int end) {
@@ -102,28 +150,22 @@ public final class CarriedLoads {
 
   /** The power of both plans that their setpoints do not account for, by slot. */
   private final class UnnamedPower {
-    private final double[] previousBase = subtractDevices(carried, carriedWatts, slot -> 0);
+    private final double[] previousBase = computeBase(carried, carriedWatts, slot -> 0);
 
     // A plan without a battery setpoint may still rely on the previous plan's discharge.
     private final double[] actual =
-        subtractDevices(
+        computeBase(
             own,
             ownWatts,
             slot -> Math.max(0, carried.findTotal(Setpoints.BATTERY, slot).orElse(0)));
     private final double[] expected = previousBase.clone();
 
-    private double[] subtractDevices(
+    private double[] computeBase(
         Setpoints setpoints, int[] watts, IntToDoubleFunction assumedBatteryWatts) {
-      int[] loads = setpoints.sumDeferrableLoads(0, slotCount).orElse(new int[slotCount]);
       return IntStream.range(0, slotCount)
           .mapToDouble(
               slot ->
-                  (double) watts[slot]
-                      - loads[slot]
-                      + setpoints
-                          .findTotal(Setpoints.BATTERY, slot)
-                          .orElseGet(() -> assumedBatteryWatts.applyAsDouble(slot))
-                      - setpoints.findTotal(Setpoints.CURTAILMENT, slot).orElse(0))
+                  subtractDevices(setpoints, watts, slot, assumedBatteryWatts.applyAsDouble(slot)))
           .toArray();
     }
 
@@ -141,7 +183,7 @@ public final class CarriedLoads {
       // A run of the device at another time is further evidence of a move.
       double minShare = own.sumValues(load.name, slot -> true) == 0 ? MIN_MISSING_SHARE : 0.5;
       return load.adjacentSlots.stream().allMatch(slot -> actual[slot] >= 0)
-          && load.streamSlots()
+          && load.mainSlots.stream()
               .allMatch(
                   slot ->
                       expected[slot] - actual[slot] >= minShare * carried.getValue(load.name, slot)
@@ -152,7 +194,7 @@ public final class CarriedLoads {
     }
 
     boolean hasFallen(Interval load) {
-      return load.streamSlots()
+      return load.mainSlots.stream()
           .allMatch(
               slot ->
                   computeMissingWatts(load, slot)
@@ -173,7 +215,23 @@ public final class CarriedLoads {
           load.adjacentSlots.stream()
               .mapToDouble(adjacent -> expected[adjacent] - actual[adjacent])
               .reduce(load.adjacentSlots.size() < 2 ? 0 : Double.NEGATIVE_INFINITY, Math::max);
-      return expected[slot] - actual[slot] - forecastDecrease;
+      return expected[slot]
+          - actual[slot]
+          - Math.max(forecastDecrease, estimateLaterDecrease(load));
+    }
+
+    /**
+     * Continues the base load of an instruction that ends with {@code load}. A decrease below half
+     * of that load is within the error of doing so.
+     */
+    private double estimateLaterDecrease(Interval load) {
+      if (load.endSlot < slotCount || slotCount == ownWatts.length) {
+        return Double.NEGATIVE_INFINITY;
+      }
+      double decrease = previousBase[slotCount - 1] - subtractDevices(own, ownWatts, slotCount, 0);
+      return decrease > carried.getValue(load.name, load.mainSlots.get(0)) / 2
+          ? decrease
+          : Double.NEGATIVE_INFINITY;
     }
   }
 }

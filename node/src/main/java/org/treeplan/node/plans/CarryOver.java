@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The change of the previous day's instruction after midnight since a day's plans were submitted.
@@ -36,7 +37,15 @@ public record CarryOver(
       int[] includedDeviceWatts,
       Optional<String> includedLoads,
       boolean mayRemoveLoads) {
-    this(includedWatts, addedWatts, powerLimitWatts, hasInstruction, includedDeviceWatts, includedLoads, mayRemoveLoads, Optional.empty());
+    this(
+        includedWatts,
+        addedWatts,
+        powerLimitWatts,
+        hasInstruction,
+        includedDeviceWatts,
+        includedLoads,
+        mayRemoveLoads,
+        Optional.empty());
   }
 
   /** Returns whether the plans were submitted before the previous day had an instruction. */
@@ -78,10 +87,10 @@ public record CarryOver(
     Optional<String> instructedLoads = instructed.formatLoads();
     Setpoints included = Setpoints.parseSeries(includedLoads);
     Submission submitted = version.getSubmitted();
+    Setpoints own = submitted.parseSetpoints(submitted.plans().getDefaultIndex(), daySlotCount);
     // The plans' own battery and curtailment setpoints replace those of the previous day.
-    Setpoints replaced =
-        included.retainNames(
-            submitted.parseSetpoints(submitted.plans().getDefaultIndex(), daySlotCount));
+    Setpoints replaced = included.retainNames(own);
+    boolean keepsLastChange = !included.namesLoads() && hasMovedUnknownLoad();
     int[] added =
         Arrays.copyOf(
             addedWatts,
@@ -89,15 +98,24 @@ public record CarryOver(
                 addedWatts.length, Math.max(instructedWatts.length, includedDeviceWatts.length)));
     for (int slot = 0; slot < added.length; slot++) {
       if (slot >= instructedWatts.length) {
-        added[slot] =
-            slot < includedDeviceWatts.length
-                ? -includedDeviceWatts[slot]
-                : Math.min(0, added[slot]);
+        if (!keepsLastChange) {
+          added[slot] =
+              slot < includedDeviceWatts.length
+                  ? -includedDeviceWatts[slot]
+                  : Math.min(0, added[slot]);
+        }
       } else if (slot < includedWatts.length) {
-        added[slot] = instructedWatts[slot] - includedWatts[slot] + instructed.subtractSupply(replaced, slot);
+        added[slot] =
+            instructedWatts[slot] - includedWatts[slot] + instructed.subtractSupply(replaced, slot);
       } else {
         added[slot] = includesDevices.test(slot) ? 0 : deviceWatts[slot];
       }
+    }
+    // Plans of release 25b67d8 lack hasInstruction, and keep the digest that a run has counted.
+    if (hasInstruction && Arrays.stream(added).anyMatch(watts -> watts != 0)) {
+      int[] common = Arrays.copyOf(added, Math.min(includedWatts.length, instructedWatts.length));
+      RepeatedForecast.create(includedWatts, common, included, instructed, submitted.plans(), own)
+          .subtractFrom(added);
     }
     int length = added.length;
     while (length > 0 && added[length - 1] == 0) {
@@ -122,6 +140,19 @@ public record CarryOver(
         Optional.of(
             new RepeatedChangeFinder(this, added, instructed, instructedWatts.length)
                 .findChanges(version, daySlotCount)));
+  }
+
+  /**
+   * Returns whether {@link #addedWatts} removes a load that {@link #includedDeviceWatts} lacks. A
+   * shorter instruction would otherwise return it to its old time.
+   */
+  private boolean hasMovedUnknownLoad() {
+    int[] devices = Arrays.copyOf(includedDeviceWatts, addedWatts.length);
+    int maxRiseWatts = Arrays.stream(addedWatts).reduce(0, Math::max);
+    int maxDeviceWatts = Arrays.stream(includedDeviceWatts).reduce(0, Math::max);
+    return IntStream.range(0, addedWatts.length)
+        .anyMatch(
+            slot -> -addedWatts[slot] - devices[slot] > Math.max(maxRiseWatts, maxDeviceWatts) / 2);
   }
 
   /**
@@ -156,7 +187,8 @@ public record CarryOver(
    * of the previous day counts as a removal.
    */
   public BiPredicate<String, Integer> findRemovedLoads(Setpoints setpoints, int[] submittedWatts) {
-    return new CarriedLoads(Setpoints.parseSeries(includedLoads), includedWatts, setpoints, submittedWatts)
+    return new CarriedLoads(
+            Setpoints.parseSeries(includedLoads), includedWatts, setpoints, submittedWatts)
         .findRemovedLoads(mayRemoveLoads);
   }
 

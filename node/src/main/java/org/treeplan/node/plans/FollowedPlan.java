@@ -1,6 +1,5 @@
 package org.treeplan.node.plans;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -27,13 +26,36 @@ import org.treeplan.protocol.member.LoadChanges;
  * @param payload the series of its setpoints
  * @param elapsedSlotCount the slots that have ended; empty before and after the instruction
  * @param freezesNextDay whether the next day is final, so that the load after midnight is fixed
+ * @param nextDay the instruction of that final day, with which a revision is also compared
  */
 public record FollowedPlan(
     DeliveryDay day,
     int[] watts,
     Optional<String> payload,
     OptionalInt elapsedSlotCount,
-    boolean freezesNextDay) {
+    boolean freezesNextDay,
+    Optional<NextDay> nextDay) {
+  /** An instruction from the midnight after {@link #day}. */
+  public record NextDay(int[] watts, Setpoints setpoints) {}
+
+  public FollowedPlan(
+      DeliveryDay day,
+      int[] watts,
+      Optional<String> payload,
+      OptionalInt elapsedSlotCount,
+      boolean freezesNextDay) {
+    this(day, watts, payload, elapsedSlotCount, freezesNextDay, Optional.empty());
+  }
+
+  public FollowedPlan withNextDay(NextDay next) {
+    return new FollowedPlan(
+        day, watts, payload, elapsedSlotCount, freezesNextDay, Optional.of(next));
+  }
+
+  FollowedPlan withValues(int[] otherWatts, Optional<String> otherPayload) {
+    return new FollowedPlan(day, otherWatts, otherPayload, elapsedSlotCount, freezesNextDay);
+  }
+
   /** Returns one that restricts nothing, and requires plans for the whole {@code day}. */
   public static FollowedPlan createEmpty(DeliveryDay day) {
     return new FollowedPlan(day, new int[0], Optional.empty(), OptionalInt.empty(), false);
@@ -90,6 +112,9 @@ public record FollowedPlan(
       refuseConflict(submission, index, findConflict(submission, index, reference));
     }
     checkNearestPlan(submission, carryOver);
+    if (freezesNextDay) {
+      checkAddedLoad(submission);
+    }
   }
 
   /** Refuses {@code submission} if even its nearest candidate cannot continue the instruction. */
@@ -103,66 +128,38 @@ public record FollowedPlan(
       Submission submission, int index, BiPredicate<String, Integer> isCarried) {
     int[] plan = submission.plans().getWatts(index);
     LoadChanges loads = compareLoads(submission, index, isCarried);
-    var moved = new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
     return describeConflict(
-        moved.computeElapsedWattHours(plan, loads),
-        moved.computeNextDayWattHours(plan, loads),
+        submission.startsInCurrentStep()
+            ? 0
+            : createMovedEnergy().computeElapsedWattHours(plan, loads),
+        new FinalNightCheck(this, submission, index, isCarried).computeMovedWattHours(),
         "the current instruction");
   }
 
   /**
    * Refuses a load in a final next day that neither this instruction nor that day's has, since it
    * would run on neither day.
-   *
-   * @param nextWatts the next day's instruction; empty without one
    */
-  public void checkAddedLoad(Submission submission, int[] nextWatts, Setpoints nextSetpoints) {
-
-    int daySlotCount = day.getSlotCount();
+  private void checkAddedLoad(Submission submission) {
     int reference = findReference(submission);
-    int[] plan = submission.plans().getWatts(reference);
-    int[] joined =
-        IntStream.concat(Arrays.stream(watts).limit(daySlotCount), Arrays.stream(nextWatts))
-            .toArray();
-    Setpoints own = submission.parseSetpoints(reference, daySlotCount);
-    Setpoints current = parseSetpoints();
-    // The rest of a load that this instruction's end cuts off needs only the next day's power.
-    BiPredicate<String, Integer> completesLoad =
-        (name, slot) ->
-            slot < Math.min(plan.length, joined.length)
-                && own.continuesLoad(name, slot, watts.length)
-                && current.getValue(name, watts.length - 1) != 0
-                && plan[slot] - joined[slot]
-                    < CarriedLoads.MIN_MISSING_SHARE * own.getValue(name, slot);
-    var nextDay =
-        new FollowedPlan(
-            day,
-            joined,
-            nextSetpoints
-                .prependSlots(daySlotCount)
-                .addLoads(own, completesLoad.negate())
-                .formatSeries(),
-            elapsedSlotCount,
-            true);
     double wattHours =
-        Math.min(
-            computeAddedWattHours(submission, reference),
-            (nextWatts.length == 0 ? this : nextDay).computeAddedWattHours(submission, reference));
+        new FinalNightCheck(this, submission, reference, (name, slot) -> false)
+            .computeAddedWattHours();
     refuseConflict(
         submission,
         reference,
         describeConflict(0, wattHours, "the current instruction")
-            .map(cause -> cause + " (add the load and its setpoint to that day's plans first)"));
+            .map(
+                cause ->
+                    cause
+                        + " (add the load and its setpoint to that day's plans first; if it is only a forecast, end the plan at midnight)"));
   }
 
-  private double computeAddedWattHours(Submission submission, int index) {
-    return new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds())
-        .computeAddedWattHours(
-            submission.plans().getWatts(index),
-            compareLoads(submission, index, (name, slot) -> false));
+  MovedEnergy createMovedEnergy() {
+    return new MovedEnergy(toFixedLoad(), day.getSlotCount(), day.slotSeconds());
   }
 
-  private LoadChanges compareLoads(
+  LoadChanges compareLoads(
       Submission submission, int index, BiPredicate<String, Integer> isCarried) {
     return submission
         .parseSetpoints(index, day.getSlotCount())
@@ -174,7 +171,7 @@ public record FollowedPlan(
             isCarried);
   }
 
-  private static void refuseConflict(Submission submission, int index, Optional<String> conflict) {
+  static void refuseConflict(Submission submission, int index, Optional<String> conflict) {
     if (conflict.isPresent()) {
       throw InputErrors.createError(
           Candidate.describePlan(index, submission.getAnnotation(index).id().orElse(""))

@@ -13,9 +13,17 @@ import org.treeplan.node.series.Timeline;
 /**
  * The power of one plan over its whole period, which includes the delivery day from {@code
  * firstSlot} on.
+ *
+ * @param rowCount the submitted rows, including those that {@code timeline} omits
+ * @param startsInCurrentStep whether the first step has both an elapsed slot and the current one
  */
 record PlanSeries(
-    DeliveryDay day, Timeline timeline, Timeline.ValueReader wattsReader, int firstSlot) {
+    DeliveryDay day,
+    Timeline timeline,
+    Timeline.ValueReader wattsReader,
+    int firstSlot,
+    int rowCount,
+    boolean startsInCurrentStep) {
   /**
    * Refuses rows that do not cover the day, except at a start that {@code followed} can fill.
    * Outside it, a gap or a row without a value ends the plan.
@@ -36,8 +44,15 @@ record PlanSeries(
     Timeline.ValueReader reader =
         (row, stepSeconds) -> row < 0 ? 0 : wattsReader.readValue(row, stepSeconds);
     padded.resampleValues(day, Resampling.MEAN, reader);
+    int elapsedCount = followed.elapsedSlotCount().orElse(0);
+    Instant currentSlotStart = day.getStart().plusSeconds((long) elapsedCount * day.slotSeconds());
     return new PlanSeries(
-        day, padded.selectContiguousSteps(day, hasValue), reader, Math.max(0, firstSlot));
+        day,
+        padded.selectContiguousSteps(day, hasValue),
+        reader,
+        Math.max(0, firstSlot),
+        rows.getStepCount(),
+        firstSlot < elapsedCount && rows.getFirstStepEnd().isAfter(currentSlotStart));
   }
 
   /**
@@ -45,15 +60,18 @@ record PlanSeries(
    * rounds it.
    */
   int[] alignWatts() {
+    return Arrays.stream(resampleValues(wattsReader))
+        .mapToInt(watts -> PlanValues.roundWatts(watts, PlanSet.MAX_WATTS))
+        .toArray();
+  }
+
+  double[] resampleValues(Timeline.ValueReader reader) {
     long lookaheadSeconds =
         Math.min(
             Duration.between(new Horizon(day, 0).getEnd(), timeline.getEnd()).toSeconds(),
             DeliveryDay.computeDaySeconds(day.date().plusDays(1), day.timeZone()));
-    return Arrays.stream(
-            timeline.resampleValues(
-                Horizon.ofSeconds(day, lookaheadSeconds), Resampling.MEAN, wattsReader))
-        .mapToInt(watts -> PlanValues.roundWatts(watts, PlanSet.MAX_WATTS))
-        .toArray();
+    return timeline.resampleValues(
+        Horizon.ofSeconds(day, lookaheadSeconds), Resampling.MEAN, reader);
   }
 
   double computeWattHours(Instant from, Instant to) {

@@ -165,7 +165,11 @@ public final class PlanStore implements PlanSource {
     return findVersion(agent, date, plans)
         .flatMap(
             version ->
-                version.findCarryOver().map(change -> change.getAddedWatts(version.getSubmitted().plans().getDefaultIndex())))
+                version
+                    .findCarryOver()
+                    .map(
+                        change ->
+                            change.getAddedWatts(version.getSubmitted().plans().getDefaultIndex())))
         .orElse(new int[0]);
   }
 

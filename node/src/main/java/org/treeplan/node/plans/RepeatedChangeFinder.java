@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -63,7 +62,7 @@ record RepeatedChangeFinder(
     int includedSlotCount = carryOver.includedWatts().length;
     Submission submitted = version.getSubmitted();
     if (!instructed.namesLoads() || (!included.namesLoads() && includedSlotCount > 0)) {
-      return findUnnamedChanges(submitted);
+      return findUnnamedChanges(submitted, daySlotCount, included);
     }
     List<LoadChange> changes =
         Stream.concat(included.streamDeferrableLoads(), instructed.streamDeferrableLoads())
@@ -72,8 +71,10 @@ record RepeatedChangeFinder(
                 name ->
                     new LoadChange(
                         name,
-                        Arrays.copyOf(included.getWatts(name, includedSlotCount), addedWatts.length),
-                        Arrays.copyOf(instructed.getWatts(name, instructedSlotCount), addedWatts.length)))
+                        Arrays.copyOf(
+                            included.getWatts(name, includedSlotCount), addedWatts.length),
+                        Arrays.copyOf(
+                            instructed.getWatts(name, instructedSlotCount), addedWatts.length)))
             .filter(change -> change.streamSlots().findAny().isPresent())
             .toList();
     PlanVersion complete = version.withOptOut(PlanVersion.OptOut.NONE);
@@ -92,32 +93,48 @@ record RepeatedChangeFinder(
    * Takes the large changes of the power for one load. Only a plan whose power has no room for that
    * load has removed it, and only such a plan can have it at its new time.
    */
-  private RepeatedChanges findUnnamedChanges(Submission submitted) {
+  private RepeatedChanges findUnnamedChanges(
+      Submission submitted, int daySlotCount, Setpoints included) {
     int minWatts = -Arrays.stream(addedWatts).min().orElse(0) / 4;
-    int[] oldLoad = Arrays.stream(addedWatts).map(watts -> -watts > minWatts ? -watts : 0).toArray();
+    int[] oldLoad =
+        Arrays.stream(addedWatts).map(watts -> -watts > minWatts ? -watts : 0).toArray();
     int[] newLoad = Arrays.stream(addedWatts).map(watts -> watts > minWatts ? watts : 0).toArray();
-    int[] included = Arrays.copyOf(carryOver.includedWatts(), addedWatts.length);
+    var change = new LoadChange(UNNAMED_LOAD, oldLoad, newLoad);
     return comparePlans(
-        minWatts > 0 ? List.of(new LoadChange(UNNAMED_LOAD, oldLoad, newLoad)) : List.of(),
+        minWatts > 0 ? List.of(change) : List.of(),
         submitted.plans().getPlanCount(),
-        index -> {
-          int[] plan = submitted.plans().getWatts(index);
-          BiPredicate<String, Integer> isRemoved =
-              new CarriedLoads(
-                      Setpoints.ofSeries(UNNAMED_LOAD, oldLoad),
-                      carryOver.includedWatts(),
-                      Setpoints.NONE,
-                      plan)
-                  .findRemovedLoads(false);
-          boolean lacksOldLoad = removesLoad(isRemoved, UNNAMED_LOAD, oldLoad.length);
-          IntPredicate hasNewLoad =
-              slot -> plan[slot] - included[slot] >= CarriedLoads.MIN_MISSING_SHARE * newLoad[slot];
-          int[] ownLoad =
-              IntStream.range(0, Math.min(plan.length, newLoad.length))
-                  .map(slot -> lacksOldLoad && hasNewLoad.test(slot) ? newLoad[slot] : 0)
-                  .toArray();
-          return new PlanLoads(Setpoints.ofSeries(UNNAMED_LOAD, ownLoad), isRemoved);
-        });
+        index ->
+            estimateLoads(
+                change,
+                included,
+                submitted.plans().getWatts(index),
+                submitted.parseSetpoints(index, daySlotCount)));
+  }
+
+  private PlanLoads estimateLoads(
+      LoadChange change, Setpoints included, int[] plan, Setpoints own) {
+    BiPredicate<String, Integer> isRemoved =
+        new CarriedLoads(
+                included.withOnlyLoad(UNNAMED_LOAD, change.includedWatts()),
+                carryOver.includedWatts(),
+                own.withOnlyLoad(UNNAMED_LOAD, new int[0]),
+                plan)
+            .findRemovedLoads(false);
+    if (!removesLoad(isRemoved, UNNAMED_LOAD, addedWatts.length)) {
+      return new PlanLoads(Setpoints.NONE, isRemoved);
+    }
+    int[] oldWatts =
+        Arrays.copyOf(included.omitSupply(carryOver.includedWatts(), own), addedWatts.length);
+    int[] ownWatts = Arrays.copyOf(own.omitSupply(plan, included), addedWatts.length);
+    int[] newLoad = change.currentWatts();
+    int[] ownLoad = new int[addedWatts.length];
+    Arrays.setAll(
+        ownLoad,
+        slot ->
+            ownWatts[slot] - oldWatts[slot] >= CarriedLoads.MIN_MISSING_SHARE * newLoad[slot]
+                ? newLoad[slot]
+                : 0);
+    return new PlanLoads(own.withOnlyLoad(UNNAMED_LOAD, ownLoad), isRemoved);
   }
 
   private RepeatedChanges comparePlans(

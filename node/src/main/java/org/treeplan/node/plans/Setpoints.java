@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -77,11 +79,6 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return new Setpoints(payload, seriesByName);
   }
 
-  static Setpoints ofSeries(String name, int[] values) {
-    List<Number> series = Arrays.stream(values).<Number>mapToObj(value -> value).toList();
-    return new Setpoints(Optional.empty(), new TreeMap<>(Map.of(name, series)));
-  }
-
   /** Reads the result of {@link #formatSeries}. */
   public static Setpoints parseSeries(Optional<String> text) {
     return text.isEmpty() ? NONE : parsePayload(text, 1, Integer.MAX_VALUE);
@@ -92,6 +89,40 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return seriesByName.isEmpty()
         ? Optional.empty()
         : Optional.of(formatPayload(Json.MAPPER.createObjectNode(), seriesByName));
+  }
+
+  /**
+   * Converts each array with one value per row of {@code series} to that plan's slots, if its
+   * length would make it a series from midnight.
+   */
+  static Optional<String> resamplePayload(
+      Optional<String> payload, PlanSeries series, int planSlotCount) {
+    int rowCount = series.rowCount();
+    if (rowCount == planSlotCount - series.firstSlot()
+        || rowCount < series.day().getSlotCount()
+        || rowCount > planSlotCount) {
+      return payload;
+    }
+    Setpoints byRow = parsePayload(payload, rowCount, rowCount);
+    var bySlot = new TreeMap<>(byRow.seriesByName);
+    bySlot.replaceAll(
+        (name, values) ->
+            Arrays.stream(
+                    series.resampleValues(
+                        (row, seconds) -> row < 0 ? 0 : values.get(row).doubleValue()))
+                .skip(series.firstSlot())
+                .mapToObj(Setpoints::roundValue)
+                .toList());
+    return byRow.withSeries(bySlot).payload;
+  }
+
+  /** Removes the rounding errors of a mean. */
+  private static Number roundValue(double value) {
+    if (!Double.isFinite(value)) {
+      return GAP;
+    }
+    BigDecimal rounded = new BigDecimal(value, new MathContext(12)).stripTrailingZeros();
+    return rounded.setScale(Math.max(0, rounded.scale()));
   }
 
   /**
@@ -196,7 +227,42 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     OptionalDouble own = findTotal(name, slot);
     return own.isEmpty()
         ? 0
-        : (int) Math.round(own.getAsDouble() - other.findTotal(name, slot).orElse(own.getAsDouble()));
+        : (int)
+            Math.round(own.getAsDouble() - other.findTotal(name, slot).orElse(own.getAsDouble()));
+  }
+
+  /**
+   * Returns the power {@code watts} without the battery and the curtailment, if {@code other} has
+   * such setpoints too.
+   */
+  int[] omitSupply(int[] watts, Setpoints other) {
+    if (!namesSupply() || !other.namesSupply()) {
+      return watts;
+    }
+    return IntStream.range(0, watts.length)
+        .map(
+            slot ->
+                (int)
+                    Math.round(
+                        watts[slot]
+                            + findTotal(BATTERY, slot).orElse(0)
+                            - findTotal(CURTAILMENT, slot).orElse(0)))
+        .toArray();
+  }
+
+  /** Returns the series with {@code watts} as the only deferrable load. */
+  Setpoints withOnlyLoad(String name, int[] watts) {
+    var series = new TreeMap<>(seriesByName);
+    series.keySet().removeIf(DEFERRABLE_LOAD.asMatchPredicate());
+    series.put(name, Arrays.stream(watts).<Number>mapToObj(value -> value).toList());
+    return new Setpoints(Optional.empty(), series);
+  }
+
+  /** Returns the part of the power {@code watts} that charges the battery. */
+  int[] computeGridChargeWatts(int[] watts) {
+    return IntStream.range(0, watts.length)
+        .map(slot -> Math.max(0, Math.min(watts[slot], (int) -findTotal(BATTERY, slot).orElse(0))))
+        .toArray();
   }
 
   public boolean namesSupply() {
@@ -323,7 +389,11 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
         wattsByDevice.add(changes);
       }
     }
-    return new LoadChanges(wattsByDevice, otherSlots);
+    return new LoadChanges(
+        wattsByDevice,
+        otherSlots,
+        getSlotCount() >= watts.length
+            && followedSlotCount >= Math.min(watts.length, followedWatts.length));
   }
 
   /** Returns whether {@code slot} has the instruction's power and no setpoint but 0. */
@@ -376,6 +446,13 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     var rest = new TreeMap<>(seriesByName);
     rest.replaceAll((name, series) -> series.stream().skip(slotCount).toList());
     return new Setpoints(Optional.empty(), rest);
+  }
+
+  /** Returns the first {@code slotCount} slots of the series. */
+  public Setpoints cropSlots(int slotCount) {
+    var first = new TreeMap<>(seriesByName);
+    first.replaceAll((name, series) -> series.stream().limit(slotCount).toList());
+    return new Setpoints(Optional.empty(), first);
   }
 
   /** Returns the series after {@code slotCount} slots without a value. */

@@ -9,10 +9,13 @@ import org.treeplan.core.plan.PlanSet;
  *
  * @param annotations one per plan, or empty if the input format has none
  * @param filledSlotCount the first slots, which a plan of the request has omitted. It is not stored
+ * @param startsInCurrentStep whether each plan of the request starts with a step that has partly
+ *     elapsed, so that it cannot omit the elapsed slots. It is not stored
  */
-public record Submission(PlanSet plans, List<Annotation> annotations, int filledSlotCount) {
+public record Submission(
+    PlanSet plans, List<Annotation> annotations, int filledSlotCount, boolean startsInCurrentStep) {
   public Submission(PlanSet plans, List<Annotation> annotations) {
-    this(plans, annotations, 0);
+    this(plans, annotations, 0, false);
   }
 
   /**

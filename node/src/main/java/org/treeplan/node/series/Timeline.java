@@ -270,6 +270,14 @@ public final class Timeline {
     return steps.get(0).start;
   }
 
+  public int getStepCount() {
+    return steps.size();
+  }
+
+  public Instant getFirstStepEnd() {
+    return steps.get(0).end;
+  }
+
   public Instant getEnd() {
     return steps.stream().map(Step::end).max(Comparator.naturalOrder()).orElseThrow();
   }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.node.plans.Submission;
 import org.treeplan.protocol.member.ServedPlan;
@@ -327,16 +326,22 @@ class RevisedPlansTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without setpoints, a night load that all candidates have is taken for base load",
-      withExceptions = AssertionError.class)
-  void aShorterRevisionWithoutSetpointsRemovesTheNightCharge() throws IOException {
+  void aRevisionWithoutSetpointsMustCoverTheNightChargeThatItMoves() throws IOException {
     submitPlans(TODAY, "", createPlan(TODAY, 0, 36, createSeries(26), "other", createSeries()));
     submitPlans(
         TOMORROW, "", createPlan(TOMORROW, 0, 24, createSeries(2), "other", createSeries()));
 
-    submitPlans(TODAY, "", createPlan(TODAY, 0, 24, createSeries(18), "other", createSeries()));
+    assertThat(
+            submitPlans(
+                TODAY, "", createPlan(TODAY, 0, 24, createSeries(18), "other", createSeries())))
+        .isEqualTo(400);
+    assertThat(listScheduledHours()).containsExactly(26);
+    assertThat(
+            submitPlans(
+                TODAY, "", createPlan(TODAY, 0, 28, createSeries(18), "other", createSeries())))
+        .isEqualTo(200);
 
+    assertThat(listScheduledHours()).containsExactly(18);
     assertThat(
             sendRequest("GET", "schedule?date=" + TOMORROW.date(), "")
                 .at("/slots/8/watts")

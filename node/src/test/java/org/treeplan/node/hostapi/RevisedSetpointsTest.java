@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.node.http.Json;
 
@@ -393,9 +392,6 @@ class RevisedSetpointsTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a load that a shorter revision moves out of a final night is taken for a second run",
-      withExceptions = AssertionError.class)
   void aRevisionThatEndsAtMidnightCannotTakeTheLoadOfAFinalNight() throws IOException {
     finalizeNightCharge();
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,12 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
   /** The default lookahead. A rolling plan only predicts what the next day does after it. */
   private static final int NIGHT_SECONDS = 12 * 3600;
 
+  /** A car charges with at least 6 A at 230 V. */
+  private static final int MIN_LONG_LOAD_WATTS = 1300;
+
+  /** Appliances of less power, such as a dishwasher, finish within this time. */
+  private static final int MAX_SMALL_LOAD_SECONDS = 3 * 3600 + 1800;
+
   /**
    * Returns the watt-hours that {@code plan} moves into the elapsed slots, or 0 within the
    * tolerance.
@@ -34,36 +41,117 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
   }
 
   private double computeElapsedWattHours(int[] plan, LoadChanges loads, int elapsedSlotCount) {
-    return computeMovedWattHours(
-        Arrays.copyOf(plan, Math.min(plan.length, followed.watts().length)),
-        loads,
-        slot -> slot < elapsedSlotCount);
+    IntPredicate isElapsed = slot -> slot < elapsedSlotCount;
+    int followedSlotCount = followed.watts().length;
+    double wattHours =
+        computeMovedWattHours(
+            Arrays.copyOf(plan, Math.min(plan.length, followedSlotCount)), loads, isElapsed);
+    if (wattHours != 0
+        || loads.isKnown()
+        || plan.length <= followedSlotCount
+        || followedSlotCount < daySlotCount) {
+      return wattHours;
+    }
+    // Past the instruction's end, the plan's own morning no longer has a load that it has moved.
+    int[] changes = computeImportChanges(cropAtNoon(plan));
+    for (int slot = followedSlotCount; slot < changes.length; slot++) {
+      changes[slot] = Math.max(0, plan[slot] - Math.max(0, plan[slot - daySlotCount]));
+    }
+    return findMovedWattHours(dropSmallChanges(changes), loads, isElapsed);
+  }
+
+  private int[] cropAtNoon(int[] plan) {
+    return Arrays.copyOf(plan, Math.min(plan.length, daySlotCount + NIGHT_SECONDS / slotSeconds));
   }
 
   /** Like {@link #computeElapsedWattHours}, for the slots of a next day that is final. */
   public double computeNextDayWattHours(int[] plan, LoadChanges loads) {
-    return followed.nextDaySlot().isEmpty()
-        ? 0
-        : computeMovedWattHours(plan, loads, slot -> slot >= daySlotCount && slot < plan.length);
+    if (!hasFinalNight()) {
+      return 0;
+    }
+    int[] changes = computeImportChanges(plan);
+    if (sumWatts(changes, slot -> true) != 0) {
+      changes = loads.isComplete() ? new int[0] : selectSwitchedLoads(plan, changes, 0);
+    }
+    return findMovedWattHours(changes, loads, slot -> slot >= daySlotCount && slot < plan.length);
   }
 
   /**
-   * Returns the watt-hours of a load that {@code wholePlan} adds before the noon of a next day that
-   * is final, or 0.
+   * Returns the watt-hours of a load that {@code plan} adds before the noon of a next day that is
+   * final, or 0.
    */
-  public double computeAddedWattHours(int[] wholePlan, LoadChanges loads) {
-    int[] plan =
-        Arrays.copyOf(
-            wholePlan, Math.min(wholePlan.length, daySlotCount + NIGHT_SECONDS / slotSeconds));
-    if (followed.nextDaySlot().isEmpty() || followed.watts().length < daySlotCount) {
+  public double computeAddedWattHours(int[] plan, LoadChanges loads) {
+    return computeAddedWattHours(plan, loads, change -> change);
+  }
+
+  /**
+   * Returns whether the instruction has each load of {@code plan} in those slots at the same time.
+   */
+  public boolean hasNightLoads(int[] plan, LoadChanges loads) {
+    return computeAddedWattHours(plan, loads, change -> Math.max(0, change)) == 0
+        && computeNextDayWattHours(plan, loads) == 0;
+  }
+
+  private double computeAddedWattHours(
+      int[] wholePlan, LoadChanges loads, IntUnaryOperator mapChange) {
+    if (!hasFinalNight()) {
       return 0;
     }
+    int[] plan = cropAtNoon(wholePlan);
     int[] changes = computeImportChanges(plan);
     int baseRiseWatts = Math.max(0, Arrays.stream(changes).skip(daySlotCount).min().orElse(0));
     Arrays.setAll(changes, slot -> changes[slot] - baseRiseWatts);
     return findSignificantWattHours(
-        loads.isKnown() ? loads.wattsByDevice().stream() : Stream.of(dropSmallChanges(changes)),
-        watts -> Math.max(0, sumWatts(watts, slot -> slot >= daySlotCount && slot < plan.length)));
+        loads.isKnown()
+            ? loads.wattsByDevice().stream()
+            : Stream.of(selectSwitchedLoads(plan, changes, MIN_LONG_LOAD_WATTS)),
+        watts ->
+            Math.max(
+                0,
+                sumWatts(
+                    Arrays.stream(watts).map(mapChange).toArray(),
+                    slot -> slot >= daySlotCount && slot < plan.length)));
+  }
+
+  private boolean hasFinalNight() {
+    return followed.nextDaySlot().isPresent() && followed.watts().length >= daySlotCount;
+  }
+
+  /**
+   * Returns the intervals of large {@code changes} in which a load is switched on or off. A
+   * forecast changes gradually, or scales the steps that the instruction already has.
+   *
+   * @param minLongWatts the power below which a long rise is a forecast too
+   */
+  private int[] selectSwitchedLoads(int[] plan, int[] changes, int minLongWatts) {
+    int[] loads = dropSmallChanges(changes);
+    int start = 0;
+    for (int end = 1; end <= loads.length; end++) {
+      if (end == loads.length || Integer.signum(loads[end]) != Integer.signum(loads[start])) {
+        int peakWatts = Arrays.stream(loads, start, end).map(Math::abs).max().orElseThrow();
+        boolean isSwitched =
+            IntStream.rangeClosed(Math.max(1, start), Math.min(end, loads.length - 1))
+                .anyMatch(slot -> computeNewStepWatts(plan, changes, slot) > peakWatts / 3);
+        boolean isBaseRise =
+            loads[start] > 0
+                && peakWatts < minLongWatts
+                && (end - start) * slotSeconds > MAX_SMALL_LOAD_SECONDS;
+        if (!isSwitched || isBaseRise) {
+          Arrays.fill(loads, start, end, 0);
+        }
+        start = end;
+      }
+    }
+    return loads;
+  }
+
+  /** Returns the step of {@code changes} at {@code slot}, unless both plans have a larger one. */
+  private static int computeNewStepWatts(int[] plan, int[] changes, int slot) {
+    int step = changes[slot] - changes[slot - 1];
+    int planStep = Math.max(0, plan[slot]) - Math.max(0, plan[slot - 1]);
+    return Math.abs(step) > Math.min(Math.abs(planStep), Math.abs(planStep - step))
+        ? Math.abs(step)
+        : 0;
   }
 
   /**
@@ -94,14 +182,16 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
             .allMatch(count -> computeElapsedWattHours(plan, loads, count) == 0);
   }
 
-  /** A load has moved by as much as its fixed and its other slots change in opposite directions. */
   private double computeMovedWattHours(int[] plan, LoadChanges loads, IntPredicate isFixed) {
-    if (followed.watts().length < daySlotCount) {
-      return 0;
-    }
+    return followed.watts().length < daySlotCount
+        ? 0
+        : findMovedWattHours(computeUnnamedChanges(plan, loads, isFixed), loads, isFixed);
+  }
+
+  /** A load has moved by as much as its fixed and its other slots change in opposite directions. */
+  private double findMovedWattHours(int[] unnamedChanges, LoadChanges loads, IntPredicate isFixed) {
     return findSignificantWattHours(
-        Stream.concat(
-            loads.wattsByDevice().stream(), Stream.of(computeUnnamedChanges(plan, loads, isFixed))),
+        Stream.concat(loads.wattsByDevice().stream(), Stream.of(unnamedChanges)),
         watts -> {
           long fixedSum = sumWatts(watts, isFixed);
           int sign = Long.signum(fixedSum);

@@ -12,9 +12,10 @@ import org.treeplan.core.plan.FixedLoad;
  * @param wattsByDevice by slot, the plan's power minus the instruction's for each deferrable load.
  *     Empty unless both name such loads
  * @param otherSlots the slots in which a setpoint differs that {@code wattsByDevice} omits
+ * @param isComplete whether the setpoints of both last as long as their power
  */
-public record LoadChanges(List<int[]> wattsByDevice, BitSet otherSlots) {
-  public static final LoadChanges UNKNOWN = new LoadChanges(List.of(), new BitSet());
+public record LoadChanges(List<int[]> wattsByDevice, BitSet otherSlots, boolean isComplete) {
+  public static final LoadChanges UNKNOWN = new LoadChanges(List.of(), new BitSet(), false);
 
   public boolean isKnown() {
     return !wattsByDevice.isEmpty();

@@ -1,0 +1,118 @@
+package org.treeplan.node.plans;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.treeplan.protocol.host.MovedEnergy;
+import org.treeplan.protocol.member.LoadChanges;
+
+/**
+ * Compares the plan {@code index} of a revision with the slots after midnight of a next day that is
+ * final. The plan may have those of {@code followed}, or those of the next day's instruction.
+ */
+record FinalNightCheck(
+    FollowedPlan followed,
+    Submission submission,
+    int index,
+    BiPredicate<String, Integer> isCarried) {
+  private record Comparison(MovedEnergy energy, int[] plan, LoadChanges loads) {
+    double computeMovedWattHours() {
+      return energy.computeNextDayWattHours(plan, loads);
+    }
+
+    double computeAddedWattHours() {
+      return energy.computeAddedWattHours(plan, loads);
+    }
+  }
+
+  /**
+   * Returns the watt-hours that the plan moves into the night, unless the next day has that move.
+   */
+  double computeMovedWattHours() {
+    if (!followed.freezesNextDay()) {
+      return 0;
+    }
+    double wattHours = comparePlan(followed).computeMovedWattHours();
+    if (wattHours == 0) {
+      return computeMovedCharge();
+    }
+    return compareWithNextDay()
+            .filter(
+                next ->
+                    wattHours > 0
+                        ? next.energy().hasNightLoads(next.plan(), next.loads())
+                        : next.computeMovedWattHours() == 0)
+            .isPresent()
+        ? 0
+        : wattHours;
+  }
+
+  /** Returns the watt-hours of a load that neither day's instruction has. */
+  double computeAddedWattHours() {
+    double wattHours = comparePlan(followed).computeAddedWattHours();
+    return Math.min(
+        wattHours, compareWithNextDay().map(Comparison::computeAddedWattHours).orElse(wattHours));
+  }
+
+  /** A battery follows the forecasts, so only its charging from the grid counts as a load. */
+  private double computeMovedCharge() {
+    Setpoints own = parseSetpoints();
+    Setpoints current = followed.parseSetpoints();
+    return followed
+        .withValues(current.computeGridChargeWatts(followed.watts()), Optional.empty())
+        .createMovedEnergy()
+        .computeNextDayWattHours(own.computeGridChargeWatts(getWatts()), LoadChanges.UNKNOWN);
+  }
+
+  /** Omits the changes of the power that a battery or curtailment explains. */
+  private Comparison comparePlan(FollowedPlan reference) {
+    Setpoints own = parseSetpoints();
+    Setpoints other = reference.parseSetpoints();
+    return new Comparison(
+        reference
+            .withValues(other.omitSupply(reference.watts(), own), reference.payload())
+            .createMovedEnergy(),
+        own.omitSupply(getWatts(), other),
+        reference.compareLoads(submission, index, isCarried));
+  }
+
+  private Optional<Comparison> compareWithNextDay() {
+    return followed.nextDay().map(this::joinDays).map(this::comparePlan);
+  }
+
+  private FollowedPlan joinDays(FollowedPlan.NextDay next) {
+    int daySlotCount = followed.day().getSlotCount();
+    int endSlot = followed.watts().length;
+    int[] plan = getWatts();
+    int[] joined =
+        IntStream.concat(
+                Arrays.stream(followed.watts()).limit(daySlotCount), Arrays.stream(next.watts()))
+            .toArray();
+    Setpoints own = parseSetpoints();
+    Setpoints current = followed.parseSetpoints();
+    // The rest of a load that the instruction's end cuts off needs only the next day's power.
+    BiPredicate<String, Integer> completesLoad =
+        (name, slot) ->
+            slot < Math.min(plan.length, joined.length)
+                && own.continuesLoad(name, slot, endSlot)
+                && current.getValue(name, endSlot - 1) != 0
+                && plan[slot] - joined[slot]
+                    < CarriedLoads.MIN_MISSING_SHARE * own.getValue(name, slot);
+    return followed.withValues(
+        joined,
+        next.setpoints()
+            .prependSlots(daySlotCount)
+            .addLoads(own, completesLoad.negate())
+            .keepSlots(current, slot -> slot < daySlotCount)
+            .formatSeries());
+  }
+
+  private int[] getWatts() {
+    return submission.plans().getWatts(index);
+  }
+
+  private Setpoints parseSetpoints() {
+    return submission.parseSetpoints(index, followed.day().getSlotCount());
+  }
+}

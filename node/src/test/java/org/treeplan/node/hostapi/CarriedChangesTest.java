@@ -1,0 +1,176 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.BASE_WATTS;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The next day's plans get only the part of a change after midnight that they lack. */
+class CarriedChangesTest extends TwoDayFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {DEVICE, "unnamed"})
+  void eachCandidateHasAChargeThatBothDaysMoveOnce(String name) throws IOException {
+    assertStatus(200, TODAY, planCharge(name, 26));
+    assertStatus(
+        200,
+        TOMORROW,
+        planTomorrow().addPower(2, 3, CAR_WATTS),
+        planTomorrow().addLoad(name, 4, 5, CAR_WATTS),
+        planTomorrow().addLoad(name, 5, 6, CAR_WATTS));
+
+    assertStatus(200, TODAY, planCharge(name, 29));
+    restartHost();
+
+    int[] expectedHours = {5, 4, 5};
+    for (int index = 0; index < expectedHours.length; index++) {
+      finalizeNextDay(index);
+      assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+      var slots = fetchSlots(TOMORROW);
+      for (int slot = 0; slot < slots.size(); slot++) {
+        assertThat(slots.get(slot).get("watts").asInt() - BASE_WATTS)
+            .isEqualTo(slot / 4 == expectedHours[index] ? CAR_WATTS : 0);
+      }
+      if (name.equals(DEVICE)) {
+        assertOnlyLoad(24 + expectedHours[index]);
+      }
+    }
+  }
+
+  @Test
+  void anAmendmentDoesNotSubtractACancelledChargeAgain() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 26), planCharge(DEVICE, 21));
+    commitPlan(0);
+    assertStatus(200, TOMORROW, planTomorrow());
+
+    commitPlan(1);
+
+    assertOnlyLoad(21);
+  }
+
+  @Test
+  void aChargeThatBothDaysAddIsCountedOnce() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 21));
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 2, 3, CAR_WATTS));
+
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+
+    assertOnlyLoad(26);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a candidate's own device run and a carried one coincide, and the device runs once",
+      withExceptions = AssertionError.class)
+  void aChargeThatMovesOntoACandidatesOwnAgreesWithItsSetpoint() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 21), planCharge(DEVICE, 26));
+    assertStatus(
+        200,
+        TOMORROW,
+        planTomorrow().addLoad(DEVICE, 2, 3, CAR_WATTS),
+        planTomorrow().addLoad(DEVICE, 18, 19, CAR_WATTS));
+
+    commitPlan(1);
+
+    assertThat(computeBaseWatts(fetchSlots(TOMORROW).get(8))).isEqualTo(BASE_WATTS);
+  }
+
+  @Test
+  void aChargeThatMovesWithTheBatteryMovesInThePowerAndIsRestored() throws IOException {
+    PlanBuilder[] plans = {
+      planCharge(DEVICE, 26).addBattery(26, 27, CAR_WATTS),
+      planCharge(DEVICE, 29).addBattery(29, 30, CAR_WATTS)
+    };
+    PlanBuilder nextPlan = planTomorrow().addPower(2, 3, CAR_WATTS).addBattery(2, 3, 0);
+    assertStatus(200, TODAY, plans);
+    assertStatus(200, TOMORROW, nextPlan);
+    commitPlan(1);
+    finalizeNextDay(0);
+    assertOnlyLoad(29);
+
+    loseDisk();
+    storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));
+    storeRound(nextLedger.createRound(now, List.of()));
+    assertStatus(200, TODAY, plans);
+    assertStatus(200, TOMORROW, nextPlan);
+
+    assertOnlyLoad(29);
+    assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "P_deferrable0,-4000,-4000,-4000",
+    "P_deferrable0,-3000,-4000,-4000",
+    "P_deferrable0,0,-4000,-4000",
+    "P_deferrable0,800,800,800",
+    "P_deferrable0,3000,800,3800",
+    "unnamed,-4000,-4000,-4000"
+  })
+  void aForecastThatBothDaysChangeIsCountedOnce(
+      String name, int nextDayWatts, int revisedWatts, int expectedWatts) throws IOException {
+    assertStatus(200, TODAY, planCharge(name, 21));
+    assertStatus(200, TOMORROW, planTomorrow().addPower(8, 16, nextDayWatts));
+
+    assertStatus(200, TODAY, planCharge(name, 21).addPower(32, 36, revisedWatts));
+
+    assertThat(fetchSlots(TOMORROW).at("/36/watts").asInt()).isEqualTo(BASE_WATTS + expectedWatts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without setpoints, an equal rise of both days' imported power can be two loads",
+      withExceptions = AssertionError.class)
+  void aHeatingForecastWithoutSetpointsThatBothDaysChangeIsCountedOnce() throws IOException {
+    aForecastThatBothDaysChangeIsCountedOnce("unnamed", 800, 800, 800);
+  }
+
+  @Test
+  void aShorterRevisionWithoutSetpointsKeepsTheNewTimeOfANightCharge() throws IOException {
+    assertStatus(200, TODAY, planCharge("unnamed", 26));
+    assertStatus(200, TOMORROW, planTomorrow().addPower(2, 3, CAR_WATTS));
+    assertStatus(200, TODAY, planCharge("unnamed", 29));
+
+    assertStatus(200, TODAY, planToday(0, 24));
+
+    assertThat(fetchSlots(TOMORROW).at("/8/watts").asInt()).isEqualTo(BASE_WATTS);
+    assertThat(fetchSlots(TOMORROW).at("/20/watts").asInt()).isEqualTo(BASE_WATTS + CAR_WATTS);
+  }
+
+  @Test
+  void aChargeWithASmallLastStepMoves() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 26).addLoad(DEVICE, 27, 27.5, 200));
+
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 5, 6, CAR_WATTS));
+
+    assertOnlyLoad(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000,1000", "0,0"})
+  void aSunnierForecastIsNoRemovalOfTheInstructionsLastLoad(int solarWatts, int loadWatts)
+      throws IOException {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 34, 36, 1000));
+    finalizeNextDay(0);
+
+    assertStatus(
+        200,
+        TOMORROW,
+        planTomorrow()
+            .addPower(10, 12, loadWatts)
+            .addPower(9, 15, -solarWatts)
+            .addPower(10, 14, -3 * solarWatts));
+
+    assertThat(fetchSlots(TOMORROW).at("/40/setpoints/" + DEVICE).asInt()).isEqualTo(loadWatts);
+  }
+
+  private static PlanBuilder planCharge(String name, int hour) {
+    return planToday(0, 36).addLoad(name, hour, hour + 1, CAR_WATTS);
+  }
+}

@@ -1,0 +1,184 @@
+package org.treeplan.node.hostapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A revision during the day is refused only if it would lose or repeat a load. */
+class RollingPlansTest extends TwoDayFixture {
+  @ParameterizedTest
+  @CsvSource({"18,14,20,200", "14,18,20,200", "14,18,35,400"})
+  void anEmhassResultMayStartWithItsCurrentStep(
+      int oldHour, int newHour, int minute, int expectedStatus) throws IOException {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, oldHour, oldHour + 1, CAR_WATTS));
+    commitPlan(0);
+    setHour(14);
+    host.ledgerClockOffset = host.ledgerClockOffset.plusMinutes(minute);
+    JsonNode elapsedSlot = fetchSlots(TODAY).get(4 * 14);
+
+    assertThat(
+            submitPlans(
+                TODAY,
+                "",
+                planToday(14, 36)
+                    .addLoad(DEVICE, newHour, newHour + 1, CAR_WATTS)
+                    .toEmhassResult()))
+        .isEqualTo(expectedStatus);
+
+    JsonNode slots = fetchSlots(TODAY);
+    assertThat(slots.get(4 * 14)).isEqualTo(elapsedSlot);
+    assertThat(slots.get(4 * newHour + 1).at("/setpoints/" + DEVICE).asInt())
+        .isEqualTo(expectedStatus == 200 ? CAR_WATTS : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14,50,1,21", "14,50,1,29", "0,48,2,18"})
+  void setpointsWithOneValuePerStepFollowThePower(
+      int startHour, int endHour, int slotsPerStep, int hour) throws IOException {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 21, 22, CAR_WATTS));
+    setHour(startHour);
+
+    assertThat(
+            submitPlans(
+                TODAY,
+                "",
+                planToday(startHour, endHour)
+                    .addLoad(DEVICE, hour, hour + 1, CAR_WATTS)
+                    .toSchedule(slotsPerStep)))
+        .isEqualTo(200);
+
+    assertOnlyLoad(hour);
+    String route = "plans/" + TODAY.date();
+    sendRequest("PUT", route, sendRequest("GET", route, "").toString());
+    assertOnlyLoad(hour);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {26, 29})
+  void aLongerRevisionWithoutSetpointsCannotRepeatAnElapsedLoad(int hour) {
+    assertStatus(200, TODAY, planToday(0, 24).addPower(2, 4, CAR_WATTS));
+    setHour(14);
+
+    assertStatus(400, TODAY, planToday(0, 36).addPower(hour, hour + 2, CAR_WATTS));
+    assertStatus(200, TODAY, planToday(14, 36).addPower(hour, hour + 2, CAR_WATTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {35, 36})
+  void aLoadThatMovesPastTheEndOfAFinalNightRunsOnce(int hour) throws IOException {
+    finalizeNight(
+        planToday(0, 36).addLoad(DEVICE, 34, 36, CAR_WATTS),
+        planTomorrow().addPower(10, 12, CAR_WATTS));
+
+    assertStatus(200, TODAY, planToday(16, 40).addLoad(DEVICE, hour, hour + 2, CAR_WATTS));
+
+    assertOnlyLoad(34, 35);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P_deferrable0,24", "P_deferrable0,36", "unnamed,24", "unnamed,36"})
+  void aLoadLeavesAFinalNightOnceThatDayHasRemovedIt(String name, int endHour) throws IOException {
+    finalizeNight(
+        planToday(0, 36).addLoad(name, 26, 27, CAR_WATTS),
+        planTomorrow().addPower(2, 3, CAR_WATTS));
+    PlanBuilder revision =
+        planToday(16, endHour).addLoad(name, 21, 22, CAR_WATTS).addPower(16, 24, 50);
+
+    assertStatus(400, TODAY, revision);
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(name, 0, 24, 0));
+    assertStatus(200, TODAY, revision);
+
+    assertThat(fetchSlots(TOMORROW).findValues(name)).allMatch(watts -> watts.asInt() == 0);
+    assertThat(fetchSlots(TOMORROW).findValues("watts"))
+        .allMatch(watts -> watts.asInt() == PlanBuilder.BASE_WATTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P_deferrable0,2,200", "P_deferrable0,5,400", "unnamed,2,200", "unnamed,5,400"})
+  void aLoadEntersAFinalNightOnlyWhereThatDayHasIt(
+      String name, int nextDayHour, int expectedStatus) {
+    finalizeNight(
+        planToday(0, 36).addLoad(name, 18, 19, CAR_WATTS),
+        planTomorrow().addLoad(name, nextDayHour, nextDayHour + 1, CAR_WATTS));
+
+    assertStatus(expectedStatus, TODAY, planToday(16, 36).addLoad(name, 26, 27, CAR_WATTS));
+  }
+
+  @Test
+  void aRevisionUntilMidnightMayLengthenAnEveningRunBesideAFinalNight() throws IOException {
+    finalizeNight(
+        planToday(0, 36).addLoad(DEVICE, 18, 19, CAR_WATTS).addLoad(DEVICE, 26, 27, CAR_WATTS),
+        planTomorrow().addPower(2, 3, CAR_WATTS));
+
+    assertStatus(200, TODAY, planToday(16, 24).addLoad(DEVICE, 18, 20, CAR_WATTS));
+
+    assertOnlyLoad(18, 19, 26);
+  }
+
+  @Test
+  void aRevisionUntilMidnightCannotMoveALoadThatEndsInAFinalNight() {
+    finalizeNight(
+        planToday(0, 36).addLoad(DEVICE, 23, 25, CAR_WATTS),
+        planTomorrow().addPower(0, 1, CAR_WATTS));
+
+    assertStatus(400, TODAY, planToday(16, 24).addLoad(DEVICE, 22, 24, CAR_WATTS));
+    assertStatus(200, TODAY, planToday(16, 24).addLoad(DEVICE, 23, 24, CAR_WATTS));
+  }
+
+  @Test
+  void aWarmerFinalNightIsNoMoveBesideALongerEveningRun() throws IOException {
+    finalizeNight(
+        planToday(0, 36).addLoad(DEVICE, 18, 19, CAR_WATTS).addPower(24, 30, 1500),
+        planTomorrow().addPower(0, 6, 1500));
+
+    assertStatus(200, TODAY, planToday(16, 36).addLoad(DEVICE, 18, 20, CAR_WATTS));
+
+    assertChargingHours(18, 19);
+  }
+
+  @Test
+  void aBatteryMayFollowANewForecastButNotMoveItsChargeIntoAFinalNight() {
+    finalizeNight(planToday(0, 36).addBattery(22, 23, -3000), planTomorrow().addBattery(0, 24, 0));
+
+    assertStatus(400, TODAY, planToday(16, 36).addBattery(26, 27, -3000));
+    assertStatus(200, TODAY, planToday(16, 36).addBattery(22, 23, -3000).addBattery(26, 27, -3000));
+  }
+
+  @Test
+  void aColderFinalNightIsNoNewLoad() {
+    finalizeNight(planToday(0, 36).addPower(29, 31, 3000), planTomorrow().addPower(5, 7, 3000));
+    PlanBuilder gradual = planToday(16, 36).addPower(29, 31, 3000);
+    IntStream.range(0, 5).forEach(step -> gradual.addPower(24 + step, 34 - step, 400));
+
+    assertStatus(200, TODAY, planToday(16, 36).addPower(29, 31, 4500));
+    assertStatus(200, TODAY, planToday(16, 36).addPower(29, 31, 3000).addPower(24, 30, 900));
+    assertStatus(200, TODAY, gradual);
+    assertStatus(400, TODAY, gradual.addPower(26, 27, CAR_WATTS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without setpoints, heating that starts at once is the same request as a new load",
+      withExceptions = AssertionError.class)
+  void aStepOfTheHeatingForecastInAFinalNightIsNoNewLoad() {
+    finalizeNight(planToday(0, 36), planTomorrow());
+
+    assertStatus(200, TODAY, planToday(16, 36).addPower(24, 30, 2000));
+  }
+
+  /** Follows both plans until 16:00, when the next day is final. */
+  private void finalizeNight(PlanBuilder plan, PlanBuilder nextPlan) {
+    assertStatus(200, TODAY, plan);
+    assertStatus(200, TOMORROW, nextPlan);
+    finalizeNextDay(0);
+    setHour(16);
+  }
+}
