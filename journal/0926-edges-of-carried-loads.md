@@ -1,0 +1,11 @@
+# 0926: Three wrong setpoints at the edges of a carried load
+
+**Found.** A model tester of the clients.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A moved charge also ran at its old time | Its last step of 200 W fitted under the base load | Only slots with half of the run's highest power decide |
+| A sunnier forecast switched off a load from 10:00 to noon | The instruction had no slot after it that shows the forecast's change | Its last base load stands in for that slot |
+| A run that moved past the end of a final night ran twice as long | It passed for the rest of a run that the end had cut off | The next day's power must go on there |
+
+**Test.** `CarriedChangesTest.aChargeWithASmallLastStepMoves`, `aSunnierForecastIsNoRemovalOfTheInstructionsLastLoad` and `RollingPlansTest.aLoadThatMovesPastTheEndOfAFinalNightRunsOnce`.
