@@ -9,4 +9,4 @@ The UFTP export per node names the nodes that it omits, which `ExportCommandTest
 
 **Test.** `GridRoutesTest.publishesNoTotalOfANodeThatHasGainedOrLostHomes`, which failed before.
 
-**Cost.** Such a limit no longer gives exit status 3.
+**A bug of the fix.** A model tester found that `run --wait` exited with 0 beside that warning. The exit status now follows the warning too, which the same test asserts.

@@ -10,9 +10,6 @@ final class RunExitCode {
   private RunExitCode() {}
 
   static int computeExitCode(RunView run) {
-    boolean meetsLimits =
-        run.limitViolations().isEmpty()
-            && run.nodes().stream().allMatch(node -> node.violations().isEmpty());
-    return meetsLimits ? ExitCode.OK : LIMIT_NOT_MET;
+    return run.meetsLimits() ? ExitCode.OK : LIMIT_NOT_MET;
   }
 }

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.ledger.LedgerState;
-import org.treeplan.protocol.run.Round;
 import org.treeplan.protocol.run.RunPhase;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunStatus;
@@ -23,7 +22,7 @@ record Baselines(LedgerState state) {
     Optional<RunStatus> previous = findPreviousResult(first);
     Function<Optional<String>, long[]> computeWatts =
         nodeId -> {
-          long[] watts = findWatts(first, getRoundZero(first), nodeId).orElseThrow();
+          long[] watts = findWatts(first, listRoundZeroTotals(first), nodeId).orElseThrow();
           long[] carried =
               previous.flatMap(result -> findCarriedWatts(result, nodeId)).orElse(new long[0]);
           for (int slot = 0; slot < Math.min(carried.length, watts.length); slot++) {
@@ -68,35 +67,48 @@ record Baselines(LedgerState state) {
   }
 
   private Optional<long[]> findCarriedWatts(RunStatus result, Optional<String> nodeId) {
+    RunRequest request = result.request();
+    return findShiftWatts(result, nodeId)
+        .map(
+            shift ->
+                CarriedLoad.computeWatts(
+                    shift,
+                    request.getHorizon().mapToDaySlots(),
+                    request.getDaySlotCount(),
+                    !request.countsUnderPrices() && !state.hasOnlyLongPlans(result.id())));
+  }
+
+  /** Without a stored sum of the anchors, the estimate includes later homes and revisions. */
+  private Optional<long[]> findShiftWatts(RunStatus result, Optional<String> nodeId) {
+    List<long[]> shifts = state.sumLatestShifts(result.id());
+    if (!shifts.isEmpty()) {
+      return findWatts(result, shifts, nodeId);
+    }
     RunStatus first = findFirstRun(result);
-    Optional<long[]> before = findWatts(first, getRoundZero(first), nodeId);
-    Optional<long[]> after = findWatts(result, result.latestRound().orElseThrow(), nodeId);
+    Optional<long[]> before = findWatts(first, listRoundZeroTotals(first), nodeId);
+    Optional<long[]> after =
+        findWatts(result, result.latestRound().orElseThrow().listZoneTotals(), nodeId);
     if (before.isEmpty() || after.isEmpty()) {
       return Optional.empty();
     }
     long[] shift = after.get();
     Arrays.setAll(shift, slot -> shift[slot] - before.get()[slot]);
-    RunRequest request = result.request();
-    return Optional.of(
-        CarriedLoad.computeWatts(
-            shift,
-            request.getHorizon().mapToDaySlots(),
-            request.getDaySlotCount(),
-            !request.countsUnderPrices() && !state.hasOnlyLongPlans(result.id())));
+    return after;
   }
 
-  private Round getRoundZero(RunStatus run) {
-    return state.getRounds(run.id()).get(0);
+  private List<long[]> listRoundZeroTotals(RunStatus run) {
+    return state.getRounds(run.id()).get(0).listZoneTotals();
   }
 
   /** Returns a copy of the total of the node {@code nodeId}, or of all homes if that is empty. */
-  private static Optional<long[]> findWatts(RunStatus run, Round round, Optional<String> nodeId) {
+  private static Optional<long[]> findWatts(
+      RunStatus run, List<long[]> zoneTotals, Optional<String> nodeId) {
     if (nodeId.isEmpty()) {
-      return Optional.of(Aggregate.getWatts(round.total()));
+      return Optional.of(Aggregate.getWatts(Aggregate.sum(zoneTotals)));
     }
     return Optional.of(listNodeIds(run).indexOf(nodeId.get()))
         .filter(index -> index >= 0)
-        .map(index -> run.runGrid().grid().computeNodeTotals(round.listZoneTotals()).get(index))
+        .map(index -> run.runGrid().grid().computeNodeTotals(zoneTotals).get(index))
         .map(total -> Arrays.copyOf(total, run.request().getSlotCount()));
   }
 

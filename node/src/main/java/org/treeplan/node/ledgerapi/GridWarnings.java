@@ -8,7 +8,7 @@ import org.treeplan.protocol.run.RunStatus;
 
 /** Finds the node limits that a run does not meet . */
 final class GridWarnings {
-  private static final String NOT_MET = "node_limit_not_met";
+  static final String NOT_MET = "node_limit_not_met";
 
   private GridWarnings() {}
 

@@ -46,12 +46,19 @@ public class RunOptions extends DailyInputs {
     alpha = requireNonNullElse(alpha, objective.weights().alpha());
     beta = requireNonNullElse(beta, objective.weights().beta());
     costUnitWatts = requireNonNullElse(costUnitWatts, objective.weights().unitWatts());
-    lookaheadHours =
-        requireNonNullElse(
-            lookaheadHours,
-            (int) Math.ceil(objective.lookaheadSlotCount() * base.slotSeconds() / 3600.0));
+    lookaheadHours = requireNonNullElse(lookaheadHours, computeLookaheadHours(base));
     burdenWeight = requireNonNullElse(burdenWeight, base.search().burdenWeight());
     minMovers = requireNonNullElse(minMovers, base.tree().minMovers());
+  }
+
+  /** Returns whether the curves of {@code other} cover the horizon that these options ask for. */
+  boolean acceptsLookaheadOf(RunRequest other) {
+    return lookaheadHours == null || lookaheadHours == computeLookaheadHours(other);
+  }
+
+  private static int computeLookaheadHours(RunRequest request) {
+    int slotCount = request.withLookaheadIncluded(true).search().objective().lookaheadSlotCount();
+    return (int) Math.ceil(slotCount * request.slotSeconds() / 3600.0);
   }
 
   public TreeSettings createTreeSettings(long defaultSeed) {

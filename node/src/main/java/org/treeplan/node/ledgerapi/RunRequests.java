@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.calendar.StandardProfile;
@@ -79,8 +80,50 @@ final class RunRequests {
     if (body.date == null || isFresh(body, cluster, now)) {
       return Optional.empty();
     }
-    return state.listResults(List.of(body.date.toString())).stream()
-        .map(RunStatus::request)
+    return findCompatibleRequest(
+        state.listResults(List.of(body.date.toString())).stream(), body, cluster);
+  }
+
+  /**
+   * Returns the run that {@code body} repeats after a restore has abandoned it, unless all its
+   * settings came from the schedule and the inputs.
+   */
+  static Optional<RunRequest> findAbandonedRequest(
+      LedgerState state, OpenRunBody body, ClusterConfig cluster, Instant now) {
+    if (body.date == null || isFresh(body, cluster, now)) {
+      return Optional.empty();
+    }
+    Optional<RunStatus> abandoned =
+        state.listRuns(body.date.toString()).stream()
+            .reduce((older, newer) -> newer)
+            .filter(run -> run.phase() == RunPhase.ABANDONED && !state.isCancelled(run.id()))
+            .filter(
+                run ->
+                    !RunScheduler.isScheduled(run.request())
+                        || run.request().findBase().isPresent());
+    return findCompatibleRequest(abandoned.stream(), body, cluster)
+        .filter(body::acceptsLookaheadOf);
+  }
+
+  /** Returns whether {@code inputs} differ from those of every run of {@code date}. */
+  static boolean areInputsUnused(
+      LedgerState state, LocalDate date, DailyInputs inputs, Instant now) {
+    return state.listRuns(date.toString()).stream()
+        .noneMatch(run -> hasInputs(run.request(), inputs, now));
+  }
+
+  private static boolean hasInputs(RunRequest request, DailyInputs inputs, Instant now) {
+    try {
+      return reviseRequest(request, inputs, now).isEmpty();
+    } catch (IllegalArgumentException e) {
+      // The inputs are for another cost or other slots.
+      return false;
+    }
+  }
+
+  private static Optional<RunRequest> findCompatibleRequest(
+      Stream<RunStatus> runs, OpenRunBody body, ClusterConfig cluster) {
+    return runs.map(RunStatus::request)
         .filter(base -> !base.search().isClassic())
         .filter(
             base ->

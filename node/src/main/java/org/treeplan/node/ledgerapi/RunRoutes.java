@@ -81,8 +81,17 @@ final class RunRoutes {
     OpenRunBody completed = Json.MAPPER.convertValue(body, OpenRunBody.class);
     Instant now = clock.instant();
     Optional<RunRequest> base = RunRequests.findAmendedRequest(state, body, cluster, now);
+    Optional<RunRequest> abandoned = RunRequests.findAbandonedRequest(state, body, cluster, now);
     if (base.isPresent()) {
       completed.inheritSettings(base.get());
+    } else if (body.date != null && abandoned.isPresent()) {
+      DailyInputs inputs = StoredSettings.getInputs(state, body.date);
+      // The abandoned run may have replaced inputs that an earlier run has used.
+      if (RunRequests.areInputsUnused(state, body.date, inputs, now)) {
+        completed.applyDefaults(inputs);
+      }
+      completed.setImpliedCost();
+      completed.inheritSettings(abandoned.get());
     } else if (body.date != null) {
       completed.applyDefaults(StoredSettings.getInputs(state, body.date));
       Optional<DailySchedule> schedule = StoredSettings.findSchedule(state);

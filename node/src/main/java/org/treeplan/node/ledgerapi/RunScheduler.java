@@ -118,7 +118,9 @@ final class RunScheduler {
     body.applyOverrides(inputs);
     body.date = date;
     body.setImpliedCost();
-    RunRequests.findAmendedRequest(state, body, cluster, now).ifPresent(body::inheritSettings);
+    RunRequests.findAmendedRequest(state, body, cluster, now)
+        .or(() -> RunRequests.findAbandonedRequest(state, body, cluster, now))
+        .ifPresent(body::inheritSettings);
     body.cutoff = occurrence.cutoff();
     Instant openAt = RunRequests.selectLater(now, occurrence.openAt().toInstant());
     // A run that opens late, after an outage, still lets homes join before round 0.

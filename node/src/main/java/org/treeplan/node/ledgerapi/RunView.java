@@ -124,6 +124,17 @@ public record RunView(
   /** Returns whether this run is abandoned, but leaves the earlier result of its date in force. */
   @JsonIgnore
   public boolean isCancelled() {
-    return warnings.stream().anyMatch(warning -> warning.code().equals(RunWarnings.CANCELLED_CODE));
+    return hasWarning(RunWarnings.CANCELLED_CODE);
+  }
+
+  /** Only the warning covers a node that has gained or lost homes. */
+  public boolean meetsLimits() {
+    return limitViolations.isEmpty()
+        && nodes.stream().allMatch(node -> node.violations().isEmpty())
+        && !hasWarning(GridWarnings.NOT_MET);
+  }
+
+  private boolean hasWarning(String code) {
+    return warnings.stream().anyMatch(warning -> warning.code().equals(code));
   }
 }

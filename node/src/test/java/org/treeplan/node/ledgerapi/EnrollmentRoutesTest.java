@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.http.TestServer.assertProblem;
 import static org.treeplan.node.http.TestServer.readSuccess;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.time.OffsetDateTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -121,6 +123,39 @@ class EnrollmentRoutesTest {
     advanceClockPastRetention();
 
     assertThat(replica.getJson("/v1/grid").at("/nodes/0/home_count").asInt()).isOne();
+  }
+
+  @Test
+  void aHomeThatAnAmendmentAddsIsNoCarriedLoadInTheNextBaseline() {
+    completeRun("2027-01-12", "2027-01-11T10:00:00+01:00");
+    readSuccess(enrollDevice(inviteHome(), firstKeys, AGENT_KEY));
+    completeRun("2027-01-12", "2027-01-11T11:00:00+01:00");
+    completeRun("2027-01-13", "2027-01-11T12:00:00+01:00");
+    JsonNode expected = replica.getJson("/v1/runs/2027-01-13-1/rounds/0").get("total_watts");
+
+    assertThat(replica.getJson("/v1/runs/2027-01-13-1/baseline").get("total_watts"))
+        .isEqualTo(expected);
+    advanceClockPastRetention();
+    completeRun("2027-02-19", "2027-02-18T10:00:00+01:00");
+    assertThat(replica.getJson("/v1/runs/2027-01-13-1/baseline").get("total_watts"))
+        .isEqualTo(expected);
+  }
+
+  private void completeRun(String date, String cutoff) {
+    String id =
+        readSuccess(
+                replica.sendRequest(
+                    "POST",
+                    "/v1/runs",
+                    "{'date': '%s', 'cutoff': '%s', 'prices': %s}"
+                        .formatted(date, cutoff, Collections.nCopies(96, 1))))
+            .get("id")
+            .asText();
+    if (replica.getRequest(id).findBase().isEmpty()) {
+      replica.includeLookahead();
+      replica.joinFirstAgent();
+    }
+    replica.advanceClock(cutoff);
   }
 
   /** The last three days pass hour by hour, because a single replica distrusts a clock step. */

@@ -161,6 +161,7 @@ class GridRoutesTest {
     assertThat(replica.getJson("/v1/runs/2027-01-12-2/rounds/latest").get("nodes"))
         .containsExactly(replica.getJson(RUN_PATH + "/rounds/latest").at("/nodes/1"));
     assertThat(run.get("warnings").findValuesAsText("code")).contains("node_limit_not_met");
+    assertThat(Json.MAPPER.convertValue(run, RunView.class).meetsLimits()).isFalse();
   }
 
   @Test

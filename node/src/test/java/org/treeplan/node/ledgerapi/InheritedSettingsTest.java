@@ -7,7 +7,11 @@ import java.util.Collections;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.protocol.ledger.LedgerFormat;
+import org.treeplan.protocol.message.Command;
 
 /** Every way of opening an amendment keeps the cap of its base. */
 class InheritedSettingsTest {
@@ -45,6 +49,30 @@ class InheritedSettingsTest {
 
     assertThat(getAmendedObjective().name()).isEqualTo("price");
     assertThat(getAmendedObjective().limits().upperWatts()).containsOnly(CAP_WATTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inheritsFromAnAmendmentThatARestoreHasAbandoned(boolean hasOwnPrices) {
+    readSuccess(
+        replica.sendRequest(
+            "PATCH",
+            "/v1/inputs/2027-01-12",
+            "{'upper_limit_watts': %s}".formatted(Collections.nCopies(96, 2 * CAP_WATTS))));
+    replica.includeLookahead();
+    replica.advanceClock(BASE_CUTOFF);
+    openRun(
+        "2027-01-11T15:00:00+01:00",
+        ", 'upper_limit_watts': " + Collections.nCopies(96, CAP_WATTS));
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+
+    openRun(
+        "2027-01-11T15:00:00+01:00",
+        hasOwnPrices ? ", 'prices': " + Collections.nCopies(96, 0.25) : "");
+
+    Objective repeated = replica.getObjective("2027-01-12-3");
+    assertThat(repeated.limits().upperWatts()).containsOnly(CAP_WATTS);
+    assertThat(repeated.name()).isEqualTo(hasOwnPrices ? "price" : "peak");
   }
 
   private void openRun(String cutoff, String fields) {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.Aggregate;
 import org.treeplan.node.config.ClusterConfig;
 import org.treeplan.node.config.Endpoint;
 import org.treeplan.node.http.TestServer;
@@ -34,9 +35,13 @@ import org.treeplan.protocol.registry.Fingerprints;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeHealth;
+import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.runtime.SoftwareReport;
+import org.treeplan.protocol.token.Token;
+import org.treeplan.protocol.token.TokenTable;
 
 /**
  * The real {@link LedgerApi} and ledger state on an in-memory log, with a manual clock and offline
@@ -132,6 +137,23 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
   /** Fixes the horizon of the oldest unfinished run, as plans past midnight would. */
   void includeLookahead() {
     ledger.execute(new Command.SetHorizon(createNode().checkRuns().get(0).key(), 0, true)).join();
+  }
+
+  /** Commits round 0 of the oldest unfinished run, in which agent 0 joins without load. */
+  void joinFirstAgent() {
+    RunSpec spec = createNode().checkRuns().get(0);
+    TokenTable tokens = TokenTable.create(spec.roster().getAgentCount());
+    tokens.set(0, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(0));
+    var joins =
+        new Command.RoundContent(
+            new long[Aggregate.getWidth(spec.request().getSlotCount())],
+            0,
+            tokens.computeUpdates(TokenTable.create(tokens.getSize())),
+            1,
+            ZoneTotals.NONE,
+            new long[0],
+            ZoneTotals.NONE);
+    ledger.execute(new Command.CommitJoins(spec.key(), 0, joins)).join();
   }
 
   /** Commits observations for the oldest unfinished run. */

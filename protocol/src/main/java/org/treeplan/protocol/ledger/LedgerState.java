@@ -187,6 +187,11 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     return runs.computeRevision(runs.getById(id));
   }
 
+  /** Returns {@link RunRecord#sumLatestShifts} of run {@code id}. */
+  public synchronized List<long[]> sumLatestShifts(String id) {
+    return runs.getById(id).sumLatestShifts();
+  }
+
   /** Returns whether every plan that run {@code id} counts is known to go on past midnight. */
   public synchronized boolean hasOnlyLongPlans(String id) {
     return runs.getById(id).getPlanLengths().hasOnlyLongPlans();

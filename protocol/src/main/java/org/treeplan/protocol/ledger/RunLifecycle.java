@@ -426,6 +426,12 @@ record RunLifecycle(
 
   private RunRequest resolveAmendment(RunRequest request, Optional<RunRecord> base) {
     boolean isAmendment = request.amendment().isPresent();
+    if (base.isEmpty() && hasLookaheadInForce(request)) {
+      boolean isFrozen =
+          request.cutoffMillis() > request.getSlotStartMillis(request.getDaySlotCount())
+              || NextDayGuard.freezesNextDay(runs, request, true, true);
+      return request.withAmendment(new Amendment(List.of(), false, isFrozen));
+    }
     boolean freezesNextDay =
         isAmendment
             && NextDayGuard.freezesNextDay(
@@ -439,6 +445,15 @@ record RunLifecycle(
     return isAmendment
         ? request.withAmendment(new Amendment(List.of(), false, freezesNextDay))
         : request;
+  }
+
+  /** Returns whether enrolled homes would follow the run after midnight, even if it is fresh. */
+  private boolean hasLookaheadInForce(RunRequest request) {
+    int slotCount = request.withLookaheadIncluded(true).getSlotCount();
+    return usesFormat6()
+        && slotCount > request.getDaySlotCount()
+        && nowMillis < request.getSlotStartMillis(slotCount)
+        && opensPlansOnce(request);
   }
 
   private Roster createRoster(RunRequest request) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.admission.OfferTable;
+import org.treeplan.protocol.admission.ReleasedOffers;
 import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AgentStatus;
 import org.treeplan.protocol.attendance.AttendanceTable;
@@ -743,7 +744,7 @@ final class RunRecord {
   /** Returns the end of the last slot, which may be in the lookahead. */
   long getEndMillis() {
     RunRequest request = spec.request();
-    return request.dayStartMillis() + 1000L * request.slotSeconds() * request.getSlotCount();
+    return request.getSlotStartMillis(request.getSlotCount());
   }
 
   long estimateBytes() {
@@ -764,7 +765,14 @@ final class RunRecord {
 
   void discardSelections() {
     tokens = TokenTable.create(0);
-    anchors = Anchors.NONE;
+    // The baseline of the next day needs the totals.
+    anchors =
+        new Anchors(
+            ReleasedOffers.NONE,
+            state == RunState.FINAL && getRequest().includesLookahead()
+                ? anchors.totals()
+                : ZoneTotals.NONE,
+            Optional.empty());
     subtractedBatches = List.of();
     attendance = attendance.withoutAgents();
     spec = spec.withoutAgents();

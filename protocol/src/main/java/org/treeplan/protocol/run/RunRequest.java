@@ -101,6 +101,10 @@ public record RunRequest(
     return copyWith(startAtMillis, profileShape, search.withAgentCount(agentCount), waitsForStart);
   }
 
+  public long getSlotStartMillis(int slot) {
+    return dayStartMillis + 1000L * slotSeconds * slot;
+  }
+
   public int getSlotCount() {
     return profileShape.length;
   }

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.message.Command;
@@ -115,6 +116,23 @@ class FreshRunTest {
     ledger.execute(new Command.FinalizeIfDue(run.getSpec().key()));
 
     assertThat(ledger.state.findReplacement(DATE + "-1")).contains(DATE + "-2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-12T23:59:00Z,false",
+    "2027-01-13T00:30:00Z,true",
+    "2027-01-13T06:00:00Z,false"
+  })
+  void freezesARunningLookaheadWhenARestoreHidesTheResult(Instant now, boolean expected) {
+    ledger.openRun(createRequest().withAmendment(Amendment.REQUESTED));
+    ledger.execute(new Command.MarkRestored());
+    ledger.nowMillis = now.toEpochMilli();
+
+    RunRequest opened = ledger.openRun(createRequest()).getRequest();
+
+    assertThat(opened.amendment().filter(Amendment::freezesNextDay).isPresent())
+        .isEqualTo(expected);
   }
 
   @Test
