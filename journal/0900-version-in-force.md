@@ -22,4 +22,4 @@ A request aligns only the version in force. Elapsed loads rank before frozen one
 
 **Cost.** One field in the record, which no release has stored.
 
-**Test.** The last four tests of `ElapsedSlotsTest`, and `HomeScheduleTest.aRunThatIsLearnedLateRepeatsNoLoad`.
+**Test.** `ElapsedSlotsTest.aLostAmendmentAfterAnOptOutErasesNoLoad` and `anAmendmentSkipsReservedPlansOfEqualPowerThatSwapTwoLoads`; the fixed seeds of `HomeScheduleTest`.

@@ -202,7 +202,9 @@ record DayPlan(
         elapsedSlotCount,
         round.map(KnownRound::run).orElse(0L),
         round.flatMap(known -> known.findRoundNumber(agent)).orElse(0),
-        instruction.versionMillis());
+        instruction.versionMillis(),
+        Optional.empty(),
+        round.filter(known -> known.wasFollowedBy(agent)).isPresent());
   }
 
   /** Returns whether {@link #watts} have a carry-over that no run has been offered. */

@@ -101,7 +101,9 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                   current.elapsedSlotCount(),
                   current.run(),
                   current.round(),
-                  current.versionMillis()));
+                  current.versionMillis(),
+                  Optional.of(current.elapsedSlotCount()),
+                  current.continuesBackup()));
     }
   }
 
@@ -295,7 +297,11 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
           && host.hasEnrolledSecret(agent.number())) {
         served.recordServedSlot(date, elapsedCount);
         if (isInProgress(day) || getServedPlan(agent, day).isPresent()) {
-          served.putPlan(date, plan.get().toServedPlan(elapsedCount));
+          served.putPlan(
+              date,
+              plan.get()
+                  .toServedPlan(elapsedCount)
+                  .withFirstPlanSlot(getServedPlan(agent, day).firstPlanSlot()));
         }
       }
       return plan;
@@ -312,26 +318,39 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
             known ->
                 stored.isPresent()
                     && (known.run() != stored.run()
-                        || known.findRoundNumber(agent.number()).orElse(0) != stored.round()));
+                        || known.findRoundNumber(agent.number()).orElse(0) != stored.round()
+                        || (known.wasFollowedBy(agent.number()) && !stored.continuesBackup())));
     if (newRound
         .filter(known -> known.replansElapsedSlots() && known.run() >= stored.run())
         .isPresent()) {
       served = ServedPlan.NONE;
     } else if (newRound.filter(known -> known.wasFollowedBy(agent.number())).isPresent()) {
-      // Until this process began to serve the day, a disk that is lost served this round.
-      int firstSlot = rounds.getServed().recordServedSlot(day.date().toString(), elapsedCount);
+      // A disk that is lost served this round until this process began to serve the day. A disk
+      // that got its first plans after the cutoff had replaced it by then.
+      int firstSlot =
+          stored
+              .firstPlanSlot()
+              .filter(slot -> slot >= newRound.get().request().getFrozenSlotCount())
+              .orElseGet(
+                  () -> rounds.getServed().recordServedSlot(day.date().toString(), elapsedCount));
       served =
           derivePlan(agent, day, round, ServedPlan.NONE, previous)
               .map(lost -> lost.overwriteFirstSlots(stored, firstSlot))
               .orElse(stored)
               .withElapsedSlotCount(elapsedCount);
-    } else if (newRound.filter(known -> !known.isFinal()).isPresent()) {
-      // A round that is not final comes into force at its cutoff, without any event.
+    } else if (!stored.isPresent()
+        && round.filter(known -> !known.isFinal() && !known.replansElapsedSlots()).isPresent()) {
+      // A cutoff brings no round into force while the host is off.
+      int firstSlot = rounds.getServed().recordServedSlot(day.date().toString(), elapsedCount);
       served =
-          stored.withElapsedSlotCount(
-              Math.min(
-                  elapsedCount,
-                  Math.max(stored.elapsedSlotCount(), newRound.get().countElapsedSlots())));
+          rounds
+              .getClock()
+              .findPreviousProcessMillis()
+              .flatMap(rounds.getRounds(day.date().toString())::findInForce)
+              .filter(last -> firstSlot > 0 && last.run() != round.get().run())
+              .flatMap(last -> derivePlan(agent, day, Optional.of(last), ServedPlan.NONE, previous))
+              .map(plan -> plan.toServedPlan(firstSlot))
+              .orElse(served);
     }
     return derivePlan(agent, day, round, served, previous);
   }

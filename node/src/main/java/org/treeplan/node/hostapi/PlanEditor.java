@@ -86,9 +86,14 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
   }
 
   /**
-   * Makes each update of the rounds also update the instructions and the plans of {@code agents}.
+   * Makes each update of the rounds also update the instructions and the plans of {@code agents},
+   * and gives the store the time.
    */
   void followRounds(List<AgentConfig> agents) {
+    store.setElapsedSlotCounter(
+        date ->
+            HomeSchedule.countElapsedSlots(
+                schedule.createDay(LocalDate.parse(date)), schedule.getNow()));
     schedule
         .rounds()
         .setInterceptor(
@@ -113,11 +118,9 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
         if (!schedule.isFinal(date)
             && !schedule.rounds().getRounds(date.toString()).lostRounds().isEmpty()) {
           reviseOutdatedPlans(agent, previous, PlanVersion::freezesNextDay);
+          updateCarryOver(agent, schedule.createDay(date));
         }
-        reviseOutdatedPlans(
-            agent,
-            next,
-            latest -> !latest.isEquivalentTo(schedule.addCarryOver(agent, next, latest)));
+        updateCarryOver(agent, next);
         lowerReservations(agent, schedule.createDay(date));
       } catch (IOException | RefusedException e) {
         LOG.error(
@@ -223,6 +226,11 @@ record PlanEditor(HomeSchedule schedule, HostQueries host, PlanStore store) {
           day.date().toString(),
           latest -> latest.limitReservation(schedule.estimateOpeningMillis(day)));
     }
+  }
+
+  private void updateCarryOver(AgentConfig agent, DeliveryDay day) throws IOException {
+    reviseOutdatedPlans(
+        agent, day, latest -> !latest.isEquivalentTo(schedule.addCarryOver(agent, day, latest)));
   }
 
   private void reviseOutdatedPlans(

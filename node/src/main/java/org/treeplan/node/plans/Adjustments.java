@@ -130,13 +130,36 @@ record Adjustments(
             isFromFormat4)
         : new Adjustments(
             carryOver,
-            load,
+            keepAlignedNight(load),
             continuing,
             load,
             followed.payload(),
             kept,
             requestMillis,
             isFromFormat4);
+  }
+
+  /**
+   * Plans keep the night that they took from an instruction, also if the next day's result is lost.
+   */
+  private FixedLoad keepAlignedNight(FixedLoad load) {
+    int[] aligned = alignment.watts();
+    Optional<Integer> nightSlot =
+        alignment
+            .nextDaySlot()
+            .filter(
+                start ->
+                    start < load.watts().length
+                        && start < aligned.length
+                        && Arrays.equals(
+                            aligned,
+                            start,
+                            aligned.length,
+                            load.watts(),
+                            start,
+                            load.watts().length));
+    return new FixedLoad(
+        load.watts(), load.elapsedSlotCount(), load.nextDaySlot().or(() -> nightSlot));
   }
 
   /**

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -185,8 +186,12 @@ final class DateStore {
     };
   }
 
-  /** Syncs one segment to disk, then makes its {@code versions}, by agent, the newest. */
-  void writeSegment(List<Map.Entry<Integer, PlanVersion>> versions, boolean isPinned)
+  /**
+   * Syncs one segment to disk, then makes its {@code versions}, by agent, the newest. Deletes it
+   * instead, and returns false, unless {@code isCurrent} holds after the sync.
+   */
+  boolean writeSegment(
+      List<Map.Entry<Integer, PlanVersion>> versions, boolean isPinned, BooleanSupplier isCurrent)
       throws IOException {
     int firstAgent = versions.get(0).getKey();
     SegmentName segment;
@@ -208,8 +213,14 @@ final class DateStore {
       deleteQuietly(file);
       throw e;
     }
+    if (!isCurrent.getAsBoolean()) {
+      Files.delete(file);
+      DurableFiles.syncDirectory(directory);
+      return false;
+    }
     confirmSegment(segment, versions, isPinned)
         .forEach(obsolete -> deleteQuietly(getFile(obsolete)));
+    return true;
   }
 
   /** Adds a written segment to the index, and returns the segments that it makes obsolete. */

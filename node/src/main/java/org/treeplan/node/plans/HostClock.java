@@ -51,6 +51,11 @@ public final class HostClock {
                     () -> MessageFile.writeMessage(file, CODEC.encode(new StoredTime(millis)))));
   }
 
+  /** Returns the last time that the previous process stored, at most a slot before its end. */
+  public Optional<Long> findPreviousProcessMillis() {
+    return timeAtStart.map(StoredTime::ledgerMillis);
+  }
+
   private OptionalLong findLowerBoundMillis() {
     long uptimeMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     return timeAtStart.stream().mapToLong(time -> time.ledgerMillis() + uptimeMillis).findAny();

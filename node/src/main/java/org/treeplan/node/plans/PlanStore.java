@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ public final class PlanStore implements PlanSource {
 
   static final int MAX_DATE_COUNT = 128;
   private static final int UNLIMITED_DAYS_AHEAD = 7;
+  private static final int MAX_WRITE_ATTEMPTS = 3;
   static final Duration RETENTION = Duration.ofDays(35);
 
   private static final Logger LOG = LoggerFactory.getLogger(PlanStore.class);
@@ -61,6 +63,7 @@ public final class PlanStore implements PlanSource {
   private final Map<String, DateStore> dates = new ConcurrentHashMap<>();
   private final Object[] agentLocks = Stream.generate(Object::new).limit(64).toArray();
   private volatile String latestJoinDate = "";
+  private volatile ToIntFunction<String> countElapsedSlots = date -> 0;
 
   public PlanStore(Path directory) throws IOException {
     this.directory = directory;
@@ -75,6 +78,13 @@ public final class PlanStore implements PlanSource {
         }
       }
     }
+  }
+
+  /**
+   * Makes each write for an ISO date start again if {@code counter} changes before it is synced.
+   */
+  public void setElapsedSlotCounter(ToIntFunction<String> counter) {
+    countElapsedSlots = counter;
   }
 
   @Override
@@ -272,13 +282,18 @@ public final class PlanStore implements PlanSource {
       throws IOException {
     synchronized (getLock(agent)) {
       Optional<PlanVersion> latest = findLatest(agent, date);
-      PlanVersion version =
-          createVersion
-              .apply(latest)
-              .withOptOut(hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
-              .withReservation(reservedAfterMillis);
-      addVersions(agent, date, latest.stream().toList(), List.of(version));
-      return version;
+      return addVersions(
+              agent,
+              date,
+              latest.stream().toList(),
+              () ->
+                  List.of(
+                      createVersion
+                          .apply(latest)
+                          .withOptOut(
+                              hasPersistentOptOut(agent, date) ? OptOut.PERSISTENT : OptOut.NONE)
+                          .withReservation(reservedAfterMillis)))
+          .get(0);
     }
   }
 
@@ -323,9 +338,8 @@ public final class PlanStore implements PlanSource {
       int agent, String date, UnaryOperator<PlanVersion> revision) throws IOException {
     synchronized (getLock(agent)) {
       List<PlanVersion> latest = listLatest(agent, date);
-      List<PlanVersion> revised = latest.stream().map(revision).toList();
-      addVersions(agent, date, latest, revised);
-      return revised.stream().findFirst();
+      return addVersions(agent, date, latest, () -> latest.stream().map(revision).toList()).stream()
+          .findFirst();
     }
   }
 
@@ -333,17 +347,30 @@ public final class PlanStore implements PlanSource {
     return agentLocks[Math.floorMod(agent, agentLocks.length)];
   }
 
-  /** Writes {@code added} unless it repeats {@code latest}. Both are newest first. */
-  private void addVersions(
-      int agent, String date, List<PlanVersion> latest, List<PlanVersion> added)
+  /**
+   * Writes and returns the result of {@code createVersions}, unless it repeats {@code latest}. Both
+   * are newest first. The earlier versions are served until the sync ends, so the new ones must
+   * continue the slots that have elapsed by then.
+   */
+  private List<PlanVersion> addVersions(
+      int agent, String date, List<PlanVersion> latest, Supplier<List<PlanVersion>> createVersions)
       throws IOException {
-    if (latest.size() != added.size()
-        || IntStream.range(0, added.size())
-            .anyMatch(index -> !isRepetition(agent, date, latest.get(index), added.get(index)))) {
+    for (int attempt = 0; attempt < MAX_WRITE_ATTEMPTS; attempt++) {
+      int elapsedCount = countElapsedSlots.applyAsInt(date);
+      List<PlanVersion> added = createVersions.get();
+      if (latest.size() == added.size()
+          && IntStream.range(0, added.size())
+              .allMatch(index -> isRepetition(agent, date, latest.get(index), added.get(index)))) {
+        return added;
+      }
       var entries = new ArrayList<Map.Entry<Integer, PlanVersion>>();
       added.forEach(version -> entries.add(0, Map.entry(agent, version)));
-      openDate(date).writeSegment(entries, false);
+      if (openDate(date)
+          .writeSegment(entries, false, () -> countElapsedSlots.applyAsInt(date) == elapsedCount)) {
+        return added;
+      }
     }
+    throw new IOException("a slot ended during each of " + MAX_WRITE_ATTEMPTS + " syncs");
   }
 
   /**
@@ -371,7 +398,7 @@ public final class PlanStore implements PlanSource {
           }
         });
     if (!missing.isEmpty()) {
-      openDate(date).writeSegment(List.copyOf(missing.entrySet()), true);
+      openDate(date).writeSegment(List.copyOf(missing.entrySet()), true, () -> true);
     }
   }
 

@@ -83,6 +83,7 @@ public final class ServedFiles {
         || !earlier.setpoints().equals(plan.setpoints())
         || earlier.run() != plan.run()
         || earlier.round() != plan.round()
+        || earlier.continuesBackup() != plan.continuesBackup()
         || earlier.versionMillis() != plan.versionMillis()) {
       changedShards.add(shard);
     }

@@ -151,6 +151,31 @@ class DiskErrorTest extends HomeRoutesFixture {
     assertChargingHours(16);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRequestThatWaitsForAStalledSyncRepeatsNoLoad(boolean isOptOut) throws IOException {
+    putPlans(TODAY, -1, 18, 10);
+    commitPlan(1);
+    setHour(9);
+    store.setElapsedSlotCounter(
+        date -> {
+          if (Files.exists(directory.resolve("plans/2027-02-02/000000000002-0.segment"))) {
+            setHour(11);
+          }
+          return HomeSchedule.countElapsedSlots(TODAY, now);
+        });
+
+    int status =
+        isOptOut
+            ? fetchStatus("PUT", "opt-out/" + TODAY.date(), "")
+            : submitPlans(TODAY, "", createCarPlan(TODAY, 9, 36, 18));
+
+    assertChargingHours(10);
+    assertThat(status).isEqualTo(isOptOut ? 200 : 400);
+    restartHost();
+    assertChargingHours(10);
+  }
+
   private void damageSecondSegment() throws IOException {
     Files.write(directory.resolve("plans/2027-02-02/000000000002-0.segment"), new byte[9]);
     restartHost();

@@ -361,25 +361,22 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertChargingHours(20);
   }
 
-  @Test
-  void anOptOutKeepsTheReservedPlansThatAnAmendmentHasTaken() throws IOException {
-    putPlans(TODAY, -1, 16);
+  @ParameterizedTest
+  @CsvSource({"-5", "8"})
+  void aCutoffChangesNoSlotWhileTheHostIsOff(int stopHour) throws IOException {
+    putPlans(TODAY, -1, 21, 10);
     commitPlan(0);
-    submitPlans(
-        TODAY,
-        "?next_run=true",
-        createCarPlan(TODAY, 0, 36, 12, 22),
-        createCarPlan(TODAY, 0, 36, 16, 22));
-    setHour(10);
-    ledger.openRun(now, false).commitPlan(store, 1);
-    setHour(14);
+    setHour(stopHour);
+    storeRound(ledger.openRun(now.plusSeconds(300), false).commitPlan(store, 1).createOpenRound());
+    api.checkTime();
+    rounds.close();
+    assertChargingHours(21);
+
+    restartHost();
+    setHour(13);
     storeRound(ledger.createRound(now, List.of()));
-    setHour(20);
-    assertChargingHours(16, 22);
 
-    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
-
-    assertChargingHours(16, 22);
+    assertChargingHours(21);
   }
 
   @Test

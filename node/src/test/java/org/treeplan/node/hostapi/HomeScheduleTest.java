@@ -20,11 +20,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
@@ -171,6 +173,15 @@ class HomeScheduleTest {
   @Test
   void aLostRunAndAReplacedDiskChangeNoElapsedSlot() throws IOException {
     faultsAndLateRequestsChangeNoElapsedSlot(5093);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5061,false", "5096,false", "6604,false", "5093,true", "6617,true"})
+  void historiesWithReservedPlansAndLateOrLostRunsHold(int seed, boolean hasNewForecasts)
+      throws IOException {
+    hasFaults = true;
+    variesPlans = hasNewForecasts;
+    applyHistory(seed);
   }
 
   private void applyHistory(int seed) throws IOException {
@@ -364,7 +375,15 @@ class HomeScheduleTest {
     boolean endsAtMidnight =
         variesPlans
             && Arrays.stream(hours).allMatch(hour -> hour < daySlotCount)
-            && random.nextBoolean();
+            && random.nextBoolean()
+            // See LostDiskTest.aShorterRevisionRemovesTheNightChargeOfABackup.
+            && !(day.submitted == null
+                && day.hasPlans
+                && instructedHour >= daySlotCount
+                && days.stream()
+                    .skip(day.number + 1)
+                    .limit(1)
+                    .anyMatch(next -> next.submitted != null));
     int[][] watts = new int[hours.length][];
     for (int index = 0; index < hours.length; index++) {
       watts[index] = Arrays.copyOf(included, endsAtMidnight ? daySlotCount : slotCount);
@@ -482,7 +501,12 @@ class HomeScheduleTest {
       KnownRound round = day.ledger.createRound(now, List.of());
       Request request = findRequestInForce(day, Optional.of(round));
       PlanSet plans = findVersion(day, request).getPlans();
-      int[] indexes = findContinuingPlans(day, plans, createFixedLoad(day, round));
+      int[] indexes =
+          findContinuingPlans(
+              day,
+              plans,
+              createFixedLoad(day, round),
+              createElapsedLoad(day, day.getCurrentHour()));
       assertThat(indexes).as("the plans that continue after %s", history).isNotEmpty();
       int index = indexes[random.nextInt(indexes.length)];
       if (!variesPlans && request.reservedAfterMillis() == 0) {
@@ -596,7 +620,14 @@ class HomeScheduleTest {
       day.isOptedOut = store.hasPersistentOptOut(0, day.date);
       KnownRound result = day.ledger.createRound(now, List.of(day.ledger.restorePlan(store)));
       // An old disk can have a run that the ledger has lost since, and no longer lists.
-      rounds.updateRounds(day.date, known -> known.withLostRuns(Set.of(result.run() + 1)));
+      rounds.updateRounds(
+          day.date,
+          known ->
+              known.withLostRuns(
+                  known.rounds().stream()
+                      .filter(round -> !day.ledger.hasRun(round))
+                      .map(KnownRound::run)
+                      .collect(Collectors.toSet())));
       storeRound(day, result);
     }
   }
@@ -711,13 +742,7 @@ class HomeScheduleTest {
   }
 
   private static boolean canContinue(Day day, PlanSet plans, FixedLoad... loads) {
-    return IntStream.range(0, plans.getPlanCount())
-        .map(index -> findHour(day, plans.getWatts(index)))
-        .anyMatch(
-            hour ->
-                Stream.of(loads)
-                    .noneMatch(
-                        fixed -> crossesBoundary(fixed, findHour(day, fixed.watts()), hour)));
+    return findContinuingPlans(day, plans, loads).length > 0;
   }
 
   private static FixedLoad createElapsedLoad(Day day, long hour) {
@@ -740,16 +765,22 @@ class HomeScheduleTest {
             .filter(unused -> round.request().amendment().orElseThrow().freezesNextDay()));
   }
 
-  /** Of the plans that run the device once, returns the nearest in the fixed slots. */
-  private static int[] findContinuingPlans(Day day, PlanSet plans, FixedLoad fixed) {
+  /** Of the plans that run the device once, returns the nearest to the first of {@code loads}. */
+  private static int[] findContinuingPlans(Day day, PlanSet plans, FixedLoad... loads) {
     int[] indexes =
         IntStream.range(0, plans.getPlanCount())
             .filter(
                 index ->
-                    !crossesBoundary(
-                        fixed, findHour(day, fixed.watts()), findHour(day, plans.getWatts(index))))
+                    Stream.of(loads)
+                        .noneMatch(
+                            fixed ->
+                                crossesBoundary(
+                                    fixed,
+                                    findHour(day, fixed.watts()),
+                                    findHour(day, plans.getWatts(index)))))
             .toArray();
-    IntToLongFunction computeDistance = index -> fixed.computeDistanceWatts(plans.getWatts(index));
+    IntToLongFunction computeDistance =
+        index -> loads[0].computeDistanceWatts(plans.getWatts(index));
     long minDistance = Arrays.stream(indexes).mapToLong(computeDistance).min().orElse(0);
     return Arrays.stream(indexes)
         .filter(index -> computeDistance.applyAsLong(index) == minDistance)

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.protocol.host.KnownRound;
 
 /** Requests at a host that follows the ledger's backup of its plan. */
 class LostDiskTest extends HomeRoutesFixture {
@@ -87,6 +89,54 @@ class LostDiskTest extends HomeRoutesFixture {
     readBackup();
 
     assertThat(listScheduledHours()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup has no setpoints that tell a night load from the base load",
+      withExceptions = AssertionError.class)
+  void aShorterRevisionRemovesTheNightChargeOfABackup() throws IOException {
+    putPlans(TODAY, -1, 18, 26);
+    commitPlan(1);
+    readBackup();
+    putPlans(TOMORROW, 2, 19);
+
+    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18));
+
+    assertChargingHours(18, 43);
+  }
+
+  @Test
+  void aRestartKeepsTheSlotsThatANewDiskHasServed() throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    commitPlan(1);
+    setHour(13);
+    loseDisk();
+    putPlans(TODAY, -1, 18, 21);
+    KnownRound.RestoredPlan backup = ledger.restorePlan(store);
+    setHour(20);
+    restartHost();
+
+    storeRound(ledger.createRound(now, List.of(backup)));
+
+    assertChargingHours(18);
+  }
+
+  @Test
+  void aCopyFromAnOpenAmendmentRepeatsNoLoadOfItsResult() throws IOException {
+    putPlans(TODAY, -1, 21, 10);
+    commitPlan(0);
+    setHour(8);
+    storeRound(ledger.openRun(now.plusSeconds(300), false).commitPlan(store, 1).createOpenRound());
+    restartHost();
+    setHour(13);
+
+    // The backup proves that a later state of this disk has followed the amendment.
+    var backup =
+        new KnownRound.RestoredPlan(ledger.restorePlan(store).backup(), Optional.empty(), 0);
+    storeRound(ledger.createRound(now, List.of(backup)));
+
+    assertChargingHours(10);
   }
 
   private void readBackup() throws IOException {

@@ -442,7 +442,16 @@ class RevisedPlansTest extends HomeRoutesFixture {
                     .getServed()
                     .putPlan(
                         "2027-02-02",
-                        new ServedPlan(agent, new int[96], Optional.empty(), 1, 0, 0, 0)));
+                        new ServedPlan(
+                            agent,
+                            new int[96],
+                            Optional.empty(),
+                            1,
+                            0,
+                            0,
+                            0,
+                            Optional.empty(),
+                            false)));
 
     rounds.getServed().syncChanges();
     restartHost();

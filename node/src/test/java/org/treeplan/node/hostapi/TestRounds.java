@@ -32,7 +32,9 @@ final class TestRounds {
   private final AgentConfig agent;
   private final DeliveryDay day;
   private final List<Amendment.Ancestor> ancestors = new ArrayList<>();
+  private final List<RunRequest> lostRequests = new ArrayList<>();
   private RunRequest request;
+  private long nonce;
   private long openedAtMillis;
   private Token token = Token.STANDARD_PROFILE;
   private Token inheritedToken;
@@ -79,7 +81,7 @@ final class TestRounds {
     long seconds = Duration.between(day.getStart(), now).toSeconds();
     request =
         new RunRequest(
-                1,
+                ++nonce,
                 day.date().toString(),
                 day.timeZone().getId(),
                 day.getStart().toEpochMilli(),
@@ -121,8 +123,14 @@ final class TestRounds {
       return Set.of();
     }
     long run = getRun();
+    lostRequests.add(request);
     rollback.run();
     return Set.of(run);
+  }
+
+  /** Unlike the ledger, this class gives the key of a lost run to the next one. */
+  boolean hasRun(KnownRound round) {
+    return lostRequests.stream().noneMatch(lost -> lost.nonce() == round.request().nonce());
   }
 
   TestRounds setTotalWatts(long[] watts) {
@@ -187,6 +195,12 @@ final class TestRounds {
   KnownRound createInheritedRound() {
     return createRound(
         inheritedToken, new KnownRound.Confirmation(0, false, openedAtMillis), List.of());
+  }
+
+  /** Returns the last round, as a host stores it before the run is final. */
+  KnownRound createOpenRound() {
+    return createRound(
+        token, new KnownRound.Confirmation(9, false, openedAtMillis, new int[0], true), List.of());
   }
 
   private KnownRound createRound(

@@ -73,10 +73,12 @@ public record KnownRound(
    *
    * @param roundsByRow each token's round, or -1 if none is known; empty if all are of {@code
    *     round}
+   * @param isOpen whether the run had yet to close, so that the host has not backed the tokens up
    */
-  public record Confirmation(int round, boolean isFinal, long timeMillis, int[] roundsByRow) {
+  public record Confirmation(
+      int round, boolean isFinal, long timeMillis, int[] roundsByRow, boolean isOpen) {
     public Confirmation(int round, boolean isFinal, long timeMillis) {
-      this(round, isFinal, timeMillis, new int[0]);
+      this(round, isFinal, timeMillis, new int[0], false);
     }
   }
 
@@ -114,9 +116,16 @@ public record KnownRound(
                     .noneMatch(
                         known ->
                             known.request.getFirstRun(known.run) == request.getFirstRun(run)
+                                && !known.isOpenRepeatRun()
                                 && known.hasToken(agents[row], tokens.get(row))))
         .forEach(rows::set);
     return copyWith(confirmation, restoredPlans, rows);
+  }
+
+  /** No agent follows such a round before its cutoff. */
+  private boolean isOpenRepeatRun() {
+    return !request.getAncestors().isEmpty()
+        && confirmation.filter(Confirmation::isOpen).isPresent();
   }
 
   public boolean isFinal() {

@@ -58,7 +58,8 @@ final class PolledTokens {
   Function<KnownRounds, KnownRound> captureRound(long timeMillis) {
     TokenTable captured = tokens.copy();
     int[] capturedRounds = rounds.clone();
-    var confirmation = new KnownRound.Confirmation(latestRound, false, timeMillis, capturedRounds);
+    var confirmation =
+        new KnownRound.Confirmation(latestRound, false, timeMillis, capturedRounds, true);
     RunRequest request = spec.request().withLookaheadIncluded(includesLookahead);
     return stored -> {
       Optional<KnownRound> earlier = stored.findRound(spec.key());

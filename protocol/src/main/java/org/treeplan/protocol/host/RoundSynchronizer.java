@@ -250,7 +250,11 @@ final class RoundSynchronizer {
         tokens.request(),
         Optional.of(
             new KnownRound.Confirmation(
-                tokens.round(), tokens.isFinal(), ledgerTimeMillis.getAsLong())),
+                tokens.round(),
+                tokens.isFinal(),
+                ledgerTimeMillis.getAsLong(),
+                new int[0],
+                !tokens.isLast())),
         tokens.totalWatts(),
         tokens.agents(),
         tokens.tokens(),

@@ -14,6 +14,8 @@ import org.treeplan.core.plan.FixedLoad;
  * @param round that run's round
  * @param versionMillis the earliest opening time of a run that may use the plan's version; 0 if the
  *     plan is of no current version
+ * @param firstPlanSlot the slot in which this disk got its first plans, if the day had begun
+ * @param continuesBackup whether the host knew that a lost disk had followed that round
  */
 public record ServedPlan(
     int agent,
@@ -22,9 +24,11 @@ public record ServedPlan(
     int elapsedSlotCount,
     long run,
     int round,
-    long versionMillis) {
+    long versionMillis,
+    Optional<Integer> firstPlanSlot,
+    boolean continuesBackup) {
   public static final ServedPlan NONE =
-      new ServedPlan(-1, new int[0], Optional.empty(), 0, 0, 0, 0);
+      new ServedPlan(-1, new int[0], Optional.empty(), 0, 0, 0, 0, Optional.empty(), false);
 
   public boolean isPresent() {
     return watts.length > 0;
@@ -35,7 +39,21 @@ public record ServedPlan(
   }
 
   public ServedPlan withElapsedSlotCount(int count) {
-    return new ServedPlan(agent, watts, setpoints, count, run, round, versionMillis);
+    return new ServedPlan(
+        agent, watts, setpoints, count, run, round, versionMillis, firstPlanSlot, continuesBackup);
+  }
+
+  public ServedPlan withFirstPlanSlot(Optional<Integer> slot) {
+    return new ServedPlan(
+        agent,
+        watts,
+        setpoints,
+        elapsedSlotCount,
+        run,
+        round,
+        versionMillis,
+        slot,
+        continuesBackup);
   }
 
   /**

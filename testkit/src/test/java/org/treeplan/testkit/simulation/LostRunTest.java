@@ -227,7 +227,9 @@ class LostRunTest {
         .getHosts()
         .get(home)
         .getDisk()
-        .storeServedPlan(date, new ServedPlan(home, watts[1], Optional.empty(), 12, 0, 0, 0));
+        .storeServedPlan(
+            date,
+            new ServedPlan(home, watts[1], Optional.empty(), 12, 0, 0, 0, Optional.empty(), false));
   }
 
   @Test
