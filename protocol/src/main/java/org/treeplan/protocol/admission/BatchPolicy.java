@@ -22,6 +22,7 @@ public final class BatchPolicy {
 
   private final ArrivalMonitor arrivals = new ArrivalMonitor();
   private final boolean isAwaited;
+  private final int minMovers;
   private final SearchDelay delay;
 
   /** Times are in milliseconds until the run closes, so they fall. */
@@ -38,6 +39,12 @@ public final class BatchPolicy {
   private boolean fitsAgain;
   private int lastBatchSize;
 
+  /** The batch size on which the root has ordered the latest iteration. */
+  private int plannedSize;
+
+  /** The latest batches in a row that have each lost enough members for another batch. */
+  private int partialCount;
+
   /** Whether the coordinator may have split the batch that was subtracted last. */
   private boolean retriesPart;
 
@@ -48,8 +55,8 @@ public final class BatchPolicy {
   public BatchPolicy(RunSpec spec, boolean hasRoundZero, boolean hasSearchRound) {
     long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     isAwaited = spec.request().finalizeWhenConverged() || spec.request().findBase().isPresent();
-    delay =
-        new SearchDelay(
+    minMovers = spec.request().tree().minMovers();
+    delay = new SearchDelay(
             spec,
             !isAwaited && !hasSearchRound && !spec.request().search().isClassic(),
             hasRoundZero);
@@ -64,6 +71,7 @@ public final class BatchPolicy {
 
   public void recordMemberCounts(
       MemberCounts latest, long millisSinceStart, long millisUntilClose) {
+    plannedSize = memberCounts.batchSize();
     memberCounts = latest;
     nowMillis = millisUntilClose;
     arrivals.recordArrivals(latest.arrivalCount(), millisSinceStart);
@@ -76,10 +84,13 @@ public final class BatchPolicy {
             && failedCount < MAX_AWAITED_ATTEMPTS;
   }
 
-  /** Records the outcome of an iteration that was to open a batch. */
-  public void recordAttempt(boolean wasOpened) {
-    if (wasOpened) {
+  /** Records an iteration that was to open a batch, and has opened {@code openedSize} offsets. */
+  public void recordAttempt(int openedSize) {
+    if (openedSize > 0) {
       openedCount++;
+      // A member that an earlier batch has lacked can become available during this one.
+      int availableSize = Math.max(plannedSize, memberCounts.batchSize() - memberCounts.arrivalCount());
+      partialCount = availableSize - openedSize >= minMovers ? partialCount + 1 : 0;
       isDelayedBatchDue = false;
       fitsAgain = false;
       isLastBatchRetry = hasPartToRetry();
@@ -101,6 +112,7 @@ public final class BatchPolicy {
    * they are retried after an exponential backoff.
    */
   public void recordSubtraction() {
+    partialCount = 0;
     retriesPart = subtractionCount > 0 && !isLastBatchRetry;
     exposedRetryMillis =
         nowMillis - (FIRST_BACKOFF_MILLIS << Math.min(2 * ++subtractionCount, Integer.SIZE));
@@ -161,6 +173,7 @@ public final class BatchPolicy {
         && (isScheduled
             || isDelayedBatchDue
             || fitsAgain
+ || (partialCount > 0 && partialCount < MAX_AWAITED_ATTEMPTS)
             || hasPartToRetry()
             || isUnscheduled
             || (memberCounts.hasExposedBatch() && nowMillis <= exposedRetryMillis));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.treeplan.protocol.message.MemberCounts;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TestSpecs;
@@ -21,7 +23,7 @@ class BatchPolicyTest {
     for (long seconds = 1; seconds < windowSeconds; seconds++) {
       recordCounts(seconds, 2, seconds < 16 ? 0 : 32);
       if (policy.isDue()) {
-        policy.recordAttempt(true);
+        policy.recordAttempt(32);
         batchSeconds.add(windowSeconds - seconds);
       }
     }
@@ -34,7 +36,7 @@ class BatchPolicyTest {
     recordCounts(100, 0, 32);
     assertThat(policy.isDue()).isTrue();
 
-    policy.recordAttempt(false);
+    policy.recordAttempt(0);
     assertThat(policy.isDue()).isFalse();
     assertThat(policy.isPending()).isTrue();
 
@@ -45,13 +47,26 @@ class BatchPolicyTest {
   @Test
   void reopensASubtractedBatchOnceItFits() {
     recordCounts(100, 0, 32);
-    policy.recordAttempt(true);
+    policy.recordAttempt(32);
     policy.recordSubtraction();
     recordCounts(200, 0, 32);
     assertThat(policy.isDue()).isFalse();
 
     policy.recordFit();
     assertThat(policy.isDue()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 0, 32, true", "63, 0, 32, false", "32, 0, 64, true", "32, 32, 64, false"})
+  void repeatsOnlyABatchThatHasOmittedMinMoversEarlierOffsets(
+      int plannedSize, int arrivalCount, int laterSize, boolean isRepeated) {
+    policy.recordSubtraction();
+    recordCounts(windowSeconds - 10, 0, plannedSize);
+    recordCounts(windowSeconds - 9, arrivalCount, laterSize);
+    policy.recordAttempt(32);
+    recordCounts(windowSeconds - 8, 0, 32);
+
+    assertThat(policy.isDue()).isEqualTo(isRepeated);
   }
 
   private void recordCounts(long seconds, int arrivalCount, int batchSize) {

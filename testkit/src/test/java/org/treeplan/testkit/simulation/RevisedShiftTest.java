@@ -143,7 +143,7 @@ class RevisedShiftTest {
     date.startRun(createPeakWithLimit(60_000), 60);
 
     date.submitPlans(IntStream.range(0, 40), agent -> createPlans(addLoad(zero, 75, 1, 11_000)));
-    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+    date.cluster.awaitFinalRuns();
 
     assertThat(date.getPeakWatts()).isEqualTo(140 * 700);
   }

@@ -63,17 +63,12 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the run closes without offsets that fit",
-      withExceptions = Violation.class)
   void countsOffsetsThatLowerTheCost() {
     assertFinalRun(Name.RANDOM, 920970);
+    assertFinalRun(Name.RANDOM_GRID, 920970);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the run closes without offsets that fit",
-      withExceptions = Violation.class)
   void anAmendmentCountsOffsetsThatLowerTheCost() {
     assertFinalRun(Name.RANDOM, 920348);
   }

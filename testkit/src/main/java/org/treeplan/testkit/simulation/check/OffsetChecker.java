@@ -44,6 +44,9 @@ final class OffsetChecker implements Observer {
 
   private long joinIteration = -1;
 
+  /** The key of the run to which the iterations belong. Each run numbers its own. */
+  private long polledRun;
+
   OffsetChecker(Simulation simulation, RoundChecker rounds) {
     this.simulation = simulation;
     this.rounds = rounds;
@@ -52,6 +55,10 @@ final class OffsetChecker implements Observer {
   @Override
   public void onSend(int from, int to, Message message, byte[] bytes) {
     if (message instanceof Message.RelayPoll relay && relay.poll().kind() == IterationKind.JOIN) {
+      if (relay.poll().grant().grant().run() != polledRun) {
+        polledRun = relay.poll().grant().grant().run();
+        offsetIterations.clear();
+      }
       joinIteration = relay.poll().iteration();
     } else if (message instanceof Message.MemberAnswer answer && answer.offer().isPresent()) {
       latestOfferIds.put(answer.member().agent(), answer.offer().get().id());
@@ -137,7 +144,7 @@ final class OffsetChecker implements Observer {
             .mapToLong(agent -> offsetIterations.getOrDefault(agent, -1L))
             .min()
             .orElse(-1);
-    return batchIteration < 0
+    return batchIteration < 0 || polledRun != run.getSpec().key()
         ? waiting
         : offsetIterations.keySet().stream()
             .mapToInt(Integer::intValue)
