@@ -7,10 +7,7 @@ public final class PlanChooser {
   /**
    * The first statistic is the member's regret: the most by which it can lower its weighted load.
    */
-  public static final int STATISTIC_COUNT = 2;
-
-  /** The statistic that bounds how far an estimate overstates the member's weighted load. */
-  public static final int SLACK_INDEX = 1;
+  public static final int STATISTIC_COUNT = 1;
 
   /** A regret is reported in this unit, rounded up. */
   public static final int REGRET_UNIT = 1 << 10;

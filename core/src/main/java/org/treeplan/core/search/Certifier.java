@@ -28,7 +28,7 @@ import org.treeplan.core.plan.Aggregate;
  * slots, a positive numerator proves that no total meets that limit.
  *
  * <p>Members that do not reply are fixed at their working plans. A member that the total counts by
- * an estimate adds a slack to its regret, so the result holds for its real plans. All arithmetic is
+ * an estimate has a slack beside its regret, so the result holds for its real plans. All arithmetic is
  * in integers, and regrets are rounded up. Not thread-safe.
  */
 final class Certifier {
@@ -182,7 +182,7 @@ final class Certifier {
   void recordRegrets(List<long[]> zoneTotals, IterationOutcome outcome, boolean isLastAttempt) {
     BigInteger regret =
         multiply(outcome.statistics()[0], PlanChooser.REGRET_UNIT)
-            .add(multiply(outcome.statistics()[PlanChooser.SLACK_INDEX], PlanChooser.REGRET_UNIT));
+            .add(multiply(outcome.slack(), PlanChooser.REGRET_UNIT));
     if (testedLimit.isPresent()) {
       recordProof(testedLimit.get(), zoneTotals, regret, outcome.isComplete());
     } else if (hasPeak && outcome.replyCount() > 0 && !outcome.hasLateReplies()) {

@@ -10,6 +10,7 @@ import org.treeplan.core.plan.Aggregate;
  * @param proposals all that were offered at the root
  * @param moverCount the movers of all replies, opened or not
  * @param statistics summed over {@code replyCount} members, approved or not
+ * @param slack bounds how far estimates overstate their homes' weighted load, in the regret's unit
  * @param activeAgentCount the connected agents that can move
  * @param hasLateReplies whether a reply has answered an earlier signal
  * @param isPublishable whether privacy permits a round with {@code zoneTotals}
@@ -20,6 +21,7 @@ public record IterationOutcome(
     int replyCount,
     int moverCount,
     long[] statistics,
+    long slack,
     int activeAgentCount,
     boolean hasLateReplies,
     boolean isPublishable) {

@@ -293,7 +293,7 @@ class SearchLoopTest {
 
   private static IterationOutcome createOutcome(List<long[]> totals, int replyCount, long regret) {
     return new IterationOutcome(
-        totals, List.of(), replyCount, 0, new long[] {regret, 0}, AGENT_COUNT, false, true);
+        totals, List.of(), replyCount, 0, new long[] {regret}, 0, AGENT_COUNT, false, true);
   }
 
   private static SearchLoop createLoop(

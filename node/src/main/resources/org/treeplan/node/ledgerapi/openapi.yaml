@@ -798,7 +798,7 @@ components:
         peak_before_watts: {type: [integer, "null"], format: int64, description: "Of the date without optimization, as in `baseline`."}
         peak_watts: {type: [integer, "null"], format: int64}
         lookahead_peak_watts: {type: [integer, "null"], format: int64}
-        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds for the real plans of the connected homes, also those counted by an estimate."}
+        lower_bound_watts: {type: [integer, "null"], format: int64, description: "Holds for the real plans of the connected homes, also those counted by an estimate. Null if their power limits leave no positive bound."}
         certified_gap:
           type: [number, "null"]
           description: (peak - lower bound) / (baseline peak - lower bound), with the peak cost of the day and its lookahead. Null for an amendment.

@@ -164,9 +164,6 @@ public final class Member {
             .getCandidates()
             .chooseMove(
                 poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
-    statistics[PlanChooser.SLACK_INDEX] =
-        EstimateSlack.computeSlack(
-            plans, nearest.index(), poll.signal().orElseThrow().boundWeights());
     Shift next = plans.normalizeShift(new Shift(latest, latest.source().toEligibleIndex(index)));
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);

@@ -223,7 +223,8 @@ public final class SearchModel {
             replyCount,
             moverCount,
             statistics.clone(),
-            activeCount,
+ /* slack= */ 0,
+ activeCount,
             hasLateReplies,
             /* isPublishable= */ true));
     iteration++;

@@ -59,8 +59,8 @@ final class Search {
 
   private boolean isInherited;
 
-  /** Stays true after such homes disconnect, since the loop may keep a bound with their slack. */
-  private boolean hasUncountedHomes;
+  /** Whether the loop's bound may include a slack. */
+  private boolean hasSlack;
 
   private boolean hasUncommittedRevisions;
 
@@ -76,7 +76,7 @@ final class Search {
     proposedBound = committed.certificate();
     retainedBound = stopped.map(search -> search.retainedBound).orElse(RetainedBound.NONE);
     proposedReport = committed.stopReport();
-    hasUncountedHomes = stopped.filter(search -> search.hasUncountedHomes).isPresent();
+    hasSlack = stopped.filter(search -> search.hasSlack).isPresent();
     hasUncommittedRevisions = stopped.filter(Search::hasUncommittedRevisions).isPresent();
     Optional<RootCheckpoint> checkpoint = readCheckpoint(committed);
     totals =
@@ -172,7 +172,6 @@ final class Search {
   /** Voids the claims that do not cover the homes and plans of the latest iteration. */
   void recordMemberCounts(MemberCounts memberCounts) {
     loop.setHasEstimates(memberCounts.hasEstimates());
-    hasUncountedHomes |= memberCounts.uncountedCount() > 0;
     hasUncommittedRevisions |= memberCounts.changedCount() > 0 || memberCounts.revisedCount() > 0;
     if (memberCounts.changedCount() > 0) {
       loop.recordPlanChange();
@@ -304,8 +303,7 @@ final class Search {
       Collector.Outcome sums, List<SealedContent.Proposal> moves, RoleTask.Decide task) {
     MemberCounts memberCounts = task.memberCounts();
     SealedContent.Report report = sums.report();
-    long[] statistics = ReplyLayout.getStatistics(report.statistics());
-    statistics[PlanChooser.SLACK_INDEX] += task.publicSlack();
+    hasSlack = task.publicSlack() > 0 || (hasSlack && loop.getCertificate().isPresent());
     totals = totals.addSums(sumByZone(moves));
     iterationCount++;
     loop.recordOutcome(
@@ -314,8 +312,9 @@ final class Search {
             sums.offered(),
             report.memberCount(),
             ReplyLayout.getMoverCount(report.statistics()),
-            statistics,
-            memberCounts.activeCount(),
+            ReplyLayout.getStatistics(report.statistics()),
+ task.publicSlack(),
+ memberCounts.activeCount(),
             memberCounts.lateReplyCount() > 0,
             rounds.canPublish(totals)));
     LOG.debug(
@@ -340,8 +339,11 @@ final class Search {
     // Absent members are fixed at their working plans, which the last round may not have.
     Optional<Certificate> certificate =
         loop.getCertificate().filter(proof -> !hasNewPlans && proof.lowerBoundWatts() <= peakWatts);
-    // The power limits of such homes can outweigh the whole total.
-    certificate = certificate.filter(proof -> !hasUncountedHomes || proof.lowerBoundWatts() > 0);
+    // The power limits of estimated homes can outweigh the whole total. The earlier bound, which
+    // takes them as fixed, can then exceed the peak of the instructions.
+    boolean isBoundVacuous =
+        hasSlack && loop.getCertificate().filter(proof -> proof.lowerBoundWatts() <= 0).isPresent();
+    certificate = certificate.filter(unused -> !isBoundVacuous);
     // A gap would be meaningless, since the revised plans provably cannot reach the round's peak.
     boolean isPeakObsolete =
         hasUncommittedRevisions
@@ -349,7 +351,7 @@ final class Search {
             && loop.getCertificate()
                 .filter(proof -> proof.lowerBoundWatts() > peakWatts)
                 .isPresent();
-    if (advances || certificate.isPresent() || isPeakObsolete) {
+    if (advances || certificate.isPresent() || isPeakObsolete || isBoundVacuous) {
       retainedBound = new RetainedBound(certificate, 0);
     }
     certificate = retainedBound.findCertificate();

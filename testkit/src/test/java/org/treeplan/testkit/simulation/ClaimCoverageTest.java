@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.PlanSet;
@@ -33,6 +32,7 @@ import org.treeplan.protocol.attendance.RunAttendance;
 class ClaimCoverageTest {
   private static final int AGENT_COUNT = 600;
   private static final int SLOW_COUNT = 24;
+  private static final int POWER_LIMIT_WATTS = 17_250;
   private static final List<PlanSet> HOMES = WorkloadRun.generateHomes(AGENT_COUNT);
 
   @Test
@@ -118,12 +118,13 @@ class ClaimCoverageTest {
   @Test
   void aPeakRunWithAnEstimateHasABound() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 1);
+    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.startRun(PEAK, 60);
 
     date.submitPlans(IntStream.of(0), HOMES::get);
     date.cluster.awaitFinalRuns();
 
-    assertBoundCoversRealPlans(date, 200, 10_000);
+    assertBoundCoversRealPlans(date, 200, 9_000 + POWER_LIMIT_WATTS);
   }
 
   @Test
@@ -178,6 +179,7 @@ class ClaimCoverageTest {
   @Test
   void anAmendmentWithAnEstimateStopsAtAnInfeasibleLimit() {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.executeRun(PEAK);
     date.raisePlans(IntStream.of(0), 200);
 
@@ -259,24 +261,45 @@ class ClaimCoverageTest {
         });
   }
 
-  /** The slack of each revising home is 16 kW in the first case, and 1 kW in the others. */
   @ParameterizedTest
-  @CsvSource({"-5000, 120000", "-990, 10000", "500, 25000"})
-  void aBoundHoldsForRevisionsThatTheTotalLacks(int addedWatts, long toleranceWatts) {
-    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
-    date.startRun(PEAK, 60);
-    date.waitUntilStopped();
-
-    date.raisePlans(IntStream.range(0, 10), addedWatts);
-    date.cluster.awaitFinalRuns();
-
-    assertThat(date.streamEstimatedAgents()).hasSize(10);
-    assertBoundCoversRealPlans(date, 200, toleranceWatts);
+  @ValueSource(ints = {-5000, -990, 500})
+  void aBoundHoldsForRevisionsThatTheTotalLacks(int addedWatts) {
+    assertBoundCoversRealPlans(
+        reviseAfterSearch(2, addedWatts), 200, 9_000 + 2 * (2L * POWER_LIMIT_WATTS + addedWatts));
   }
 
   @Test
+  void aBoundIsWithdrawnIfTheSlackExceedsIt() {
+    assertThat(reviseAfterSearch(10, -5000).getLatestRound().certificate()).isEmpty();
+  }
+
+  @Test
+  void theBoundIsIndependentOfTheOffsetOfASingleEstimate() {
+    assertThat(
+            IntStream.of(500, -2000, -5000)
+                .mapToObj(watts -> reviseAfterSearch(1, watts).getLatestRound())
+                .map(round -> round.certificate().orElseThrow())
+                .distinct())
+        .hasSize(1);
+  }
+
+  private static SimulatedDate reviseAfterSearch(int revisingCount, int addedWatts) {
+    SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
+    date.startRun(PEAK, 60);
+    date.waitUntilStopped();
+    date.raisePlans(IntStream.range(0, revisingCount), addedWatts);
+    date.cluster.awaitFinalRuns();
+    assertThat(date.streamEstimatedAgents()).hasSize(revisingCount);
+    return date;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no positive bound is true for all offsets that many estimates can have",
+      withExceptions = AssertionError.class)
   void aRunWithSlowHomesAndRevisionsUntilTheCloseHasABound() {
-    SimulatedDate date = startRunWithRevisionsUntilClose();
+    SimulatedDate date = startRunWithRevisionsUntilClose(200);
 
     date.waitUntil(date.cluster.getLatestRun()::isFinal);
 
@@ -288,7 +311,7 @@ class ClaimCoverageTest {
       value = "a run has no bound if its last awaited iteration ends after the close",
       withExceptions = AssertionError.class)
   void aRunWhoseLastIterationStallsHasABound() {
-    SimulatedDate date = startRunWithRevisionsUntilClose();
+    SimulatedDate date = startRunWithRevisionsUntilClose(200);
     date.waitUntil(() -> date.getLatestRound().iteration() > 0);
 
     date.simulation.getHosts().forEach(host -> host.pauseFor(30 * SECOND));
@@ -297,8 +320,18 @@ class ClaimCoverageTest {
     assertThat(date.getLatestRound().certificate()).isPresent();
   }
 
-  private static SimulatedDate startRunWithRevisionsUntilClose() {
+  @Test
+  void aRunWithSlowHomesAndOneHomeThatRevisesUntilTheCloseHasABound() {
+    SimulatedDate date = startRunWithRevisionsUntilClose(1);
+
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.getLatestRound().certificate()).isPresent();
+  }
+
+  private static SimulatedDate startRunWithRevisionsUntilClose(int revisingCount) {
     SimulatedDate date = new SimulatedDate(HOMES.subList(0, 200), 0);
+    date.restartWithPowerLimit(POWER_LIMIT_WATTS);
     date.startRun(PEAK, 30);
     IntStream.range(0, 20)
         .forEach(agent -> date.simulation.getAgentFaults().setPermanentDelay(agent, 2 * SECOND));
@@ -306,7 +339,7 @@ class ClaimCoverageTest {
     for (long nanos = 0; nanos < 30 * SECOND; nanos += SECOND / 10) {
       date.simulation
           .getEvents()
-          .schedule(nanos, () -> date.raisePlans(random.ints(1, 0, 200), random.nextInt(1, 100)));
+          .schedule(nanos, () -> date.raisePlans(random.ints(1, 200 - revisingCount, 200), random.nextInt(1, 100)));
     }
     return date;
   }

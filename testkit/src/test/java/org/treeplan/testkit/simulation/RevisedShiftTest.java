@@ -202,10 +202,10 @@ class RevisedShiftTest {
   @Test
   void anAmendmentCountsPlansAboveThePowerLimitsOfItsBase() {
     SimulatedDate date = createPricedDate();
-    restartWithPowerLimit(date, 1500);
+    date.restartWithPowerLimit(1500);
     date.executeRun(PRICES);
 
-    restartWithPowerLimit(date, 20_000);
+    date.restartWithPowerLimit(20_000);
     date.raisePlans(streamRevising(), 15_000);
     date.executeRun(PRICES);
 
@@ -447,13 +447,6 @@ class RevisedShiftTest {
       assertThat(date.cluster.getLatestRun().getLatestSelection(agent).kind())
           .isEqualTo(Selection.Kind.PLAN);
     }
-  }
-
-  private static void restartWithPowerLimit(SimulatedDate date, int watts) {
-    IntStream.range(0, AGENT_COUNT)
-        .forEach(agent -> date.simulation.getPopulation().setPowerLimitWatts(agent, watts));
-    date.simulation.getHosts().forEach(host -> host.killFor(SECOND));
-    date.simulation.getEvents().runFor(5 * SECOND);
   }
 
   private static void resubmitSelections(SimulatedDate date, int addedWatts) {

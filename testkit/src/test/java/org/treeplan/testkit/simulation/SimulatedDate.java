@@ -62,6 +62,13 @@ final class SimulatedDate {
     return new ClusterShape(homes.size(), 8, 0, 3, SLOT_COUNT, link);
   }
 
+  void restartWithPowerLimit(int watts) {
+    IntStream.range(0, plans.size())
+        .forEach(agent -> simulation.getPopulation().setPowerLimitWatts(agent, watts));
+    simulation.getHosts().forEach(host -> host.killFor(SECOND));
+    simulation.getEvents().runFor(5 * SECOND);
+  }
+
   /** Continues with the next date, for which each home submits the same plans. */
   void advanceDate() {
     dayOffset++;
