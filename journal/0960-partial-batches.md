@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | `RANDOM` 920970 | Three batches each lost a cohort to silent holders. They used up the unscheduled batches and the last fixed time, and the root then idled beside an offset that it could open | A batch that opens `min_movers` fewer offsets than were available is followed by another |
 | `RANDOM_GRID` 920970 | The same, but the lost offset became available again during the last batch | Such offsets count as available. New arrivals do not |
-| `RANDOM` 920348 | The checker. Each run numbers its iterations anew, so a reply of the previous run made it judge 40 offsets. The root had tried the only waiting one, which raises the peak by 2 W | `OffsetChecker` keeps the replies of one run |
+| `RANDOM` 920348 | The checker. Each run numbers its iterations anew, so a reply of the previous run made it judge 40 offsets. The root had tried the only waiting one, which raises the peak by 2 W | `OffsetChecker` keeps the replies of one run. It reads them from the relays' sums, since most offsets are sent in place of a move, as `RANDOM_GRID` 232 then showed |
 
 The first is no matter of `min_movers` 1: with the default settings, one holder that crashes during the last batch left its whole cohort's revisions out.
 

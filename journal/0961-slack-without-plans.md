@@ -23,7 +23,7 @@ The argument holds for a proof of infeasibility too. Only the factor is loose: t
 **C13 is therefore open for a run with many estimates, and has no fix within privacy.** Both `k7` scripts are such runs, so subtracting the batch earlier would not give them a bound, and was not built.
 Nor can any search give a bound if all hosts stall before an iteration has had timely answers (`aRunWhoseLastIterationStallsHasABound`).
 
-**Tests.** In `ClaimCoverageTest`, `theBoundIsIndependentOfTheOffsetOfASingleEstimate` fails at d949a0b7. The tests that require a bound or a proof beside an estimate now set a power limit of 17,250 W instead of 100 MW, and allow
+**Tests.** In `ClaimCoverageTest`, `theBoundIsIndependentOfTheOffsetOfASingleEstimate` fails at d949a0b7. The tests that require a bound or a proof beside an estimate now set a power limit of 17,250 W instead of 1 GW, and allow
 for that slack. `aRunWithSlowHomesAndRevisionsUntilTheCloseHasABound` is an expected failure; the same run with one revising home has a bound.
 
 **Cost.** Each estimate lowers the bound by about twice its power limit, 200 kW by default, instead of 1-2 kW. A limit that is infeasible by less is searched for until the iterations run out.

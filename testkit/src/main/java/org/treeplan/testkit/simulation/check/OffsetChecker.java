@@ -39,7 +39,7 @@ final class OffsetChecker implements Observer {
   private final List<Release> releases = new ArrayList<>();
   private final Map<Integer, Long> latestOfferIds = new HashMap<>();
 
-  /** By agent, the latest iteration to which it has replied with its offset. */
+  /** By agent, the latest iteration in which a relay has summed its offset. */
   private final Map<Integer, Long> offsetIterations = new HashMap<>();
 
   private long joinIteration = -1;
@@ -62,9 +62,12 @@ final class OffsetChecker implements Observer {
       joinIteration = relay.poll().iteration();
     } else if (message instanceof Message.MemberAnswer answer && answer.offer().isPresent()) {
       latestOfferIds.put(answer.member().agent(), answer.offer().get().id());
-      if (answer.iteration() == joinIteration && answer.reply().isPresent()) {
-        offsetIterations.put(answer.member().agent(), joinIteration);
-      }
+      } else if (message instanceof Message.RelayReply reply
+        && reply.run() == polledRun
+        && reply.iteration() == joinIteration) {
+      reply.sums().stream()
+          .flatMapToInt(sum -> Arrays.stream(sum.agents()))
+          .forEach(agent -> offsetIterations.put(agent, joinIteration));
     }
   }
 
