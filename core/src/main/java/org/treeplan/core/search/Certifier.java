@@ -28,8 +28,8 @@ import org.treeplan.core.plan.Aggregate;
  * slots, a positive numerator proves that no total meets that limit.
  *
  * <p>Members that do not reply are fixed at their working plans. A member that the total counts by
- * an estimate has a slack beside its regret, so the result holds for its real plans. All arithmetic is
- * in integers, and regrets are rounded up. Not thread-safe.
+ * an estimate has a slack beside its regret, so the result holds for its real plans. All arithmetic
+ * is in integers, and regrets are rounded up. Not thread-safe.
  */
 final class Certifier {
   /**

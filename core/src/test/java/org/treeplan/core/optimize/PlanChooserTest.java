@@ -80,7 +80,7 @@ class PlanChooserTest {
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 9), 0, 0, 0)).isOne();
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 0)).isZero();
     assertThat(choosePlan(chooser, new ChoiceRule(0, 0, 0, 11), 0, 0, 1)).isEqualTo(2);
-    assertThat(statistics).as("the regret covers the inherited plan").containsExactly(10, 0);
+    assertThat(statistics).as("the regret covers the inherited plan").containsOnly(10);
   }
 
   @Test

@@ -56,7 +56,8 @@ public final class BatchPolicy {
     long windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     isAwaited = spec.request().finalizeWhenConverged() || spec.request().findBase().isPresent();
     minMovers = spec.request().tree().minMovers();
-    delay = new SearchDelay(
+    delay =
+        new SearchDelay(
             spec,
             !isAwaited && !hasSearchRound && !spec.request().search().isClassic(),
             hasRoundZero);
@@ -89,7 +90,8 @@ public final class BatchPolicy {
     if (openedSize > 0) {
       openedCount++;
       // A member that an earlier batch has lacked can become available during this one.
-      int availableSize = Math.max(plannedSize, memberCounts.batchSize() - memberCounts.arrivalCount());
+      int availableSize =
+          Math.max(plannedSize, memberCounts.batchSize() - memberCounts.arrivalCount());
       partialCount = availableSize - openedSize >= minMovers ? partialCount + 1 : 0;
       isDelayedBatchDue = false;
       fitsAgain = false;
@@ -173,7 +175,7 @@ public final class BatchPolicy {
         && (isScheduled
             || isDelayedBatchDue
             || fitsAgain
- || (partialCount > 0 && partialCount < MAX_AWAITED_ATTEMPTS)
+            || (partialCount > 0 && partialCount < MAX_AWAITED_ATTEMPTS)
             || hasPartToRetry()
             || isUnscheduled
             || (memberCounts.hasExposedBatch() && nowMillis <= exposedRetryMillis));

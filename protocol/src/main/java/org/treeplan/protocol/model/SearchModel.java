@@ -223,8 +223,8 @@ public final class SearchModel {
             replyCount,
             moverCount,
             statistics.clone(),
- /* slack= */ 0,
- activeCount,
+            /* slack= */ 0,
+            activeCount,
             hasLateReplies,
             /* isPublishable= */ true));
     iteration++;

@@ -227,7 +227,8 @@ public final class Root {
             : Optional.of(search.proposeJoins(approved, withheld));
       }
       case ADMITTING -> {
-        batches.recordAttempt(approved.isEmpty() ? 0 : outcome.orElseThrow().report().memberCount());
+        batches.recordAttempt(
+            approved.isEmpty() ? 0 : outcome.orElseThrow().report().memberCount());
         search.addBatch(approved);
         if (!approved.isEmpty()) {
           revisions.recordBatch();

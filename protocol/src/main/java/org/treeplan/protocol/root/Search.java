@@ -9,7 +9,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.optimize.ChoiceRule;
-import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.optimize.Signal;
 import org.treeplan.core.optimize.ZoneSignal;
 import org.treeplan.core.plan.Aggregate;
@@ -313,8 +312,8 @@ final class Search {
             report.memberCount(),
             ReplyLayout.getMoverCount(report.statistics()),
             ReplyLayout.getStatistics(report.statistics()),
- task.publicSlack(),
- memberCounts.activeCount(),
+            task.publicSlack(),
+            memberCounts.activeCount(),
             memberCounts.lateReplyCount() > 0,
             rounds.canPublish(totals)));
     LOG.debug(

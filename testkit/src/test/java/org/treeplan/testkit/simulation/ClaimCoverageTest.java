@@ -339,7 +339,11 @@ class ClaimCoverageTest {
     for (long nanos = 0; nanos < 30 * SECOND; nanos += SECOND / 10) {
       date.simulation
           .getEvents()
-          .schedule(nanos, () -> date.raisePlans(random.ints(1, 200 - revisingCount, 200), random.nextInt(1, 100)));
+          .schedule(
+              nanos,
+              () ->
+                  date.raisePlans(
+                      random.ints(1, 200 - revisingCount, 200), random.nextInt(1, 100)));
     }
     return date;
   }

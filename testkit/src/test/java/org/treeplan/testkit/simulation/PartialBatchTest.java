@@ -32,7 +32,9 @@ class PartialBatchTest {
                 date.simulation
                     .getEvents()
                     .schedule(
-                        untilBatchNanos - 2 * SECOND + (agent - AGENT_COUNT / 2) * SECOND / REVISIONS_PER_SECOND,
+                        untilBatchNanos
+                            - 2 * SECOND
+                            + (agent - AGENT_COUNT / 2) * SECOND / REVISIONS_PER_SECOND,
                         () -> date.raisePlans(IntStream.of(agent), -1 - agent % 50)));
     crashHolderOfBatchAt(batchAtMillis);
 

@@ -62,7 +62,7 @@ final class OffsetChecker implements Observer {
       joinIteration = relay.poll().iteration();
     } else if (message instanceof Message.MemberAnswer answer && answer.offer().isPresent()) {
       latestOfferIds.put(answer.member().agent(), answer.offer().get().id());
-      } else if (message instanceof Message.RelayReply reply
+    } else if (message instanceof Message.RelayReply reply
         && reply.run() == polledRun
         && reply.iteration() == joinIteration) {
       reply.sums().stream()
