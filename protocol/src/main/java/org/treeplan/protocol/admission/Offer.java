@@ -34,7 +34,7 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** The member has sent an offset from the same anchor in a run that a restore has lost. */
   public static final int REPEATS_LOST_OFFSET = 128;
 
-  /** It is a carry-over that changes the home's load but not its energy. */
+  /** It changes the home's load but not its energy. */
   public static final int MOVES_LOAD = 1 << 8;
 
   /** It includes a change of the previous day's instruction after midnight. */

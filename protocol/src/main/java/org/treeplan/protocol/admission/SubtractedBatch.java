@@ -13,7 +13,12 @@ import org.treeplan.protocol.topology.RosterIndex;
  * @param frozenSlotCount the leading slots that {@code sum} lacks
  */
 public record SubtractedBatch(
-    OfferTable offers, long[] previousAnchors, long[] anchors, long[] sum, int frozenSlotCount) {
+    OfferTable offers,
+    long[] previousAnchors,
+    long[] anchors,
+    long[] sum,
+    int frozenSlotCount,
+    long[] loadSketch) {
   /** Returns whether every member still has the anchor to which its offset applies. */
   public boolean appliesTo(RosterIndex roster, TokenTable tokens) {
     return offers

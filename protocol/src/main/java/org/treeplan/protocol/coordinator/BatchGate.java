@@ -138,6 +138,10 @@ final class BatchGate {
     plannedAgents = planned;
     run.attendance.setBatchMembers(planned);
     boolean isFirst = !hasRounds && createRule().released().groups().isEmpty();
+    if (!hasRounds && !isFirst && planned.isEmpty()) {
+      // No roll call follows, so only this poll can find the members that complete a group.
+      return agent -> true;
+    }
     BitSet dayOnlyZones = isFirst ? findDayOnlyZones() : new BitSet();
     return agent ->
         planned.get(agent)

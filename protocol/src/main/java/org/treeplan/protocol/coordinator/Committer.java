@@ -13,6 +13,7 @@ import org.treeplan.protocol.ledger.RunHead;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.RefusedException;
 import org.treeplan.protocol.runtime.Scheduler;
@@ -48,6 +49,7 @@ final class Committer {
   private WorkingTokens deferredTokens;
   private final List<SubtractedBatch> unstoredBatches = new ArrayList<>();
   private long[] recordedSketches = {};
+  private ZoneLoads recordedLoads = ZoneLoads.ROUND_ZERO;
   private @Nullable Queued queued;
   private @Nullable Runnable onIdle;
   private boolean isInFlight;
@@ -75,6 +77,7 @@ final class Committer {
     lastTokens = base;
     deferredTokens = base;
     baseId = head.roundId();
+    recordedLoads = head.baseline().loadGuard().getLatest();
     baseLimitWatts = head.limitWatts();
     hasRounds = head.baseline().state() != RunState.JOINING;
   }
@@ -153,8 +156,7 @@ final class Committer {
     if (!isInFlight && next != null) {
       queued = null;
       recordSketches(
-          next.notice().sketches(),
-          () -> root.requestRound(next.notice(), round -> sendRound(next, round)));
+          next.notice(), () -> root.requestRound(next.notice(), round -> sendRound(next, round)));
     } else if (!isInFlight && !unstoredBatches.isEmpty()) {
       List<SubtractedBatch> batches = List.copyOf(unstoredBatches);
       unstoredBatches.clear();
@@ -165,14 +167,18 @@ final class Committer {
     }
   }
 
-  private void recordSketches(long[] sketches, Runnable onRecorded) {
+  private void recordSketches(RoundNotice notice, Runnable onRecorded) {
+    long[] sketches = notice.sketches();
     isInFlight = true;
     // The guard always has the sketches of 0.
-    if (Arrays.equals(sketches, Arrays.copyOf(recordedSketches, sketches.length))) {
+    if (Arrays.equals(sketches, Arrays.copyOf(recordedSketches, sketches.length))
+        && notice.loads().hasSketchesOf(recordedLoads)) {
       onRecorded.run();
     } else {
       recordedSketches = sketches;
-      execute(new Command.RecordSketches(run.spec.key(), epoch, sketches), onRecorded);
+      recordedLoads = notice.loads();
+      execute(
+          new Command.RecordSketches(run.spec.key(), epoch, sketches, notice.loads()), onRecorded);
     }
   }
 

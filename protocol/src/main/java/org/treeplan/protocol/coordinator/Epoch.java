@@ -28,6 +28,7 @@ import org.treeplan.protocol.message.RoleResult;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.run.RunState;
 import org.treeplan.protocol.runtime.CancellableScheduler;
 import org.treeplan.protocol.runtime.RefusedException;
@@ -177,7 +178,7 @@ final class Epoch {
               .collect(
                   Collectors.toMap(
                       sum -> layout.getZoneCohorts().getZone(sum.pools()[0]),
-                      sum -> ReplyLayout.getAggregate(sum.words()),
+                      SealedContent.Proposal::words,
                       (first, second) -> Aggregate.sum(List.of(first, second)))));
     } else {
       approved.forEach(tokens::addMoves);

@@ -11,6 +11,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.admission.SubtractedBatch;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
@@ -69,7 +70,11 @@ final class WorkingTokens {
         .skip(earlier.getBatchCount())
         .forEach(
             batch ->
-                batch.sumsByZone().forEach((zone, sum) -> Aggregate.add(totals.get(zone), sum)));
+                batch
+                    .sumsByZone()
+                    .forEach(
+                        (zone, sum) ->
+                            Aggregate.add(totals.get(zone), ReplyLayout.getAggregate(sum))));
     return ZoneTotals.of(totals);
   }
 
@@ -86,7 +91,9 @@ final class WorkingTokens {
     }
   }
 
-  /** Adds the offsets of {@code pools}. {@code sumsByZone} is empty for round 0. */
+  /**
+   * Adds the offsets of {@code pools}. {@code sumsByZone} has delta sections, but none for round 0.
+   */
   void addBatch(List<Pool> pools, Map<Integer, long[]> sumsByZone) {
     List<AddedOffset> added = new ArrayList<>();
     for (Pool pool : pools) {
@@ -130,6 +137,7 @@ final class WorkingTokens {
   private SubtractedBatch describeBatch(AddedBatch batch, int zone) {
     List<AddedOffset> members =
         batch.offsets().stream().filter(added -> run.zones.getZone(added.agent()) == zone).toList();
+    long[] sum = Objects.requireNonNull(batch.sumsByZone().get(zone));
     return new SubtractedBatch(
         batch
             .offers()
@@ -137,8 +145,9 @@ final class WorkingTokens {
             .mapAgents(run::getAgentNumber),
         members.stream().mapToLong(AddedOffset::previousAnchor).toArray(),
         members.stream().mapToLong(added -> added.offset().getAnchorDigest()).toArray(),
-        Objects.requireNonNull(batch.sumsByZone().get(zone)),
-        run.spec.request().getFrozenSlotCount());
+        ReplyLayout.getAggregate(sum),
+        run.spec.request().getFrozenSlotCount(),
+        ReplyLayout.getLoadSketch(sum));
   }
 
   /** Returns the members of the subtracted batches. */

@@ -8,12 +8,13 @@ import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.token.TokenTable;
 
 /**
- * The tokens in the earlier totals of a run's {@link DifferenceLayout}, on its roster: those of its
- * ancestors' results and then of their other rounds, each newest first.
+ * The tokens in the earlier totals of a run's {@link DifferenceLayout}, on its roster: the anchors
+ * of round 0, then those of its ancestors' results and then of their other rounds, each newest
+ * first.
  */
 record EarlierSelections(List<TokenTable> tables) {
   static EarlierSelections create(RunCatalog runs, RunSpec spec) {
-    int maxCount = Math.max(0, spec.createDifferenceLayout().getTotalCount() - 1);
+    int maxCount = spec.createDifferenceLayout().getTotalCount();
     List<RunRecord> ancestors = new ArrayList<>();
     spec.request()
         .getAncestors()
@@ -21,8 +22,13 @@ record EarlierSelections(List<TokenTable> tables) {
     ancestors.removeIf(ancestor -> !ancestor.hasSelections());
     int[] agents = spec.roster().streamAgents().toArray();
     List<TokenTable> tables = new ArrayList<>();
+    if (maxCount > 0 && !ancestors.isEmpty()) {
+      tables.add(
+          Inheritance.selectTokens(ancestors.get(0), replayFirstRound(ancestors.get(0)), agents)
+              .withoutShifts());
+    }
     ancestors.stream()
-        .limit(maxCount)
+        .limit(maxCount - tables.size())
         .forEach(
             result -> tables.add(Inheritance.selectTokens(result, result.getTokens(), agents)));
     for (RunRecord ancestor : ancestors) {
@@ -34,6 +40,12 @@ record EarlierSelections(List<TokenTable> tables) {
 
   List<TokenTable> selectAgents(int[] indexes) {
     return tables.stream().map(tokens -> tokens.select(indexes)).toList();
+  }
+
+  private static TokenTable replayFirstRound(RunRecord run) {
+    return run.getRoundLog().canReplay()
+        ? run.getRoundLog().replayTokens(0, IntStream.range(0, run.getTokens().getSize()).toArray())
+        : run.getTokens();
   }
 
   /** Returns up to {@code maxCount} rounds before the result that a later round has changed. */

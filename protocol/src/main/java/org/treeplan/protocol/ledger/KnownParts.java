@@ -17,25 +17,43 @@ final class KnownParts {
   /** Returns the {@link PartHasher#hashZonePart} of each such change of the latest total. */
   static long[] computeHashes(RunCatalog runs, RunRecord run) {
     run.requireUnfinished();
-    List<Part> parts = run.getSpec().createDifferenceLayout().parts();
-    List<long[]> current = run.sumLatestShifts();
+    List<RunRecord> ancestors =
+        run.getRequest().getAncestors().stream()
+            .map(ancestor -> runs.getByKey(ancestor.run()))
+            .toList();
+    List<long[]> shifts = run.sumLatestShifts();
+    Stream<List<long[]>> earlierShifts =
+        Stream.concat(
+            Stream.of(shifts.stream().map(sum -> new long[sum.length]).toList()),
+            ancestors.stream().map(RunRecord::sumLatestShifts));
+    Stream<List<long[]>> earlierTotals =
+        Stream.concat(
+            Stream.concat(ancestors.stream(), Stream.of(run))
+                .flatMap(first -> first.getRoundLog().entries().stream())
+                .limit(1)
+                .map(entry -> entry.round().listZoneTotals()),
+            ancestors.stream().map(RunRecord::getLatestTotals));
+    return LongStream.concat(
+            earlierShifts.flatMapToLong(earlier -> hashChanges(run, shifts, earlier)),
+            earlierTotals
+                .flatMapToLong(earlier -> hashChanges(run, run.getLatestTotals(), earlier))
+                .map(PartHasher::toTotalHash))
+        .toArray();
+  }
+
+  private static LongStream hashChanges(RunRecord run, List<long[]> current, List<long[]> earlier) {
+    if (earlier.size() != current.size()) {
+      return LongStream.empty();
+    }
     PartHasher hasher = PartHasher.create(run.getRequest());
     LongStream.Builder hashes = LongStream.builder();
-    Stream.concat(
-            Stream.of(current.stream().map(shifts -> new long[shifts.length]).toList()),
-            run.getRequest().getAncestors().stream()
-                .map(ancestor -> runs.getByKey(ancestor.run()).sumLatestShifts()))
-        .filter(earlier -> earlier.size() == current.size())
-        .forEach(
-            earlier -> {
-              for (int zone = 0; zone < current.size(); zone++) {
-                long[] from = current.get(zone);
-                long[] to = Arrays.copyOf(earlier.get(zone), from.length);
-                for (Part part : parts) {
-                  hashes.add(hasher.hashZonePart(zone, part, slot -> to[slot] - from[slot]));
-                }
-              }
-            });
-    return hashes.build().toArray();
+    for (int zone = 0; zone < current.size(); zone++) {
+      long[] from = current.get(zone);
+      long[] to = Arrays.copyOf(earlier.get(zone), from.length);
+      for (Part part : run.getSpec().createDifferenceLayout().parts()) {
+        hashes.add(hasher.hashZonePart(zone, part, slot -> to[slot] - from[slot]));
+      }
+    }
+    return hashes.build();
   }
 }

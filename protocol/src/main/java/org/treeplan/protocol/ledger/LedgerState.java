@@ -474,11 +474,13 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
         runs.findContinuedResult(run).ifPresent(result -> result.releaseBatches(release.batches()));
       }
     } else if (command instanceof Command.RecordSketches sketches) {
-      run.recordSketches(sketches.sketches(), lifecycle.usesFormat6());
+      run.recordSketches(sketches.sketches(), sketches.loads(), lifecycle.usesFormat6());
       if (lifecycle.usesFormat6()) {
         runs.findContinuedResult(run)
             .ifPresent(
-                result -> result.recordSuccessorSketches(run.getSpec(), sketches.sketches()));
+                result ->
+                    result.recordSuccessorSketches(
+                        run.getSpec(), sketches.sketches(), sketches.loads()));
       }
     } else if (command instanceof Command.StoreBatches store) {
       run.storeBatches(store.batches());

@@ -22,7 +22,9 @@ import org.treeplan.protocol.attendance.RunAttendance;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.RoleTask;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.LoadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.root.RootCheckpoint;
 import org.treeplan.protocol.run.JoinBatch;
@@ -70,6 +72,7 @@ final class RunRecord {
       PlanLengths planLengths,
       RevealedSketches revealedSketches,
       List<SubtractedBatch> subtractedBatches,
+      Optional<LoadGuard> loadGuard,
       boolean isCancelled) {
     RunState getState() {
       if (isAbandoned) {
@@ -99,6 +102,7 @@ final class RunRecord {
   private Anchors anchors = Anchors.NONE;
   private Claim claim = new Claim(0, -1, 0);
   private PublicationGuard guard = PublicationGuard.EMPTY;
+  private LoadGuard loadGuard = LoadGuard.EMPTY;
   private RevealedSketches revealedSketches = RevealedSketches.NONE;
   private PlanLengths planLengths = PlanLengths.UNKNOWN;
   private List<SubtractedBatch> subtractedBatches = List.of();
@@ -132,6 +136,7 @@ final class RunRecord {
     claim = snapshot.claim();
     checkpoint = snapshot.checkpoint();
     guard = snapshot.guard();
+    loadGuard = snapshot.loadGuard().orElse(LoadGuard.EMPTY);
     startedAtMillis = snapshot.startedAtMillis();
     finalizedAtMillis = snapshot.finalizedAtMillis();
     homeSeedShare = snapshot.homeSeedShare();
@@ -200,6 +205,9 @@ final class RunRecord {
     RevealedSketches.ZoneMapping mapping = base.mapZones(spec.roster(), spec.runGrid());
     guard = base.revealedSketches.mapGuard(base.guard, mapping);
     revealedSketches = base.revealedSketches.mapZones(mapping);
+    loadGuard =
+        (getRequest().dropsShifts() ? base.loadGuard.dropShifts() : base.loadGuard)
+            .mapZones(mapping.zonesByBaseZone());
     checkpoint =
         getRequest().dropsShifts()
             ? new byte[0]
@@ -266,7 +274,9 @@ final class RunRecord {
         Stream.generate(() -> new long[batch.sum().length])
             .limit(spec.getGrid().getZoneCount())
             .toList();
-    long[] sum = offsets.get(spec.getZone(roster.findIndex(batch.offers().agents()[0])));
+    int batchZone = spec.getZone(roster.findIndex(batch.offers().agents()[0]));
+    loadGuard = loadGuard.addBatch(batchZone, batch.loadSketch());
+    long[] sum = offsets.get(batchZone);
     Aggregate.add(sum, batch.sum());
     Arrays.fill(sum, 0, getRequest().getFrozenSlotCount(), 0);
     List<long[]> before = getLatestTotals();
@@ -306,7 +316,8 @@ final class RunRecord {
     anchors = new Anchors(anchors.released(), ZoneTotals.NONE, Optional.empty());
   }
 
-  void recordSketches(long[] sketches, boolean usesFormat6) {
+  void recordSketches(long[] sketches, ZoneLoads loads, boolean usesFormat6) {
+    loadGuard = loadGuard.revealTotal(loads);
     guard = guard.addSketches(sketches);
     if (usesFormat6) {
       revealedSketches = revealedSketches.addTotal(sketches, spec.getGrid().getZoneCount());
@@ -314,15 +325,20 @@ final class RunRecord {
   }
 
   /** Records a total that {@code successor}, which continues this result, is about to reveal. */
-  void recordSuccessorSketches(RunSpec successor, long[] sketches) {
-    mapZones(successor.roster(), successor.runGrid())
+  void recordSuccessorSketches(RunSpec successor, long[] sketches, ZoneLoads loads) {
+    RevealedSketches.ZoneMapping mapping = mapZones(successor.roster(), successor.runGrid());
+    mapping
         .mapToBaseZones(sketches)
-        .ifPresent(baseSketches -> recordSketches(baseSketches, true));
+        .ifPresent(
+            baseSketches ->
+                recordSketches(
+                    baseSketches, loads.mapToBaseZones(mapping.zonesByBaseZone()), true));
   }
 
   void discardCheckpoint() {
     checkpoint = new byte[0];
     guard = PublicationGuard.EMPTY;
+    loadGuard = LoadGuard.EMPTY;
     revealedSketches = RevealedSketches.NONE;
   }
 
@@ -352,6 +368,7 @@ final class RunRecord {
         planLengths,
         revealedSketches,
         subtractedBatches,
+        Optional.of(loadGuard).filter(known -> !known.revealed().isEmpty()),
         isCancelled);
   }
 
@@ -498,6 +515,7 @@ final class RunRecord {
     }
     anchors = anchors.addRound(content.addedOffsets(), spec.createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
+    loadGuard = loadGuard.commitLatest();
     attendance = attendance.clearRevisions(command.countedRevisions());
     var commit =
         new RoundLog.Commit(
@@ -673,7 +691,8 @@ final class RunRecord {
                 spec.getGrid().isEmpty() ? new long[0] : blindings,
                 latest.flatMap(Round::stopReport)),
             guard,
-            knownPartHashes),
+            knownPartHashes,
+            loadGuard),
         rounds.getLatestId(),
         tokens,
         homeSeedShare,
@@ -783,7 +802,7 @@ final class RunRecord {
   }
 
   /** Returns one total per zone, like the other methods that return a list of totals. */
-  private List<long[]> getLatestTotals() {
+  List<long[]> getLatestTotals() {
     return findLatestRound()
         .map(Round::listZoneTotals)
         .or(() -> inheritance.map(result -> result.zoneTotals().splitTotal(result.total())))

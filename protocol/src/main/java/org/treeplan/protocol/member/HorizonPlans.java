@@ -1,6 +1,7 @@
 package org.treeplan.protocol.member;
 
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.treeplan.core.calendar.Horizon;
@@ -214,12 +215,11 @@ public final class HorizonPlans {
     return false;
   }
 
-  /** Hashes a shift's unfrozen slots, and what {@link #changesLookahead} tests. */
-  ShiftHistory.Hashes hashParts(Shift shift) {
+  /** Hashes the unfrozen slots of {@code watts}, and what {@link #changesLookahead} tests. */
+  ShiftHistory.Hashes hashParts(IntToLongFunction watts) {
     PartHasher hasher = new PartHasher(request, daySlots);
     return new ShiftHistory.Hashes(
-        hasher.hashPart(Part.UNFROZEN_SLOTS, shift::getWatts),
-        hasher.hashPart(Part.LOOKAHEAD, shift::getWatts));
+        hasher.hashPart(Part.UNFROZEN_SLOTS, watts), hasher.hashPart(Part.LOOKAHEAD, watts));
   }
 
   /** Returns the stored plans without their load after midnight. */

@@ -63,6 +63,10 @@ record LoadedPlans(
     return plans.getWatts(index)[slot] - getReferenceWatts(slot);
   }
 
+  ShiftHistory.Hashes hashReference() {
+    return source.hashParts(this::getReferenceWatts);
+  }
+
   /** Returns a hash that is the same for equal shifts of any plan sets. */
   int hashShift(int index) {
     int hash = 0;

@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.protocol.admission.Offer;
 import org.treeplan.protocol.agent.AgentContext;
@@ -164,6 +165,9 @@ public final class Member {
             .getCandidates()
             .chooseMove(
                 poll.signal().orElseThrow(), nearest.index(), randomness.seed(), statistics);
+    if (status == MemberStatus.REVISED && takesDefaultPlan(poll, randomness.seed())) {
+      index = latest.getDefaultIndex();
+    }
     Shift next = plans.normalizeShift(new Shift(latest, latest.source().toEligibleIndex(index)));
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
@@ -177,6 +181,7 @@ public final class Member {
     }
     boolean isMover = countsTowardMinMovers() && hasWatts(poll, words);
     if (isMover) {
+      key.addLoadSketch(words, poll.request());
       ReplyLayout.addToSketch(words, key.hashLoad(next.set().hashShift(next.index()), 0), 1);
       ReplyLayout.addToSketch(words, key.hashLoad(current.set().hashShift(current.index()), 0), -1);
     }
@@ -195,6 +200,13 @@ public final class Member {
         poll, base, token, words, checksumChange, statistics, isMover, isMover && movesLookahead);
   }
 
+  /** A revised home has no working plan to keep, so it abstains at its default plan. */
+  private boolean takesDefaultPlan(MemberPoll poll, long seed) {
+    return plans.getCandidates().hasIndex(plans.getLatest().getDefaultIndex())
+        && new SplittableRandom(~seed).nextDouble()
+            < poll.signal().orElseThrow().rule().abstentionProbability();
+  }
+
   private long[] countDifferences(Shift current, Shift next, boolean movesLookahead) {
     if (!countsTowardMinMovers()) {
       return plans.getHistory().layout().encodeReply(0, 0, 0);
@@ -205,6 +217,7 @@ public final class Member {
     return plans
         .getHistory()
         .encodeMove(
+            plans.hashAnchor(),
             before,
             movesLookahead
                 ? after

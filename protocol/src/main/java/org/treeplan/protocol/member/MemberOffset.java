@@ -89,13 +89,12 @@ final class MemberOffset {
         !token.isAnchored()
             || poll.request().tree().minMovers() == 1
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
-    int carryOver = classifyCarryOver(poll, words);
-    int moveTrait = (carryOver & Offer.IS_CARRY_OVER) == 0 ? 0 : Offer.MOVES_LOAD;
-    int traitWithoutEnergy = Member.hasWatts(poll, words) ? moveTrait : Offer.CHANGES_ONLY_COST;
+    int traitWithoutEnergy =
+        Member.hasWatts(poll, words) ? Offer.MOVES_LOAD : Offer.CHANGES_ONLY_COST;
     int traits =
         Offer.HAS_ID_FIELDS
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)
-            | carryOver
+            | classifyCarryOver(poll, words)
             | (latest.changesLookahead(words, true) ? Offer.CHANGES_LOOKAHEAD : 0)
             | (nextAnchor.digest() == plans.getLatest().digest() ? 0 : Offer.OMITS_LOOKAHEAD)
             | (identity.isExposed(
@@ -262,6 +261,10 @@ final class MemberOffset {
                 .map(anchor -> anchor.computeAnchorChecksum(anchor.getDefaultIndex(), firstSlot))
                 .orElse(0L);
     long[] words = computeOffset(poll, nextAnchor, index);
+    if (poll.poll().hasRounds()
+        && context.getRosterPolicy().countsTowardMinMovers(context.getIndex())) {
+      key.addLoadSketch(words, poll.request());
+    }
     long blindingChange = context.getRandom().nextLong();
     ReplyLayout.complete(
         words,

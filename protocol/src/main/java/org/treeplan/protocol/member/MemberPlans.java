@@ -2,6 +2,7 @@ package org.treeplan.protocol.member;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -156,17 +157,34 @@ final class MemberPlans {
 
   ShiftHistory getHistory() {
     if (history == null) {
+      List<Token> earlier = baseResult.listEarlierTokens(context.getIndex());
       history =
           ShiftHistory.create(
               context.getSpec().createDifferenceLayout(request),
-              baseResult.listEarlierTokens(context.getIndex()).stream().map(this::hashShift));
+              earlier.isEmpty()
+                  ? Stream.of(
+                      Optional.of(new ShiftHistory.Entry(hashAnchor(), ShiftHistory.Hashes.ZERO)))
+                  : earlier.stream().map(this::hashToken));
     }
     return history;
   }
 
+  ShiftHistory.Hashes hashAnchor() {
+    return findAnchor().map(LoadedPlans::hashReference).orElse(ShiftHistory.Hashes.ZERO);
+  }
+
+  /** An anchor whose plans are lost is taken as the current one. */
+  private Optional<ShiftHistory.Entry> hashToken(Token token) {
+    LoadedPlans set = token.isAnchored() ? findSet(token.getAnchorDigest(), anchor) : null;
+    return hashShift(token)
+        .map(
+            hashes ->
+                new ShiftHistory.Entry(set == null ? hashAnchor() : set.hashReference(), hashes));
+  }
+
   private Optional<ShiftHistory.Hashes> hashShift(Token token) {
     return token.iteration() == 0
-        ? Optional.of(ShiftHistory.Hashes.NO_SHIFT)
+        ? Optional.of(ShiftHistory.Hashes.ZERO)
         : Optional.ofNullable(findSet(token.digest(), getShift().set()))
             .map(set -> new Shift(set, key.decryptPlanIndex(token, set.plans())).hashParts());
   }
@@ -217,9 +235,13 @@ final class MemberPlans {
 
   /**
    * Returns the anchor's shift of zero for a reordered copy of its default plan, which would count
-   * as moved.
+   * as moved. Returns the counted shift if {@code next} would only undo an offset that no total has
+   * yet.
    */
   Shift normalizeShift(Shift next) {
+    if (anchor != null && next.undoesOffset(anchor, getShift())) {
+      return getShift();
+    }
     if (anchor == null
         || anchor.digest() != anchor.storedDigest()
         || next.set().digest() == next.set().storedDigest()) {

@@ -16,8 +16,10 @@ import org.bouncycastle.util.Pack;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.Keys;
 import org.treeplan.protocol.crypto.SplitMix;
+import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.run.Amendment;
+import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.token.Token;
 
 /**
@@ -75,6 +77,11 @@ final class SelectionKey {
       hashSeed = deriveRandomness(firstRun == run ? tokenKey : deriveTokenKey(firstRun), 0).seed();
     }
     return SplitMix.mix(SplitMix.mix(hashSeed, domain), loadHash);
+  }
+
+  /** Adds the sketch of the delta in the reply {@code words}. */
+  void addLoadSketch(long[] words, RunRequest request) {
+    ReplyLayout.addLoadSketch(words, request.getDaySlotCount(), hashLoad(0, 6));
   }
 
   /** Returns the index of the candidate of {@code plans} that {@code token} names. */

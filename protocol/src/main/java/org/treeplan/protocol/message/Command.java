@@ -9,6 +9,7 @@ import org.treeplan.protocol.admission.OfferTable;
 import org.treeplan.protocol.admission.SubtractedBatch;
 import org.treeplan.protocol.attendance.AttendanceUpdate;
 import org.treeplan.protocol.grid.GridDefinition;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.registry.RegistryCommand;
 import org.treeplan.protocol.run.JoinBatch;
 import org.treeplan.protocol.run.RunRequest;
@@ -109,7 +110,12 @@ public sealed interface Command extends Request {
   record AddStoredBatch(long run, int epoch, SubtractedBatch batch) implements Fenced {}
 
   /** Precedes the root's disclosure of a total; see {@link RoundNotice}. */
-  record RecordSketches(long run, int epoch, long[] sketches) implements Fenced {}
+  record RecordSketches(long run, int epoch, long[] sketches, ZoneLoads loads) implements Fenced {
+    /** Creates the command as ledger format 5 logged it. */
+    public RecordSketches(long run, int epoch, long[] sketches) {
+      this(run, epoch, sketches, ZoneLoads.ROUND_ZERO);
+    }
+  }
 
   /** {@link ReleaseBatches} without the members, in a log of ledger format 4. */
   record OpenJoins(long run, int epoch) implements Fenced {}

@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.treeplan.core.optimize.PlanChooser;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.protocol.privacy.DifferenceLayout;
+import org.treeplan.protocol.privacy.LoadSketch;
 import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.privacy.SumSize;
 import org.treeplan.protocol.token.LinearChecksum;
@@ -15,7 +16,7 @@ import org.treeplan.protocol.token.Token;
  * verified by itself.
  *
  * <pre>
- * delta:      | an Aggregate | DifferenceLayout | SelectionSketch | blinding |
+ * delta:      | an Aggregate | DifferenceLayout | LoadSketch | SelectionSketch | blinding |
  *                                                                 its checksum follows from the tokens
  * statistics: | statistics | mover flags | check word |           its checksum is zero
  * count:      | mover flags * COUNT_FACTOR |                      it decodes to a possible count
@@ -24,7 +25,7 @@ import org.treeplan.protocol.token.Token;
  *
  * <p>The flags are bit 0 for a mover, bit 21 for an offset that keeps its energy and bit 42 for an
  * exposed site; see {@link SumSize}. The blinding word is the change of the token's blinding, less
- * the checksum of the counts and the sketch.
+ * the checksum of the counts and the sketches.
  */
 public final class ReplyLayout {
   public static final int STATISTICS_WIDTH = PlanChooser.STATISTIC_COUNT + 2;
@@ -43,14 +44,29 @@ public final class ReplyLayout {
   }
 
   public static int getDeltaWidth(int slotCount) {
-    return Aggregate.getWidth(slotCount) + DifferenceLayout.WIDTH + SelectionSketch.WIDTH + 1;
+    return Aggregate.getWidth(slotCount)
+        + DifferenceLayout.WIDTH
+        + LoadSketch.WIDTH
+        + SelectionSketch.WIDTH
+        + 1;
   }
 
   /** Adds the words of {@link DifferenceLayout#encodeReply}. */
   public static void addDifferenceCounts(long[] words, long[] counts) {
-    int start = getAggregateEnd(getStatisticsStart(words));
-    for (int index = 0; index < counts.length; index++) {
-      addSketchTerm(words, start + index, counts[index]);
+    addSketchTerms(words, getAggregateEnd(getStatisticsStart(words)), counts);
+  }
+
+  /** Adds the {@link LoadSketch} of the delivery day's watts in {@code words}. */
+  public static void addLoadSketch(long[] words, int daySlotCount, long key) {
+    addSketchTerms(
+        words,
+        getAggregateEnd(getStatisticsStart(words)) + DifferenceLayout.WIDTH,
+        LoadSketch.encodeDelta(words, daySlotCount, key));
+  }
+
+  private static void addSketchTerms(long[] words, int start, long[] terms) {
+    for (int index = 0; index < terms.length; index++) {
+      addSketchTerm(words, start + index, terms[index]);
     }
   }
 
@@ -151,6 +167,11 @@ public final class ReplyLayout {
     return Arrays.copyOfRange(deltaSection, start, start + DifferenceLayout.WIDTH);
   }
 
+  public static long[] getLoadSketch(long[] deltaSection) {
+    int start = getAggregateEnd(deltaSection.length) + DifferenceLayout.WIDTH;
+    return Arrays.copyOfRange(deltaSection, start, start + LoadSketch.WIDTH);
+  }
+
   public static long[] getSketch(long[] deltaSection) {
     int end = deltaSection.length - 1;
     return Arrays.copyOfRange(deltaSection, end - SelectionSketch.WIDTH, end);
@@ -193,7 +214,7 @@ public final class ReplyLayout {
   }
 
   private static int getAggregateEnd(int deltaWidth) {
-    return deltaWidth - 1 - SelectionSketch.WIDTH - DifferenceLayout.WIDTH;
+    return deltaWidth - 1 - SelectionSketch.WIDTH - LoadSketch.WIDTH - DifferenceLayout.WIDTH;
   }
 
   private static int getStatisticsStart(long[] words) {

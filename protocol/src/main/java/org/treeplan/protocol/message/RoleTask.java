@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.treeplan.core.optimize.Signal;
+import org.treeplan.protocol.privacy.LoadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.run.RunState;
 
@@ -134,9 +135,13 @@ public sealed interface RoleTask {
 
   /** The latest committed round, the inherited result, or the total of the standard profiles. */
   record Baseline(
-      RunState state, RoundProposal round, PublicationGuard guard, long[] knownPartHashes) {
+      RunState state,
+      RoundProposal round,
+      PublicationGuard guard,
+      long[] knownPartHashes,
+      LoadGuard loadGuard) {
     public Baseline(RunState state, RoundProposal round, PublicationGuard guard) {
-      this(state, round, guard, new long[0]);
+      this(state, round, guard, new long[0], LoadGuard.EMPTY);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.message;
 
+import org.treeplan.protocol.privacy.ZoneLoads;
+
 /**
  * Announces a round whose totals the root withholds until the ledger has its {@code sketches}. A
  * later root thus also keeps its distance from a total that was revealed but never committed.
@@ -8,7 +10,8 @@ package org.treeplan.protocol.message;
  * @param batchCount the round has this many of the batches since the last baseline
  * @param sketches of all zones, concatenated; empty if there is nothing to record
  */
-public record RoundNotice(int number, Shifts shifts, int batchCount, long[] sketches) {
+public record RoundNotice(
+    int number, Shifts shifts, int batchCount, long[] sketches, ZoneLoads loads) {
   /** The tokens whose shifts a round has. */
   public enum Shifts {
     WORKING,

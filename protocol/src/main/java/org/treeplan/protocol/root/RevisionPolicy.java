@@ -12,6 +12,7 @@ final class RevisionPolicy {
   private final int minMovers;
   private int pendingCount;
   private int attemptCount;
+  private float abstentionProbability;
 
   RevisionPolicy(int minMovers) {
     this.minMovers = minMovers;
@@ -27,9 +28,24 @@ final class RevisionPolicy {
     attemptCount = 0;
   }
 
-  void recordAttempt(int approvedMoverCount) {
-    pendingCount -= approvedMoverCount;
+  /**
+   * Returns false if the moves are rejected. Twice {@code minMovers} random homes then take their
+   * default plans instead, and at last all.
+   */
+  boolean recordAttempt(int moverCount, boolean canPublish) {
+    if (!canPublish && abstentionProbability < 1) {
+      abstentionProbability =
+          abstentionProbability > 0 ? 1 : Math.min(1, 2f * minMovers / moverCount);
+      return false;
+    }
+    abstentionProbability = 0;
+    pendingCount -= moverCount;
     attemptCount++;
+    return true;
+  }
+
+  float getAbstentionProbability() {
+    return abstentionProbability;
   }
 
   boolean isDue() {

@@ -150,6 +150,12 @@ public final class Root {
     if (isMove && search.claimMoveRetry(approved, countMovers(outcome))) {
       approved = List.of();
     }
+    if (state == State.REVISING
+        && !revisions.recordAttempt(
+            countMovers(outcome),
+            outcome.map(sums -> search.canPublishMoves(sums.report().proposals())).orElse(true))) {
+      approved = List.of();
+    }
     clock.recordDecision(
         task.millisUntilFinal(),
         isMove,
@@ -234,10 +240,7 @@ public final class Root {
           revisions.recordBatch();
         }
       }
-      case REVISING -> {
-        revisions.recordAttempt(countMovers(outcome));
-        search.addRevisedShifts(approved);
-      }
+      case REVISING -> search.addRevisedShifts(approved);
       case SEARCHING, CERTIFYING ->
           outcome.ifPresent(sums -> search.applyMoves(sums, approved, task));
       case WAITING, WARMING_UP, AWAITING_MEMBERS, IDLE, FINISHED -> {}
@@ -374,6 +377,8 @@ public final class Root {
   }
 
   private List<ZoneSignal> createZoneSignals() {
-    return state == State.REVISING ? search.createRevisionSignals() : search.createZoneSignals();
+    return state == State.REVISING
+        ? search.createRevisionSignals(revisions.getAbstentionProbability())
+        : search.createZoneSignals();
   }
 }

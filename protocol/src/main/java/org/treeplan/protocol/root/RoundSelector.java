@@ -7,6 +7,7 @@ import org.treeplan.core.search.SearchState;
 import org.treeplan.core.search.StopReport;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.LoadGuard;
 import org.treeplan.protocol.privacy.PublicationGuard;
 
 /**
@@ -21,6 +22,11 @@ final class RoundSelector {
   private final Reserve<Candidate> reserve = new Reserve<>();
   private Candidate last;
   private PublicationGuard guard;
+  private LoadGuard loadGuard;
+
+  /** The totals with the latest batch, which may have been subtracted since. */
+  private WorkingTotals batchTotals;
+
   private boolean isDeferred;
   private boolean hasNewDeferredRound;
   private boolean hasRevisedShifts;
@@ -31,7 +37,10 @@ final class RoundSelector {
   /**
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
    */
-  RoundSelector(WorkingTotals committed, SearchLoop loop, PublicationGuard guard) {
+  RoundSelector(
+      WorkingTotals committed, SearchLoop loop, PublicationGuard guard, LoadGuard loadGuard) {
+    this.loadGuard = loadGuard;
+    batchTotals = committed;
     this.loop = loop;
     this.guard = guard.addSketches(committed.concatSketches());
     last = new Candidate(committed, loop.getState());
@@ -69,7 +78,27 @@ final class RoundSelector {
   }
 
   boolean canPublish(WorkingTotals totals) {
-    return totals.isPermittedBy(guard);
+    return totals.isPermittedBy(guard)
+        && !cancelsOffsets(totals)
+        // The operator can add a subtracted batch to any total.
+        && (totals.batches().size() >= batchTotals.batches().size()
+            || !cancelsOffsets(totals.withBatchesOf(batchTotals)));
+  }
+
+  void recordBatch(WorkingTotals working) {
+    batchTotals = working;
+  }
+
+  boolean fitsLatestBatch() {
+    return fitsLastRound(batchTotals);
+  }
+
+  /**
+   * Returns whether moves and offsets that cancel bring {@code totals} too close to a revealed one.
+   */
+  private boolean cancelsOffsets(WorkingTotals totals) {
+    return !loadGuard.permitsTotal(
+        totals.spec().request().tree().toOpeningPolicy(), totals.listLoads());
   }
 
   boolean hasNewBatches(WorkingTotals working) {
@@ -80,7 +109,7 @@ final class RoundSelector {
    * Returns whether {@code working} has new batches, and they would not raise the last round's
    * cost.
    */
-  boolean fitsLastRound(WorkingTotals working) {
+  private boolean fitsLastRound(WorkingTotals working) {
     return hasNewBatches(working)
         && !hasRevisedShifts
         && canCommit(last.totals().withBatchesOf(working));
@@ -118,7 +147,9 @@ final class RoundSelector {
     } else if (isEligible) {
       return Optional.of(selectRound(latest, RoundNotice.Shifts.WORKING));
     } else if ((reserveShare == 0 && fitsLastRound(working))
-        || (mayRaiseCost && hasNewBatches(working))) {
+        || (mayRaiseCost
+            && hasNewBatches(working)
+            && !cancelsOffsets(last.totals().withBatchesOf(working)))) {
       // Shifts that cannot be revealed must not keep a batch out.
       hasRevisedShifts = false;
       Candidate extended = new Candidate(last.totals().withBatchesOf(working), latest.state());
@@ -152,6 +183,7 @@ final class RoundSelector {
     bestWithNewPlans = Optional.empty();
     last = candidate;
     guard = guard.addSketches(candidate.totals().concatSketches());
+    loadGuard = loadGuard.revealTotal(candidate.totals().listLoads());
     return shifts;
   }
 

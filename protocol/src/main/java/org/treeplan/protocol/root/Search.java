@@ -45,9 +45,6 @@ final class Search {
   private final AbstentionPolicy abstention;
   private WorkingTotals totals;
 
-  /** The totals with the latest batch, which may have been subtracted since. */
-  private WorkingTotals batchTotals;
-
   private Optional<StopReport> proposedReport;
 
   private int iterationCount;
@@ -85,7 +82,8 @@ final class Search {
                 checkpoint
                     .filter(unused -> !(isInherited && request.dropsShifts()))
                     .map(RootCheckpoint::sketches)
-                    .orElse(new long[0]))
+                    .orElse(new long[0]),
+                baseline.loadGuard().committed())
             .withKnownParts(baseline.knownPartHashes());
     loop =
         stopped
@@ -102,8 +100,7 @@ final class Search {
       loop.resume();
     }
 
-    batchTotals = totals;
-    rounds = new RoundSelector(totals, loop, baseline.guard());
+    rounds = new RoundSelector(totals, loop, baseline.guard(), baseline.loadGuard());
   }
 
   RoundNotice proposeJoins(List<SealedContent.Proposal> joins, WithheldRounds withheld) {
@@ -187,16 +184,19 @@ final class Search {
   void addBatch(List<SealedContent.Proposal> offsets) {
     if (!offsets.isEmpty()) {
       totals = totals.addBatch(sumByZone(offsets));
-      batchTotals = totals;
+      rounds.recordBatch(totals);
       loop.replaceTotals(totals.copyUnfrozenSlots());
     }
   }
 
   /** Returns signals under which only revised homes move, each to its nearest shift. */
-  List<ZoneSignal> createRevisionSignals() {
+  List<ZoneSignal> createRevisionSignals(float abstentionProbability) {
     // Under a separable cost they take their cheapest plans at once, since later they may be too
     // few.
-    return mapRules(rule -> rule.equals(ChoiceRule.NONE) ? rule : ChoiceRule.NO_MOVE);
+    return mapRules(
+        rule ->
+            (rule.equals(ChoiceRule.NONE) ? rule : ChoiceRule.NO_MOVE)
+                .withAbstention(abstentionProbability));
   }
 
   List<ZoneSignal> createZoneSignals() {
@@ -244,7 +244,7 @@ final class Search {
 
   /** Returns whether a later round has made room for the subtracted batches. */
   boolean fitsSubtractedBatches() {
-    return !rounds.hasNewBatches(totals) && rounds.fitsLastRound(batchTotals);
+    return !rounds.hasNewBatches(totals) && rounds.fitsLatestBatch();
   }
 
   void recordReplies(Collector.Outcome sums) {
@@ -275,7 +275,7 @@ final class Search {
    * Leaves out the last {@code moves} if only that keeps a round far enough from the revealed ones.
    */
   List<SealedContent.Proposal> trimMoves(List<SealedContent.Proposal> moves) {
-    if (moves.isEmpty() || rounds.canPublish(totals.addSums(sumByZone(moves)))) {
+    if (canPublishMoves(moves)) {
       return moves;
     }
     return IntStream.range(1, moves.size())
@@ -285,13 +285,14 @@ final class Search {
         .orElse(moves);
   }
 
+  boolean canPublishMoves(List<SealedContent.Proposal> moves) {
+    return moves.isEmpty() || rounds.canPublish(totals.addSums(sumByZone(moves)));
+  }
+
   /** Returns whether {@code moves} are rejected, to be repeated without some of their homes. */
   boolean claimMoveRetry(List<SealedContent.Proposal> moves, int moverCount) {
     boolean retries =
-        loop.isSeparable()
-            && !moves.isEmpty()
-            && !rounds.canPublish(totals.addSums(sumByZone(moves)))
-            && abstention.claimRetry(moverCount);
+        loop.isSeparable() && !canPublishMoves(moves) && abstention.claimRetry(moverCount);
     if (!retries) {
       abstention.recordApproval();
     }

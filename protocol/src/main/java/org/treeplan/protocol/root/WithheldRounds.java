@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
+import org.treeplan.protocol.privacy.ZoneLoads;
 
 /** The rounds that the root has announced, until the coordinator asks for a later one. */
 final class WithheldRounds {
@@ -18,7 +19,8 @@ final class WithheldRounds {
         lastNumber,
         shifts,
         totals.batches().size(),
-        isPrivate ? totals.concatSketches() : new long[0]);
+        isPrivate ? totals.concatSketches() : new long[0],
+        isPrivate ? totals.listLoads() : ZoneLoads.ROUND_ZERO);
   }
 
   Optional<RoundProposal> revealRound(int number) {

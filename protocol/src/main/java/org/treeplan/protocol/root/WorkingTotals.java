@@ -16,9 +16,11 @@ import org.treeplan.protocol.message.ReplyLayout;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.privacy.DifferenceCounts;
 import org.treeplan.protocol.privacy.DifferenceLayout;
+import org.treeplan.protocol.privacy.LoadSketch;
 import org.treeplan.protocol.privacy.OpeningPolicy;
 import org.treeplan.protocol.privacy.PublicationGuard;
 import org.treeplan.protocol.privacy.SelectionSketch;
+import org.treeplan.protocol.privacy.ZoneLoads;
 import org.treeplan.protocol.run.PartHasher;
 import org.treeplan.protocol.run.RunSpec;
 
@@ -54,19 +56,22 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
       long blinding,
       long[] sketch,
       long[] previousSketch,
-      DifferenceCounts differences) {
+      DifferenceCounts differences,
+      LoadSketch loads) {
     Zone(long[] total, long blinding, long[] sketch, long[] previousSketch) {
-      this(total, blinding, sketch, previousSketch, DifferenceCounts.NONE);
+      this(total, blinding, sketch, previousSketch, DifferenceCounts.NONE, LoadSketch.ZERO);
     }
 
-    private Zone addDelta(long[] words) {
+    private Zone addDelta(long[] words, boolean isBatch) {
+      long[] loadWords = ReplyLayout.getLoadSketch(words);
       long[] nextSketch = Aggregate.sum(List.of(sketch, ReplyLayout.getSketch(words)));
       return new Zone(
           Aggregate.sum(List.of(total, ReplyLayout.getAggregate(words))),
           blinding + ReplyLayout.getBlindingChange(words),
           nextSketch,
           Arrays.equals(nextSketch, sketch) ? previousSketch : sketch,
-          differences.addMoves(ReplyLayout.getDifferenceCounts(words)));
+          differences.addMoves(ReplyLayout.getDifferenceCounts(words)),
+          isBatch ? loads.addOffsets(loadWords) : loads.addMoves(loadWords));
     }
 
     private Zone recordReplies(long[] words) {
@@ -75,7 +80,8 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
           blinding,
           sketch,
           previousSketch,
-          differences.recordReplies(ReplyLayout.getDifferenceCounts(words)));
+          differences.recordReplies(ReplyLayout.getDifferenceCounts(words)),
+          loads);
     }
   }
 
@@ -83,7 +89,8 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
   record Sums(Map<Integer, long[]> wordsByZone) {}
 
   /** {@code sketches} are taken as 0 unless there is one for each zone. */
-  static WorkingTotals createFromRound(RunSpec spec, RoundProposal round, long[] sketches) {
+  static WorkingTotals createFromRound(
+      RunSpec spec, RoundProposal round, long[] sketches, ZoneLoads loads) {
     List<long[]> totals = round.listZoneTotals();
     long[] blindings =
         spec.getGrid().isEmpty() ? new long[] {round.blinding()} : round.zoneBlindings();
@@ -98,7 +105,8 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
               blindings[zone],
               sketch,
               sketch,
-              DifferenceCounts.create(spec.createDifferenceLayout())));
+              DifferenceCounts.create(spec.createDifferenceLayout()),
+              loads.getZone(zone)));
     }
     return new WorkingTotals(spec, zones, List.of());
   }
@@ -171,6 +179,10 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
     return zones.stream().flatMapToLong(zone -> Arrays.stream(zone.sketch())).toArray();
   }
 
+  ZoneLoads listLoads() {
+    return new ZoneLoads(zones.stream().map(Zone::loads).toList());
+  }
+
   boolean isPermittedBy(PublicationGuard guard) {
     return IntStream.range(0, zones.size()).allMatch(index -> isZonePermittedBy(guard, index));
   }
@@ -206,11 +218,16 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
     batches.stream()
         .flatMap(batch -> Stream.ofNullable(batch.wordsByZone().get(zone)))
         .forEach(words -> Aggregate.add(unmoved, ReplyLayout.getAggregate(words)));
-    long hash =
-        origin
-            .hasher()
-            .hashZonePart(zone, part, slot -> zones.get(zone).total()[slot] - unmoved[slot]);
-    return Arrays.stream(origin.knownPartHashes()).anyMatch(known -> known == hash);
+    long shiftHash = hashChange(zone, part, unmoved);
+    long totalHash = PartHasher.toTotalHash(hashChange(zone, part, origin.totals().get(zone)));
+    return Arrays.stream(origin.knownPartHashes())
+        .anyMatch(known -> known == shiftHash || known == totalHash);
+  }
+
+  private long hashChange(int zone, DifferenceLayout.Part part, long[] start) {
+    return origin
+        .hasher()
+        .hashZonePart(zone, part, slot -> zones.get(zone).total()[slot] - start[slot]);
   }
 
   RoundProposal createRound(
@@ -242,7 +259,9 @@ record WorkingTotals(RunSpec spec, List<Zone> zones, List<Sums> batches, Origin 
                 next.set(
                     zone,
                     next.get(zone)
-                        .addDelta(Arrays.stream(words).map(word -> sign * word).toArray())));
+                        .addDelta(
+                            Arrays.stream(words).map(word -> sign * word).toArray(),
+                            nextBatches.size() != batches.size())));
     return new WorkingTotals(spec, next, nextBatches, origin);
   }
 }

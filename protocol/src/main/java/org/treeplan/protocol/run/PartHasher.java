@@ -31,6 +31,11 @@ public record PartHasher(RunRequest request, int[] daySlots) {
     return hash;
   }
 
+  /** Keeps the hash of a change of the total apart from that of a change of its shifts. */
+  public static long toTotalHash(long zonePartHash) {
+    return ~zonePartHash;
+  }
+
   /** Like {@link #hashPart}, but different for each zone and part. */
   public long hashZonePart(int zone, Part part, IntToLongFunction watts) {
     return SplitMix.mix(SplitMix.mix(hashPart(part, watts), zone), part == Part.LOOKAHEAD ? 1 : 0);

@@ -5,6 +5,7 @@ import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.crypto.SplitMix;
 import org.treeplan.protocol.privacy.DifferenceLayout;
+import org.treeplan.protocol.privacy.LoadSketch;
 import org.treeplan.protocol.privacy.SelectionSketch;
 
 /**
@@ -18,6 +19,7 @@ public final class LinearChecksum {
               0,
               Aggregate.getWidth(PlanSet.MAX_SLOT_COUNT)
                   + DifferenceLayout.WIDTH
+                  + LoadSketch.WIDTH
                   + SelectionSketch.WIDTH)
           .map(index -> SplitMix.mix(0, index) | 1)
           .toArray();

@@ -25,8 +25,11 @@ class ShiftHistoryTest {
             List.of());
     long[] reply =
         ShiftHistory.create(
-                layout, Stream.of(Optional.of(new Hashes(1, 0)).filter(unused -> isKnown)))
-            .encodeMove(new Hashes(2, 0), new Hashes(2, 0), key);
+                layout,
+                Stream.of(
+                    Optional.of(new ShiftHistory.Entry(Hashes.ZERO, new Hashes(1, 0)))
+                        .filter(unused -> isKnown)))
+            .encodeMove(Hashes.ZERO, new Hashes(2, 0), new Hashes(2, 0), key);
 
     DifferenceCounts counts =
         DifferenceCounts.create(layout).recordReplies(Aggregate.sum(List.of(reply, reply)));

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.message.CohortPoll;
 import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.Scope;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.testkit.simulation.check.RunTruth;
 
@@ -55,6 +56,10 @@ final class TotalLog {
     }
     if (message.poll().iteration() > iteration) {
       addWorkingTotal();
+      if (Scope.getEpoch(message.poll().iteration()) != Scope.getEpoch(iteration)) {
+        // A new root drops the uncommitted changes, also of the homes that it cannot poll.
+        loadCommittedSelections();
+      }
       iteration = message.poll().iteration();
       isChanged = isCommitted;
       isCommitted = false;

@@ -87,9 +87,6 @@ class LostRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "offsets that keep their energy count toward no batch",
-      withExceptions = AssertionError.class)
   void countsMovedLoadsAfterARepeatedRound0() {
     moveLoad(original, HOME_COUNT, 7);
     restoreLedger();

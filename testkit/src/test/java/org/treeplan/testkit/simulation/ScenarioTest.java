@@ -10,7 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -79,9 +78,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a working total differs from round 0 in one default load",
-      withExceptions = Violation.class)
   void pricesAndAnEarlierRoundHideEachHome() {
     assertFinalRun(Name.RANDOM_ENROLLED, 920357);
   }

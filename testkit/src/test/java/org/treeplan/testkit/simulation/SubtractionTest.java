@@ -207,9 +207,6 @@ class SubtractionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "offsets that keep their energy count toward no batch",
-      withExceptions = AssertionError.class)
   void anAmendmentCountsMovedLoads() {
     createDate(agent -> createPlans(agent, EVENING));
     date.executeRun(createPrices(EVENING));
@@ -220,18 +217,44 @@ class SubtractionTest {
     assertThat(date.streamEstimatedAgents()).containsExactly(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5})
+  void movedLoadsThatAreTakenBackHideNoOther(long localCost) {
+    IntFunction<PlanSet> evening =
+        agent ->
+            new PlanSet(
+                new int[][] {createPlans(agent, EVENING).getWatts(0)}, new long[] {localCost}, 0);
+    createDate(agent -> SimulatedDate.createPlans(evening.apply(agent).getWatts(0)));
+    date.executeRun(createPrices(EVENING));
+    date.submitPlans(
+        IntStream.range(0, 80),
+        agent -> SimulatedDate.createPlans(createPlans(agent, MORNING).getWatts(0)));
+    date.executeRun(createPrices(EVENING));
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+    date.submitPlans(IntStream.range(1, 80), evening);
+    date.executeRun(createPrices(EVENING));
+
+    assertHidden(computeMoveToMorning(), 0);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "the sketches cover only shifts, and the offers' ids only offsets",
-      withExceptions = AssertionError.class)
+  void movesThatUndoMovedLoadsHideNoOther() {
+    assertUndoneRevisionsHideAnother(0);
+  }
+
+  @Test
   void movesThatUndoABatchHideNoOther() {
+    assertUndoneRevisionsHideAnother(1);
+  }
+
+  private void assertUndoneRevisionsHideAnother(int addedWatts) {
     createDate(agent -> SimulatedDate.createPlans(createPlans(agent, EVENING).getWatts(0)));
     date.executeRun(createPrices(EVENING));
     date.submitPlans(
         IntStream.range(0, 60),
         agent ->
             SimulatedDate.createPlans(
-                addLoad(createPlans(agent, MORNING).getWatts(0), 0, 1, 1),
+                addLoad(createPlans(agent, MORNING).getWatts(0), 0, 1, addedWatts),
                 createPlans(agent, EVENING).getWatts(0)));
     // The moves of the other homes give every token its latest plan set.
     date.submitPlans(IntStream.range(60, AGENT_COUNT), agent -> createPlans(agent, EVENING));
@@ -240,7 +263,7 @@ class SubtractionTest {
     disconnectHome();
     date.executeRun(createPrices(0, 8, 16, MORNING));
 
-    assertHidden(addLoad(computeMoveToMorning(), 0, 1, 1), 0);
+    assertHidden(addLoad(computeMoveToMorning(), 0, 1, addedWatts), 0);
   }
 
   @Test

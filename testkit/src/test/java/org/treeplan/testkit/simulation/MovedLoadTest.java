@@ -1,0 +1,148 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.TreeSettings;
+
+/** Revisions that move a load and keep its energy are counted, and isolate no home. */
+@Execution(ExecutionMode.CONCURRENT)
+class MovedLoadTest {
+  private static final int AGENT_COUNT = 120;
+  private static final int NIGHT = 4;
+  private static final int MORNING = 28;
+  private static final int NOON = 48;
+  private static final int AFTERNOON = 60;
+  private static final int EVENING = 72;
+
+  private SimulatedDate date;
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "120, false", "120, true"})
+  void amendmentsAndAFreshRunCountEachRevision(int revisingCount, boolean isPeak) {
+    Objective objective = isPeak ? PEAK : createPrices(NIGHT);
+    createDate(EVENING, EVENING - 4);
+    date.executeRun(objective);
+    for (int slot : new int[] {NOON, MORNING, EVENING}) {
+      submitPlans(0, revisingCount, slot, slot - 4);
+      date.executeRun(objective);
+      assertThat(date.streamEstimatedAgents()).as("slot %d", slot).isEmpty();
+    }
+    date.executeRun(date.createFreshRequest(objective, 300, true));
+
+    assertExactAndHidden(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 0", "40, 1", "60, 1", "120, 1", "120, 10"})
+  void mostHomesKeepTheirSelectedLoad(int revisingCount, int changingCount) {
+    createDate(EVENING, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+    submitPlans(0, changingCount, NOON);
+    submitPlans(changingCount, revisingCount, NOON, NIGHT);
+    date.executeRun(createPrices(NIGHT));
+
+    assertExactAndHidden(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"48, 60", "48, 120", "84, 60", "84, 120"})
+  void mostHomesKeepTheirSelectedLoadInAFirstRun(int defaultSlot, int revisingCount) {
+    createDate(EVENING, NIGHT);
+    date.startRun(createPrices(NIGHT), 60);
+    date.waitUntilStopped();
+    submitPlans(0, 1, defaultSlot);
+    submitPlans(1, revisingCount, defaultSlot, NIGHT);
+    date.cluster.awaitFinalRuns();
+    date.executeRun(createPrices(NIGHT));
+
+    assertExactAndHidden(0);
+  }
+
+  @Test
+  void movesAfterAFreshRunUndoNoBatch() {
+    createDate(EVENING);
+    date.executeRun(createPrices(NOON));
+    submitPlans(0, 1, NOON);
+    submitPlans(1, AGENT_COUNT, NOON, EVENING);
+    date.executeRun(createPrices(NOON));
+    date.executeRun(date.createFreshRequest(createPrices(EVENING), 300, true));
+
+    assertExactAndHidden(0);
+    assertThat(date.getLatestRound().total()[EVENING]).isPositive();
+  }
+
+  @Test
+  void movesThatUndoABatchInTheUnfrozenSlotsHideNoOther() {
+    createDate(MORNING, NIGHT);
+    submitPlans(0, 60, EVENING);
+    date.executeRun(createPrices(MORNING));
+    submitPlans(0, 1, AFTERNOON);
+    submitPlans(1, 60, AFTERNOON, EVENING);
+    date.executeRun(createPrices(NIGHT));
+    date.executeRun(date.createRequest(createPrices(EVENING), 300, true).withFrozenSlotCount(NOON));
+
+    assertExactAndHidden(NOON);
+  }
+
+  private void createDate(int... slots) {
+    date =
+        SimulatedDate.createEnrolled(
+            IntStream.range(0, AGENT_COUNT).mapToObj(agent -> createPlans(agent, slots)).toList());
+  }
+
+  private void submitPlans(int firstAgent, int endAgent, int... slots) {
+    date.submitPlans(IntStream.range(firstAgent, endAgent), agent -> createPlans(agent, slots));
+  }
+
+  /** Each plan starts the same load in one of {@code slots}. */
+  private static PlanSet createPlans(int agent, int... slots) {
+    return SimulatedDate.createPlans(
+        Arrays.stream(slots)
+            .mapToObj(slot -> addLoad(new int[SLOT_COUNT], slot, 4, 2000 + agent))
+            .toArray(int[][]::new));
+  }
+
+  private static Objective createPrices(int cheapestSlot) {
+    return Objective.of(
+        "price",
+        LongStream.range(0, SLOT_COUNT).map(slot -> Math.abs(slot - cheapestSlot)).toArray());
+  }
+
+  /** Requires that any two rounds differ in no home or in enough, from {@code firstSlot} on. */
+  private void assertExactAndHidden(int firstSlot) {
+    List<int[][]> rounds = new ArrayList<>();
+    date.cluster
+        .getRounds()
+        .getRuns()
+        .forEach(run -> run.getRounds().forEach(round -> rounds.add(round.watts())));
+    for (int[][] first : rounds) {
+      assertThat(rounds.stream().map(second -> countDifferences(first, second, firstSlot)))
+          .allMatch(count -> count == 0 || count >= TreeSettings.DEFAULT_MIN_MOVERS);
+    }
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  private static long countDifferences(int[][] first, int[][] second, int firstSlot) {
+    return IntStream.range(0, AGENT_COUNT)
+        .filter(
+            agent ->
+                !Arrays.equals(
+                    first[agent], firstSlot, SLOT_COUNT, second[agent], firstSlot, SLOT_COUNT))
+        .count();
+  }
+}
