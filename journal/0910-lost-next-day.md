@@ -10,4 +10,6 @@
 | new forecasts 6784 | The model gave a lost run's key to the next run, and an old disk kept the lost one | Model |
 | new forecasts 6543 | A backup has no setpoints, so a revision until midnight leaves its night load in tomorrow's plans. The inputs are as ambiguous as in [0711](0711-shorter-revision-without-setpoints.md) | None. The model omits that request |
 
+Seed 7330 of the faults then showed an old disk that did not notice its age, because a lost run had had the token of a later one. Only a lost run that opened later now counts as knowing a token.
+
 **Test.** `HomeScheduleTest.historiesWithReservedPlansAndLateOrLostRunsHold`. `LostDiskTest.aShorterRevisionRemovesTheNightChargeOfABackup` is expected to fail.

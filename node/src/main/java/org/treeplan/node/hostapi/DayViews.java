@@ -1,6 +1,7 @@
 package org.treeplan.node.hostapi;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import org.treeplan.protocol.host.InstructionFinder;
 import org.treeplan.protocol.host.KnownRound;
 import org.treeplan.protocol.member.Selection;
 import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.runtime.RefusedException;
 
 /** Describes an agent's days for the household's page, from the host's own disk. */
 final class DayViews {
@@ -176,18 +178,24 @@ final class DayViews {
   /** Synchronized to bound memory: it loads every stored date in turn. */
   synchronized Listing listDays(AgentConfig agent) {
     return new Listing(
-        store.listDates().stream()
-            .flatMap(
-                date ->
-                    store
-                        .scanDates(
-                            List.of(date, LocalDate.parse(date).minusDays(1).toString()),
-                            () ->
-                                instructions
-                                    .resolveInstruction(agent, date)
-                                    .map(resolved -> summarizeDay(resolved, date)))
-                        .stream())
-            .toList());
+        store.listDates().stream().flatMap(date -> findSummary(agent, date).stream()).toList());
+  }
+
+  /** Empty also if a file cannot be read, so that one past day does not fail the whole page. */
+  private Optional<Summary> findSummary(AgentConfig agent, String date) {
+    try {
+      return store.scanDates(
+          List.of(date, LocalDate.parse(date).minusDays(1).toString()),
+          () ->
+              instructions
+                  .resolveInstruction(agent, date)
+                  .map(resolved -> summarizeDay(resolved, date)));
+    } catch (RefusedException e) {
+      if (!(e.getCause() instanceof IOException)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   private Summary summarizeDay(Resolved resolved, String date) {

@@ -176,6 +176,18 @@ class DiskErrorTest extends HomeRoutesFixture {
     assertChargingHours(10);
   }
 
+  @Test
+  void theListOfDaysOmitsAnUnreadableOne() throws IOException {
+    putPlans(TODAY, -1, 18);
+    putPlans(TOMORROW, -1, 18);
+
+    injectReadError("plans/2027-02-03/000000000001-0.segment");
+
+    assertThat(sendRequest("GET", "days", "").findValuesAsText("date"))
+        .containsExactly("2027-02-02");
+    assertThat(fetchHealth()).contains("degraded");
+  }
+
   private void damageSecondSegment() throws IOException {
     Files.write(directory.resolve("plans/2027-02-02/000000000002-0.segment"), new byte[9]);
     restartHost();

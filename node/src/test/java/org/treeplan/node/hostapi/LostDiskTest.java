@@ -139,6 +139,18 @@ class LostDiskTest extends HomeRoutesFixture {
     assertChargingHours(10);
   }
 
+  /** The new disk and the ledger are as after {@link #anUncountedOptOutRepeatsNoLoad}. */
+  @Test
+  void theBackupOfAHomeThatHasNotOptedOutLosesNoLoad() throws IOException {
+    putPlans(TODAY, -1, 8, 21);
+    commitPlan(1);
+    setHour(12);
+
+    readBackup();
+
+    assertThat(listScheduledHours()).containsExactly(21);
+  }
+
   private void readBackup() throws IOException {
     loseDisk();
     storeRound(ledger.createRound(now, List.of(ledger.restorePlan(store))));

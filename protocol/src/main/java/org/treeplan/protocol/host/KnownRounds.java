@@ -65,8 +65,11 @@ public record KnownRounds(
    * Adds the latest round of a run, and drops the earlier runs on which no instruction can depend.
    */
   public KnownRounds withRound(KnownRound round) {
+    // A later run can have inherited a token. That of an earlier, lost run is equal only by chance.
+    Stream<KnownRound> laterRounds =
+        lostRounds.stream().filter(lost -> lost.openedAtMillis() >= round.openedAtMillis());
     KnownRound added =
-        round.withoutKnownTokens(Stream.concat(rounds.stream(), lostRounds.stream()).toList());
+        round.withoutKnownTokens(Stream.concat(rounds.stream(), laterRounds).toList());
     Optional<KnownRound> earlier = findRound(added.run());
     KnownRound merged = earlier.map(added::mergeEarlier).orElse(added);
     Optional<KnownRound> replaced =
