@@ -8,6 +8,9 @@
 With a round it cannot be frozen.
 Ending it at once, like an amendment, would often leave the day at its default plans. So the next day's run waits instead, for at most half of its window, and the first run ends a join period before that start.
 
+**A bug of the fix.** A model tester gave the first run a cutoff in five hours. It converged in seconds, and the next day kept its delayed start. The ledger now stores the delay,
+and opens that run again without it once the first is final: `NextDayGuardTest.startsTheNextDayAJoinPeriodAfterAFirstRunHasConverged`.
+
 **Tests.** `NextDayGuardTest.freezesAFirstRunBesideARunOfTheNextDay` and `letsAFirstRunSearchUntilAJoinPeriodBeforeTheNextDayStarts`; both fail without the fix.
 
-**Cost.** Of two adjacent dates that are opened together, the first cannot move load past midnight. A run that waits does so even if the first run converges earlier, because its start is immutable.
+**Cost.** Of two adjacent dates that are opened together, the first cannot move load past midnight. The second starts up to 30 s after the first is final.

@@ -1,5 +1,7 @@
 package org.treeplan.node.ledgerapi;
 
+import org.treeplan.protocol.token.LinearChecksum;
+import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -139,18 +141,16 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     ledger.execute(new Command.SetHorizon(createNode().checkRuns().get(0).key(), 0, true)).join();
   }
 
-  /** Commits round 0 of the oldest unfinished run, in which agent 0 joins without load. */
+  /** Commits round 0 of the oldest unfinished run, in which agent 0 joins with 400 W. */
   void joinFirstAgent() {
     RunSpec spec = createNode().checkRuns().get(0);
     TokenTable tokens = TokenTable.create(spec.roster().getAgentCount());
     tokens.set(0, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(0));
-    var joins =
-        new Command.RoundContent(
-            new long[Aggregate.getWidth(spec.request().getSlotCount())],
-            0,
+    long[] total = new long[Aggregate.getWidth(spec.request().getSlotCount())];
+Arrays.fill(total, 0, spec.request().getSlotCount(), 400);
+var joins = new Command.RoundContent(total, -LinearChecksum.compute(total),
             tokens.computeUpdates(TokenTable.create(tokens.getSize())),
-            1,
-            ZoneTotals.NONE,
+            400, ZoneTotals.NONE,
             new long[0],
             ZoneTotals.NONE);
     ledger.execute(new Command.CommitJoins(spec.key(), 0, joins)).join();

@@ -1,5 +1,6 @@
 package org.treeplan.protocol.attendance;
 
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -102,16 +103,21 @@ public record AttendanceTable(
   /**
    * Returns the table once a round counts {@code agents}. Its revision voids the earlier updates.
    */
-  public AttendanceTable clearRevisions(BitSet agents) {
+  public AttendanceTable clearRevisions(BitSet agents) { return mapConditions(agents, conditions.length, AgentCondition::withoutRevision); }
+
+/** Returns the table once {@code agents} have plans that no round can count any more. */
+public AttendanceTable addRevisions(BitSet agents, int agentCount) { return mapConditions(agents, agentCount, AgentCondition::withRevision); }
+
+private AttendanceTable mapConditions(BitSet agents, int agentCount, UnaryOperator<AgentCondition> mapping) {
     if (agents.isEmpty()) {
       return this;
     }
-    byte[] next = conditions.clone();
+    byte[] next = Arrays.copyOf(conditions, agentCount);
     agents.stream()
         .filter(agent -> agent < next.length)
         .forEach(
             agent ->
-                next[agent] = (byte) CONDITIONS.indexOf(getCondition(agent).withoutRevision()));
+                next[agent] = (byte) CONDITIONS.indexOf(mapping.apply(getCondition(agent))));
     return new AttendanceTable(
         revision + 1, next, lastSeenSeconds, versionNumbers, versions, health, counts);
   }

@@ -1,5 +1,7 @@
 package org.treeplan.protocol.ledger;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Optional;
@@ -131,7 +133,20 @@ final class NextDayGuard {
     return tracksNextDay(request) && !request.amendment().orElseThrow().freezesNextDay();
   }
 
-  private static String getPreviousDate(RunRequest request) {
+  /** Returns the unfinished run of the day after {@code request}, if it takes no more rounds. */
+static Optional<RunRecord> findClosedNextRun(RunCatalog runs, RunRequest request, long nowMillis) {
+return streamNextRuns(runs, request).filter(next -> next.isClosed() || nowMillis >= next.getSpec().getCloseAtMillis()).findFirst();
+}
+
+static List<RunRecord> listJoiningNextRuns(RunCatalog runs, RunRequest request) {
+return streamNextRuns(runs, request).filter(next -> next.getPhase() == RunPhase.JOINING).toList();
+}
+
+private static Stream<RunRecord> streamNextRuns(RunCatalog runs, RunRequest request) {
+return runs.listUnfinished().stream().filter(next -> getPreviousDate(next.getRequest()).equals(request.date()));
+}
+
+private static String getPreviousDate(RunRequest request) {
     return LocalDate.parse(request.date()).minusDays(1).toString();
   }
 

@@ -193,7 +193,7 @@ final class MemberOffset {
   private int selectJoinedIndex(MemberPoll poll, Offer offer) {
     LoadedPlans latest = plans.getLatest();
     if (poll.poll().hasRounds()
-        || poll.request().getFrozenSlotCount() == 0
+        || !poll.request().hasFrozenSlots()
         || offer.hasTrait(Offer.OMITS_LOOKAHEAD)) {
       return latest.getDefaultIndex();
     }

@@ -142,7 +142,9 @@ public record RunRequest(
         : 0;
   }
 
-  public RunRequest withFrozenSlotCount(int count) {
+  public boolean hasFrozenSlots() { return getFrozenSlotCount() + getFrozenLookaheadCount() > 0; }
+
+public RunRequest withFrozenSlotCount(int count) {
     return withSearch(
         search.withObjective(search.objective().withFrozenSlotCount(count)), startAtMillis);
   }

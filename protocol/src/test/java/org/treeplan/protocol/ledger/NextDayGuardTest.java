@@ -148,7 +148,22 @@ class NextDayGuardTest {
     assertThat(state.getRun(id).phase()).isEqualTo(RunPhase.FINAL);
   }
 
-  private void finalizeTheNextDay() {
+  @Test
+void startsTheNextDayAJoinPeriodAfterAFirstRunHasConverged() {
+String id = "2027-01-20-1";
+endsAtConvergence = true;
+openRun("2027-01-20", 10_000_000, Amendment.REQUESTED);
+state.readRuns(runs -> runs.getById(id)).startWithoutRoot(nowMillis);
+openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
+apply(new Command.Reconfigure(0, List.of(), List.of(state.getRun("2027-01-21-1").request())));
+nowMillis += 10_000;
+
+apply(new Command.FinalizeRun(getKey(id), 0));
+
+assertThat(state.getRun("2027-01-21-1").request().startAtMillis()).isEqualTo(nowMillis + 30_000);
+}
+
+private void finalizeTheNextDay() {
     openRun("2027-01-13", 500_000, Amendment.REQUESTED);
     finalizeAtCutoff("2027-01-13-1");
   }

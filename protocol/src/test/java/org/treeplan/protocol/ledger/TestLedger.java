@@ -1,5 +1,9 @@
 package org.treeplan.protocol.ledger;
 
+import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.token.LinearChecksum;
+import org.treeplan.protocol.message.RoundProposal;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -43,7 +47,9 @@ public final class TestLedger {
   public final LedgerState state;
   long nowMillis = Instant.parse("2027-01-11T12:00:00Z").toEpochMilli();
   byte formatVersion = LedgerFormat.VERSION;
-  private long nonce;
+  long windowMillis = 60_000;
+boolean endsAtConvergence = true;
+private long nonce;
 
   public TestLedger() {
     this(0);
@@ -112,8 +118,7 @@ public final class TestLedger {
         21_600,
         StandardProfile.createShape(4),
         nowMillis + 10_000,
-        nowMillis + 60_000,
-        true,
+        nowMillis + windowMillis, endsAtConvergence,
         TreeSettings.create(4, 512, minMovers, 1),
         SearchSettings.create(Objective.of("peak")));
   }
@@ -128,7 +133,9 @@ public final class TestLedger {
   }
 
   /** Returns a final first run in which all homes but the last have joined. */
-  RunRecord completeFirstRun(RunRequest request, long... joinedWatts) {
+  RunRecord completeFirstRun(RunRequest request, long... joinedWatts) { return finalizeRun(startFirstRun(request, joinedWatts)); }
+
+RunRecord startFirstRun(RunRequest request, long... joinedWatts) {
     RunRecord run = openRun(request);
     TokenTable tokens = TokenTable.create(HOME_COUNT);
     IntStream.range(0, HOME_COUNT - 1)
@@ -142,10 +149,19 @@ public final class TestLedger {
                 tokens,
                 TestRounds.createContent(
                     TestRounds.createTotal(joinedWatts), tokens, Integer.MAX_VALUE))));
-    return finalizeRun(run);
+    return run;
   }
 
-  RunRecord finalizeRun(RunRecord run) {
+  /** Commits an amendment's first round, in which home 0 takes another of its counted plans. */
+void commitMove(RunRecord run, long[] total, boolean hasRevisedShifts) {
+TokenTable tokens = run.getTokens().copy();
+tokens.set(0, new Token(2, (byte) 1, 7, 0));
+RoundProposal start = run.getHead().baseline().round();
+var content = new Command.RoundContent(total, start.blinding() + LinearChecksum.compute(start.total()) - LinearChecksum.compute(total), tokens.computeUpdates(TokenTable.create(HOME_COUNT)), 0, ZoneTotals.NONE, new long[0], ZoneTotals.NONE);
+execute(new Command.CommitRound(run.getSpec().key(), 0, 3, 0, content, 1, Optional.empty(), new byte[0], Optional.empty(), hasRevisedShifts, new BitSet()));
+}
+
+RunRecord finalizeRun(RunRecord run) {
     nowMillis = run.getRequest().cutoffMillis() - 1;
     execute(new Command.FinalizeIfDue(run.getSpec().key()));
     return getRun(run.getSpec().id());
