@@ -5,7 +5,8 @@ its final entry replaced the result by the default plans, also in elapsed slots.
 
 **Causes.** `NextDayGuard` watched only amendments, and a run could end only by replacing or hiding the result. The check at the opening also ignored an open run of the next day.
 
-**Fix.** A fresh run with a round ends like an amendment: at that round, a join period before the next day starts. Hosts follow a round from the cutoff on, so it also stays after an outage.
+**Fix.** A fresh run with a round ends like a first run (journal 0942), a join period before the next day starts. Ending it at once gave a model tester 165 kW in place of 99 kW.
+ Hosts follow a round from the cutoff on, so it also stays after an outage.
 One without a round is *cancelled*, by a run of the next day that may close first or by a final entry after its cutoff. It is `abandoned`, but hides no result.
 The batches and sketches that a run records before its first round are recorded in the result that it continues too, so the next run knows them. A reopened amendment had lost such a sketch as well.
 

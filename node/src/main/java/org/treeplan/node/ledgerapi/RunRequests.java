@@ -84,23 +84,18 @@ final class RunRequests {
         state.listResults(List.of(body.date.toString())).stream(), body, cluster);
   }
 
-  /**
-   * Returns the run that {@code body} repeats after a restore has abandoned it, unless all its
-   * settings came from the schedule and the inputs.
-   */
+  /** Returns the result that a restore hides, or the abandoned amendment of that result. */
   static Optional<RunRequest> findAbandonedRequest(
       LedgerState state, OpenRunBody body, ClusterConfig cluster, Instant now) {
     if (body.date == null || isFresh(body, cluster, now)) {
       return Optional.empty();
     }
+    String date = body.date.toString();
     Optional<RunStatus> abandoned =
-        state.listRuns(body.date.toString()).stream()
+        state.listRuns(date).stream()
+            .filter(run -> run.phase() == RunPhase.FINAL || run.request().findBase().isPresent())
             .reduce((older, newer) -> newer)
-            .filter(run -> run.phase() == RunPhase.ABANDONED && !state.isCancelled(run.id()))
-            .filter(
-                run ->
-                    !RunScheduler.isScheduled(run.request())
-                        || run.request().findBase().isPresent());
+            .filter(unused -> state.listResults(List.of(date)).isEmpty());
     return findCompatibleRequest(abandoned.stream(), body, cluster)
         .filter(body::acceptsLookaheadOf);
   }

@@ -137,7 +137,10 @@ final class RunWarnings {
                         .formatted(frozenCount)),
             isSearching(run)
                 ? WAIT_STEP
-                : "Tell the grid operator, or get more flexible plans or wider limits and "
+                : (run.request().getFrozenLookaheadCount() > 0
+                        ? "The next day's run has frozen the load after midnight. "
+                        : "")
+                    + "Tell the grid operator, or get more flexible plans or wider limits and "
                     + repeatStep,
             null));
   }

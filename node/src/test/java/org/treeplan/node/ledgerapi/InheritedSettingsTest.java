@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.node.http.TestServer.readSuccess;
 
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,25 @@ class InheritedSettingsTest {
     Objective repeated = replica.getObjective("2027-01-12-3");
     assertThat(repeated.limits().upperWatts()).containsOnly(CAP_WATTS);
     assertThat(repeated.name()).isEqualTo(hasOwnPrices ? "price" : "peak");
+  }
+
+  @Test
+  void inheritsNothingFromAnAbandonedFreshRun() {
+    replica.advanceClock(BASE_CUTOFF);
+    openRun("2027-01-11T15:00:00+01:00", ", 'fresh': true");
+    replica.append(LedgerFormat.encodeCommand(new Command.MarkRestored())).join();
+
+    for (String start : List.of("14:30", "14:40")) {
+      readSuccess(
+          replica.sendRequest(
+              "PUT",
+              "/v1/schedule",
+              "{'open_at': '12:00', 'start_at': '%s', 'cutoff': '15:00'}".formatted(start)));
+      replica.advanceClock("2027-01-11T12:00:00+01:00");
+
+      assertThat(replica.getObjective("2027-01-12-3").limits().upperWatts())
+          .containsOnly(CAP_WATTS);
+    }
   }
 
   private void openRun(String cutoff, String fields) {

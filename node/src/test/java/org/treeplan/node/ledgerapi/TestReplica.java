@@ -1,7 +1,5 @@
 package org.treeplan.node.ledgerapi;
 
-import org.treeplan.protocol.token.LinearChecksum;
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,6 +7,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +41,7 @@ import org.treeplan.protocol.run.TreeHealth;
 import org.treeplan.protocol.run.ZoneTotals;
 import org.treeplan.protocol.runtime.ReplicatedLog;
 import org.treeplan.protocol.runtime.SoftwareReport;
+import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -147,10 +147,14 @@ final class TestReplica implements ReplicatedLog, AutoCloseable {
     TokenTable tokens = TokenTable.create(spec.roster().getAgentCount());
     tokens.set(0, new Token(1, (byte) 0, 7, 0).withBlindedChecksum(0));
     long[] total = new long[Aggregate.getWidth(spec.request().getSlotCount())];
-Arrays.fill(total, 0, spec.request().getSlotCount(), 400);
-var joins = new Command.RoundContent(total, -LinearChecksum.compute(total),
+    Arrays.fill(total, 0, spec.request().getSlotCount(), 400);
+    var joins =
+        new Command.RoundContent(
+            total,
+            -LinearChecksum.compute(total),
             tokens.computeUpdates(TokenTable.create(tokens.getSize())),
-            400, ZoneTotals.NONE,
+            400,
+            ZoneTotals.NONE,
             new long[0],
             ZoneTotals.NONE);
     ledger.execute(new Command.CommitJoins(spec.key(), 0, joins)).join();

@@ -29,9 +29,15 @@ public enum AgentCondition {
         : UNREACHABLE;
   }
 
-  AgentCondition withRevision() { return switch (this) { case UNREPORTED, HAS_PLANS -> HAS_REVISION; case UNREACHABLE -> UNREACHABLE_WITH_REVISION; default -> this; }; }
+  AgentCondition withRevision() {
+    return switch (this) {
+      case UNREPORTED, HAS_PLANS -> HAS_REVISION;
+      case UNREACHABLE -> UNREACHABLE_WITH_REVISION;
+      default -> this;
+    };
+  }
 
-AgentCondition withoutRevision() {
+  AgentCondition withoutRevision() {
     return switch (this) {
       case HAS_REVISION -> HAS_PLANS;
       case UNREACHABLE_WITH_REVISION -> UNREACHABLE;

@@ -123,8 +123,14 @@ public record InstructionFinder(
     Optional<Selection> followed = findAmendedInstruction(request).map(Instruction::plan);
     var version = new Version(plans, openedAtMillis);
     if (followed.isEmpty()) {
-Optional<KnownRound> previous = rounds.rounds().stream().filter(round -> round.openedAtMillis() < openedAtMillis).findFirst();
-return findKeptNight(request, previous).map(night -> createChooser(version, request, getFixedLoad(plans), night)).orElseGet(() -> createChooser(version)).chooseDefault();
+      Optional<KnownRound> previous =
+          rounds.rounds().stream()
+              .filter(round -> round.openedAtMillis() < openedAtMillis)
+              .findFirst();
+      return findKeptNight(request, previous)
+          .map(night -> createChooser(version, request, getFixedLoad(plans), night))
+          .orElseGet(() -> createChooser(version))
+          .chooseDefault();
     }
     return followed.get().plans().filter(plans::hasSameContent).isPresent()
         ? followed.get().planIndex()
@@ -136,17 +142,32 @@ return findKeptNight(request, previous).map(night -> createChooser(version, requ
             .chooseDefault();
   }
 
-  /** Returns the frozen load after midnight in a run without a base. A restore can hide the result that the home has followed so far. */
-private Optional<FixedLoad> findKeptNight(RunRequest request, Optional<KnownRound> previous) {
-return previous.filter(unused -> request.findParent().isEmpty() && request.amendment().filter(Amendment::freezesNextDay).isPresent())
- .map(unused -> createFixedLoad(getWatts(findEarlierInstruction(previous, request.getFrozenSlotCount())), request, 0));
-}
+  /**
+   * Returns the frozen load after midnight in a run without a base. A restore can hide the result
+   * that the home has followed so far.
+   */
+  private Optional<FixedLoad> findKeptNight(RunRequest request, Optional<KnownRound> previous) {
+    return previous
+        .filter(
+            unused ->
+                request.findParent().isEmpty()
+                    && request.amendment().filter(Amendment::freezesNextDay).isPresent())
+        .map(
+            unused ->
+                createFixedLoad(
+                    getWatts(findEarlierInstruction(previous, request.getFrozenSlotCount())),
+                    request,
+                    0));
+  }
 
-private FixedLoad findKeptNight(KnownRound round) {
-return findKeptNight(round.request(), rounds.findPrevious(round).filter(unused -> !round.wasFollowedBy(identity.getNumber()))).orElse(FixedLoad.NONE);
-}
+  private FixedLoad findKeptNight(KnownRound round) {
+    return findKeptNight(
+            round.request(),
+            rounds.findPrevious(round).filter(unused -> !round.wasFollowedBy(identity.getNumber())))
+        .orElse(FixedLoad.NONE);
+  }
 
-/** Returns the plans that the agent offers to the run of {@code request}. */
+  /** Returns the plans that the agent offers to the run of {@code request}. */
   Optional<PlanSet> chooseVersion(RunRequest request, long openedAtMillis) {
     return createVersionChooser()
         .chooseForRun(request, openedAtMillis, count -> findFixedLoad(request, count))
@@ -398,7 +419,10 @@ return findKeptNight(round.request(), rounds.findPrevious(round).filter(unused -
     if (round.replansElapsedSlots()) {
       boolean isRoundNewer = round.countElapsedSlots() >= atSubmission.elapsedSlotCount();
       return createChooser(
-          version, round.request(), isRoundNewer ? FixedLoad.NONE : atSubmission, findKeptNight(round));
+          version,
+          round.request(),
+          isRoundNewer ? FixedLoad.NONE : atSubmission,
+          findKeptNight(round));
     }
     return createChooser(version, round.request(), atSubmission, findLoadBefore(round, isCounted));
   }
@@ -413,7 +437,8 @@ return findKeptNight(round.request(), rounds.findPrevious(round).filter(unused -
         && (round.wasFollowedBy(identity.getNumber())
             || previous.filter(known -> isContinuedBy(known, round)).isEmpty())) {
       // The agent has moved in a run that its disk does not know, so that disk may be old.
-      if (!previous.map(KnownRound::run).equals(request.findBase().map(Amendment.Ancestor::run))) { return findKeptNight(round);
+      if (!previous.map(KnownRound::run).equals(request.findBase().map(Amendment.Ancestor::run))) {
+        return findKeptNight(round);
       }
       slotCount = request.getFrozenSlotCount();
     }

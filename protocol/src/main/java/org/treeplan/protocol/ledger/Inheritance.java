@@ -176,7 +176,8 @@ record Inheritance(long[] total, TokenTable tokens, ZoneTotals zoneTotals) {
               .findParent()
               .map(parent -> runs.getByKey(parent.run()))
               .filter(RunRecord::hasSelections);
-      if (run.getRequest().getFrozenSlotCount() > count && (run.hasRevisedShifts() || hasChangedPlans(run, next))) {
+      if (run.getRequest().getFrozenSlotCount() > count
+          && (run.hasRevisedShifts() || hasChangedPlans(run, next))) {
         count = run.getRequest().getFrozenSlotCount();
       }
     }

@@ -1,10 +1,10 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.JoinPeriod;
 import org.treeplan.protocol.run.RunPhase;
@@ -84,11 +84,13 @@ final class NextDayGuard {
   }
 
   /**
-   * Returns whether the first run {@code run} must end, a join period before the next day starts.
+   * Returns whether a first or fresh {@code run} must end, a join period before the next day
+   * starts.
    */
   static boolean isOvertaken(RunCatalog runs, RunRecord run, long nowMillis) {
     return run.getPhase() == RunPhase.OPTIMIZING
-        && isUnfrozenFirstRun(run)
+        && startsFromDefaultPlans(run)
+        && nowMillis < run.getEndMillis()
         && runs.listUnfinished().stream()
             .map(RunRecord::getSpec)
             .filter(
@@ -105,13 +107,13 @@ final class NextDayGuard {
 
   /**
    * Returns {@code next} with a start that leaves the homes a join period to carry over the load of
-   * {@code previous}, which has a round. A first run has no result to fall back on, so it may
-   * search for up to half of the window of {@code next}. Another run ends at once.
+   * {@code previous}, which has a round. A first or fresh run may search for up to half of the
+   * window of {@code next}. Another run ends at once.
    */
   static RunRequest delayStart(RunRequest next, RunRecord previous, long nowMillis) {
     long joinMillis = computeJoinMillis(next, nowMillis);
     long startMillis =
-        isUnfrozenFirstRun(previous)
+        startsFromDefaultPlans(previous)
             ? Math.min(
                 previous.getRequest().cutoffMillis() + joinMillis,
                 (nowMillis + next.cutoffMillis()) / 2)
@@ -120,6 +122,12 @@ final class NextDayGuard {
     return delayed
         .withSearch(delayed.search(), Math.max(delayed.startAtMillis(), startMillis))
         .withFixedStart();
+  }
+
+  /** Returns whether {@code run} can change its lookahead, and its early rounds are unoptimized. */
+  static boolean startsFromDefaultPlans(RunRecord run) {
+    return isUnfrozenFirstRun(run)
+        || (run.getRequest().dropsShifts() && run.getRequest().includesLookahead());
   }
 
   private static long computeJoinMillis(RunRequest request, long openedAtMillis) {
@@ -134,19 +142,25 @@ final class NextDayGuard {
   }
 
   /** Returns the unfinished run of the day after {@code request}, if it takes no more rounds. */
-static Optional<RunRecord> findClosedNextRun(RunCatalog runs, RunRequest request, long nowMillis) {
-return streamNextRuns(runs, request).filter(next -> next.isClosed() || nowMillis >= next.getSpec().getCloseAtMillis()).findFirst();
-}
+  static Optional<RunRecord> findClosedNextRun(
+      RunCatalog runs, RunRequest request, long nowMillis) {
+    return streamNextRuns(runs, request)
+        .filter(next -> next.isClosed() || nowMillis >= next.getSpec().getCloseAtMillis())
+        .findFirst();
+  }
 
-static List<RunRecord> listJoiningNextRuns(RunCatalog runs, RunRequest request) {
-return streamNextRuns(runs, request).filter(next -> next.getPhase() == RunPhase.JOINING).toList();
-}
+  static List<RunRecord> listJoiningNextRuns(RunCatalog runs, RunRequest request) {
+    return streamNextRuns(runs, request)
+        .filter(next -> next.getPhase() == RunPhase.JOINING)
+        .toList();
+  }
 
-private static Stream<RunRecord> streamNextRuns(RunCatalog runs, RunRequest request) {
-return runs.listUnfinished().stream().filter(next -> getPreviousDate(next.getRequest()).equals(request.date()));
-}
+  private static Stream<RunRecord> streamNextRuns(RunCatalog runs, RunRequest request) {
+    return runs.listUnfinished().stream()
+        .filter(next -> getPreviousDate(next.getRequest()).equals(request.date()));
+  }
 
-private static String getPreviousDate(RunRequest request) {
+  private static String getPreviousDate(RunRequest request) {
     return LocalDate.parse(request.date()).minusDays(1).toString();
   }
 

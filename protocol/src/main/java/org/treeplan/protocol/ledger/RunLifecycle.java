@@ -219,13 +219,14 @@ record RunLifecycle(
       RunRequest resolved = delayStart(inheritMinMovers(request));
       openRun(resolved, createRoster(resolved), findRequestedStart(request));
     }
-    // A first run with a round searches on until it is overtaken.
+    // A first or fresh run with a round searches on until it is overtaken.
     requests.forEach(
         request ->
             findConflictingAmendment(request)
                 .filter(
                     run ->
-                        run.getPhase() == RunPhase.JOINING || !NextDayGuard.isUnfrozenFirstRun(run))
+                        run.getPhase() == RunPhase.JOINING
+                            || !NextDayGuard.startsFromDefaultPlans(run))
                 .ifPresent(this::freezeNextDay));
   }
 
@@ -268,21 +269,29 @@ record RunLifecycle(
   }
 
   /** Returns the start of {@code request} without the delay that it has from the run it reopens. */
-private long findRequestedStart(RunRequest request) {
-return request.startAtMillis() - runs.findByNonce(request.nonce()).filter(run -> run.getRequest().startAtMillis() == request.startAtMillis()).map(RunRecord::getStartDelayMillis).orElse(0L);
-}
+  private long findRequestedStart(RunRequest request) {
+    return request.startAtMillis()
+        - runs.findByNonce(request.nonce())
+            .filter(run -> run.getRequest().startAtMillis() == request.startAtMillis())
+            .map(RunRecord::getStartDelayMillis)
+            .orElse(0L);
+  }
 
-/** Opens {@code next} again without its delay, once no run of the previous date needs that. */
-private void advanceStart(RunRecord next) {
-RunRequest request = next.getRequest();
-long requestedMillis = findRequestedStart(request);
-RunRequest advanced = JoinPeriod.prepareReopening(request.withSearch(request.search(), requestedMillis), Instant.ofEpochMilli(nowMillis));
-if (advanced.startAtMillis() < request.startAtMillis() && findConflictingAmendment(request).isEmpty() && findBase(request).isEmpty()) {
-openRun(advanced, next.getSpec().roster(), requestedMillis);
-}
-}
+  /** Opens {@code next} again without its delay, once no run of the previous date needs that. */
+  private void advanceStart(RunRecord next) {
+    RunRequest request = next.getRequest();
+    long requestedMillis = findRequestedStart(request);
+    RunRequest advanced =
+        JoinPeriod.prepareReopening(
+            request.withSearch(request.search(), requestedMillis), Instant.ofEpochMilli(nowMillis));
+    if (advanced.startAtMillis() < request.startAtMillis()
+        && findConflictingAmendment(request).isEmpty()
+        && findBase(request).isEmpty()) {
+      openRun(advanced, next.getSpec().roster(), requestedMillis);
+    }
+  }
 
-private void openRun(RunRequest request, Roster roster, long requestedStartMillis) {
+  private void openRun(RunRequest request, Roster roster, long requestedStartMillis) {
     Optional<RunRecord> base = findBase(request);
     Optional<RunRecord> replaced = runs.findByNonce(request.nonce());
     Optional<Anchors> replacedAnchors = replaced.map(RunRecord::getAnchors);
@@ -311,7 +320,7 @@ private void openRun(RunRequest request, Roster roster, long requestedStartMilli
         .ifPresent(run::replaceGuard);
     replacedAnchors.ifPresent(run::inheritReleases);
     run.setStartDelayMillis(usesFormat6() ? request.startAtMillis() - requestedStartMillis : 0);
-replaced.ifPresent(RunRecord::abandonRun);
+    replaced.ifPresent(RunRecord::abandonRun);
     runs.addOpenedRun(run);
   }
 
@@ -354,7 +363,10 @@ replaced.ifPresent(RunRecord::abandonRun);
         .orElse(request);
   }
 
-  /** Finalizes {@code run}, which freezes its date in an amendment of the previous date. An outage can leave the later of two dates no time for its carry-overs, whose homes are then estimates. */
+  /**
+   * Finalizes {@code run}, which freezes its date in an amendment of the previous date. An outage
+   * can leave the later of two dates no time for its carry-overs, whose homes are then estimates.
+   */
   void finalizeRun(RunRecord run) {
     // The homes have followed the result since the cutoff, and may have begun its shifts.
     if (canCancel(run) && nowMillis > run.getRequest().cutoffMillis()) {
@@ -362,15 +374,18 @@ replaced.ifPresent(RunRecord::abandonRun);
       return;
     }
     if (usesFormat6()) {
-findUnfrozenRun(run.getRequest()).filter(previous -> previous.getPhase() == RunPhase.OPTIMIZING).ifPresent(previous -> run.recordRevisions(previous.streamLookaheadMovers()));
-NextDayGuard.findClosedNextRun(runs, run.getRequest(), nowMillis).ifPresent(next -> next.recordRevisions(run.streamLookaheadMovers()));
-}
-run.finalizeRun(nowMillis);
+      findUnfrozenRun(run.getRequest())
+          .filter(previous -> previous.getPhase() == RunPhase.OPTIMIZING)
+          .ifPresent(previous -> run.recordRevisions(previous.streamLookaheadMovers()));
+      NextDayGuard.findClosedNextRun(runs, run.getRequest(), nowMillis)
+          .ifPresent(next -> next.recordRevisions(run.streamLookaheadMovers()));
+    }
+    run.finalizeRun(nowMillis);
     run.getRequest()
         .findParent()
         .ifPresent(base -> Inheritance.copyBackups(runs.getByKey(base.run()), run));
     findUnfrozenRun(run.getRequest()).ifPresent(this::freezeNextDay);
-NextDayGuard.listJoiningNextRuns(runs, run.getRequest()).forEach(this::advanceStart);
+    NextDayGuard.listJoiningNextRuns(runs, run.getRequest()).forEach(this::advanceStart);
   }
 
   /**
@@ -403,7 +418,9 @@ NextDayGuard.listJoiningNextRuns(runs, run.getRequest()).forEach(this::advanceSt
         && nowMillis < spec.getCloseAtMillis()
         && resultKey.equals(spec.request().findBase().map(Amendment.Ancestor::run))) {
       openRun(
-          JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)), spec.roster(), findRequestedStart(spec.request()));
+          JoinPeriod.prepareReopening(spec.request(), Instant.ofEpochMilli(nowMillis)),
+          spec.roster(),
+          findRequestedStart(spec.request()));
     } else if (amendment.getPhase() == RunPhase.OPTIMIZING
         || spec.request().findParent().isPresent()) {
       finalizeRun(amendment);

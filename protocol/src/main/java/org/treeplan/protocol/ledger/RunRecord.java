@@ -1,11 +1,11 @@
 package org.treeplan.protocol.ledger;
 
-import java.util.BitSet;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.CONFLICT;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -74,7 +74,9 @@ final class RunRecord {
       RevealedSketches revealedSketches,
       List<SubtractedBatch> subtractedBatches,
       Optional<LoadGuard> loadGuard,
-      boolean isCancelled, boolean hasRevisedShifts, long startDelayMillis) {
+      boolean isCancelled,
+      boolean hasRevisedShifts,
+      long startDelayMillis) {
     RunState getState() {
       if (isAbandoned) {
         return RunState.ABANDONED;
@@ -114,11 +116,11 @@ final class RunRecord {
   private boolean hasOpenedJoins;
   private boolean isCancelled;
 
-/** Whether a round may have moved a home between plans that differ in a frozen slot. */
-private boolean hasRevisedShifts;
+  /** Whether a round may have moved a home between plans that differ in a frozen slot. */
+  private boolean hasRevisedShifts;
 
-/** How long the start is postponed for a run of the previous date. */
-private long startDelayMillis;
+  /** How long the start is postponed for a run of the previous date. */
+  private long startDelayMillis;
 
   /** The sum of the joined agents' power limits; 0 if they have joined in ledger format 3. */
   private long limitWatts;
@@ -153,8 +155,8 @@ private long startDelayMillis;
     revealedSketches = snapshot.revealedSketches();
     subtractedBatches = snapshot.subtractedBatches();
     isCancelled = snapshot.isCancelled();
-startDelayMillis = snapshot.startDelayMillis();
-hasRevisedShifts = snapshot.hasRevisedShifts();
+    startDelayMillis = snapshot.startDelayMillis();
+    hasRevisedShifts = snapshot.hasRevisedShifts();
     state = snapshot.getState();
   }
 
@@ -378,7 +380,9 @@ hasRevisedShifts = snapshot.hasRevisedShifts();
         revealedSketches,
         subtractedBatches,
         Optional.of(loadGuard).filter(known -> !known.revealed().isEmpty()),
-        isCancelled, hasRevisedShifts, startDelayMillis);
+        isCancelled,
+        hasRevisedShifts,
+        startDelayMillis);
   }
 
   RoundLog getRoundLog() {
@@ -478,7 +482,8 @@ hasRevisedShifts = snapshot.hasRevisedShifts();
         new Anchors(anchors.released(), ZoneTotals.of(totals), Optional.empty())
             .addRound(ZoneTotals.NONE, spec.createRosterIndex(), tokens, next);
     if (spec.wasOpenedInFormat6()
-        && getRequest().hasFrozenSlots() && Aggregate.getMovedCount(joins.total()) > 0) {
+        && getRequest().hasFrozenSlots()
+        && Aggregate.getMovedCount(joins.total()) > 0) {
       discardAnchorTotals();
     }
     appendRound(rounds.createInitialCommit(joins.updates()), totals, next, nowMillis);
@@ -524,7 +529,7 @@ hasRevisedShifts = snapshot.hasRevisedShifts();
     anchors = anchors.addRound(content.addedOffsets(), spec.createRosterIndex(), tokens, next);
     checkpoint = command.checkpoint();
     loadGuard = loadGuard.commitLatest();
-hasRevisedShifts |= command.hasRevisedShifts() && !content.updates().isEmpty();
+    hasRevisedShifts |= command.hasRevisedShifts() && !content.updates().isEmpty();
     attendance = attendance.clearRevisions(command.countedRevisions());
     var commit =
         new RoundLog.Commit(
@@ -604,13 +609,19 @@ hasRevisedShifts |= command.hasRevisedShifts() && !content.updates().isEmpty();
     isCancelled = true;
   }
 
-  boolean hasRevisedShifts() { return hasRevisedShifts; }
+  boolean hasRevisedShifts() {
+    return hasRevisedShifts;
+  }
 
-long getStartDelayMillis() { return startDelayMillis; }
+  long getStartDelayMillis() {
+    return startDelayMillis;
+  }
 
-void setStartDelayMillis(long millis) { startDelayMillis = millis; }
+  void setStartDelayMillis(long millis) {
+    startDelayMillis = millis;
+  }
 
-boolean isCancelled() {
+  boolean isCancelled() {
     return isCancelled;
   }
 
@@ -625,27 +636,45 @@ boolean isCancelled() {
     }
   }
 
-  /** Returns the numbers of the agents that may have changed the lookahead in this unfinished run. */
-IntStream streamLookaheadMovers() {
-if (rounds.entries().isEmpty()) { return IntStream.empty(); }
-long[] start = inheritance.map(Inheritance::total).orElse(rounds.entries().get(0).round().total());
-long[] latest = findLatestRound().orElseThrow().total();
-int firstSlot = getRequest().getDaySlotCount();
-int endSlot = getRequest().getSlotCount() - getRequest().getFrozenLookaheadCount();
-boolean dropsShifts = getRequest().dropsShifts() && firstSlot < endSlot;
-if (!dropsShifts && Arrays.equals(start, firstSlot, endSlot, latest, firstSlot, endSlot)) { return IntStream.empty(); }
-TokenTable before = inheritance.map(Inheritance::tokens).orElseGet(() -> TokenTable.create(tokens.getSize()));
-return IntStream.range(0, tokens.getSize())
- .filter(index -> dropsShifts || tokens.get(index).iteration() != before.get(index).iteration() || tokens.get(index).hasOtherPlansThan(before.get(index)))
- .map(spec.createRosterIndex()::getAgentNumber);
-}
+  /**
+   * Returns the numbers of the agents that may have changed the lookahead in this unfinished run.
+   */
+  IntStream streamLookaheadMovers() {
+    if (rounds.entries().isEmpty()) {
+      return IntStream.empty();
+    }
+    long[] start =
+        inheritance.map(Inheritance::total).orElse(rounds.entries().get(0).round().total());
+    long[] latest = findLatestRound().orElseThrow().total();
+    int firstSlot = getRequest().getDaySlotCount();
+    int endSlot = getRequest().getSlotCount() - getRequest().getFrozenLookaheadCount();
+    boolean dropsShifts = getRequest().dropsShifts() && firstSlot < endSlot;
+    if (!dropsShifts && Arrays.equals(start, firstSlot, endSlot, latest, firstSlot, endSlot)) {
+      return IntStream.empty();
+    }
+    TokenTable before =
+        inheritance.map(Inheritance::tokens).orElseGet(() -> TokenTable.create(tokens.getSize()));
+    return IntStream.range(0, tokens.getSize())
+        .filter(
+            index ->
+                dropsShifts
+                    || tokens.get(index).iteration() != before.get(index).iteration()
+                    || tokens.get(index).hasOtherPlansThan(before.get(index)))
+        .map(spec.createRosterIndex()::getAgentNumber);
+  }
 
-/** Lists the joined ones of the agents with {@code numbers} as estimates. */
-void recordRevisions(IntStream numbers) {
-attendance = attendance.addRevisions(numbers.map(spec.createRosterIndex()::findIndex).filter(index -> index >= 0 && tokens.isJoined(index)).collect(BitSet::new, BitSet::set, BitSet::or), tokens.getSize());
-}
+  /** Lists the joined ones of the agents with {@code numbers} as estimates. */
+  void recordRevisions(IntStream numbers) {
+    attendance =
+        attendance.addRevisions(
+            numbers
+                .map(spec.createRosterIndex()::findIndex)
+                .filter(index -> index >= 0 && tokens.isJoined(index))
+                .collect(BitSet::new, BitSet::set, BitSet::or),
+            tokens.getSize());
+  }
 
-AttendanceTable getAttendanceTable() {
+  AttendanceTable getAttendanceTable() {
     return attendance;
   }
 

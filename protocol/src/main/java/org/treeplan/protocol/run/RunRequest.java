@@ -142,9 +142,11 @@ public record RunRequest(
         : 0;
   }
 
-  public boolean hasFrozenSlots() { return getFrozenSlotCount() + getFrozenLookaheadCount() > 0; }
+  public boolean hasFrozenSlots() {
+    return getFrozenSlotCount() + getFrozenLookaheadCount() > 0;
+  }
 
-public RunRequest withFrozenSlotCount(int count) {
+  public RunRequest withFrozenSlotCount(int count) {
     return withSearch(
         search.withObjective(search.objective().withFrozenSlotCount(count)), startAtMillis);
   }

@@ -47,15 +47,15 @@ class ContinuedRunTest {
   }
 
   @Test
-void keepsSlotsFrozenThatLackAForcedMoveWithinOnePlanSet() {
-RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(3));
-ledger.commitMove(run, getTotal(base), true);
-ledger.finalizeRun(run);
+  void keepsSlotsFrozenThatLackAForcedMoveWithinOnePlanSet() {
+    RunRecord run = ledger.openRun(ledger.createRequest(DATE).withFrozenSlotCount(3));
+    ledger.commitMove(run, getTotal(base), true);
+    ledger.finalizeRun(run);
 
-assertThat(amendResult(1).getRequest().getFrozenSlotCount()).isEqualTo(3);
-}
+    assertThat(amendResult(1).getRequest().getFrozenSlotCount()).isEqualTo(3);
+  }
 
-@Test
+  @Test
   void takesTheNewDeviceOfAHomeThatHadNotJoined() {
     ledger.removeAgent(HOME_COUNT - 1);
     ledger.enrollHome("home" + (HOME_COUNT - 1), 10_000);

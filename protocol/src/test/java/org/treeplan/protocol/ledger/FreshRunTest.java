@@ -102,6 +102,10 @@ class FreshRunTest {
 
     RunRequest next = ledger.openRun(ledger.createRequest("2027-01-13")).getRequest();
 
+    RunRecord fresh = ledger.getRun(DATE + "-2");
+    assertThat(fresh.getPhase().isActive()).isTrue();
+    ledger.nowMillis = next.startAtMillis() - 15_000;
+    ledger.execute(new Command.FinalizeIfDue(fresh.getSpec().key()));
     assertThat(ledger.state.findReplacement(DATE + "-1")).contains(DATE + "-2");
     assertThat(next.waitsForStart()).isTrue();
   }

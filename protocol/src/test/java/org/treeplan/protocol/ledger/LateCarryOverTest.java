@@ -1,43 +1,45 @@
 package org.treeplan.protocol.ledger;
 
-import org.treeplan.protocol.message.Command;
-import org.treeplan.protocol.run.RunRequest;
-import org.treeplan.protocol.attendance.RunAttendance;
-import org.treeplan.protocol.attendance.AgentStatus;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.treeplan.protocol.attendance.AgentStatus;
+import org.treeplan.protocol.attendance.RunAttendance;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.run.RunRequest;
 
 /** An outage passes the cutoffs of an amendment and of the next day. Slot 4 is the lookahead. */
 class LateCarryOverTest {
-private final TestLedger ledger = new TestLedger();
+  private final TestLedger ledger = new TestLedger();
 
-@ParameterizedTest
-@CsvSource({"4,false,WAITING", "4,true,WAITING", "3,false,SELECTED"})
-void listsAHomeThatMayHaveMovedLoadPastMidnight(int changedSlot, boolean isNextDayFirst, AgentStatus expected) {
-ledger.completeFirstRun(createRequest().withLookaheadIncluded(true), 9, 9, 9, 9, 9);
-RunRecord amendment = ledger.openRun(createRequest());
-long[] total = amendment.getHead().baseline().round().total();
-total[changedSlot]--;
-ledger.commitMove(amendment, total, false);
-ledger.windowMillis = 600_000;
-ledger.endsAtConvergence = false;
-RunRecord next = ledger.startFirstRun(ledger.createRequest("2027-01-13"), 9, 9, 9, 9);
+  @ParameterizedTest
+  @CsvSource({"4,false,WAITING", "4,true,WAITING", "3,false,SELECTED"})
+  void listsAHomeThatMayHaveMovedLoadPastMidnight(
+      int changedSlot, boolean isNextDayFirst, AgentStatus expected) {
+    ledger.completeFirstRun(createRequest().withLookaheadIncluded(true), 9, 9, 9, 9, 9);
+    RunRecord amendment = ledger.openRun(createRequest());
+    long[] total = amendment.getHead().baseline().round().total();
+    total[changedSlot]--;
+    ledger.commitMove(amendment, total, false);
+    ledger.windowMillis = 600_000;
+    ledger.endsAtConvergence = false;
+    RunRecord next = ledger.startFirstRun(ledger.createRequest("2027-01-13"), 9, 9, 9, 9);
 
-ledger.advanceClock(Duration.ofHours(1));
-for (RunRecord run : isNextDayFirst ? List.of(next, amendment) : List.of(amendment, next)) {
-ledger.execute(new Command.FinalizeIfDue(run.getSpec().key()));
-}
+    ledger.advanceClock(Duration.ofHours(1));
+    for (RunRecord run : isNextDayFirst ? List.of(next, amendment) : List.of(amendment, next)) {
+      ledger.execute(new Command.FinalizeIfDue(run.getSpec().key()));
+    }
 
-RunAttendance attendance = ledger.state.getAttendance(next.getSpec().id());
-assertThat(attendance.getStatus(0)).isEqualTo(expected);
-assertThat(attendance.getStatus(1)).isEqualTo(AgentStatus.SELECTED);
-}
+    RunAttendance attendance = ledger.state.getAttendance(next.getSpec().id());
+    assertThat(attendance.getStatus(0)).isEqualTo(expected);
+    assertThat(attendance.getStatus(1)).isEqualTo(AgentStatus.SELECTED);
+  }
 
-private RunRequest createRequest() {
-RunRequest request = ledger.createRequest(TestLedger.DATE);
-return request.withLookahead(1, request.search().objective());
-}
+  private RunRequest createRequest() {
+    RunRequest request = ledger.createRequest(TestLedger.DATE);
+    return request.withLookahead(1, request.search().objective());
+  }
 }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.StandardProfile;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
@@ -149,21 +150,34 @@ class NextDayGuardTest {
   }
 
   @Test
-void startsTheNextDayAJoinPeriodAfterAFirstRunHasConverged() {
-String id = "2027-01-20-1";
-endsAtConvergence = true;
-openRun("2027-01-20", 10_000_000, Amendment.REQUESTED);
-state.readRuns(runs -> runs.getById(id)).startWithoutRoot(nowMillis);
-openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
-apply(new Command.Reconfigure(0, List.of(), List.of(state.getRun("2027-01-21-1").request())));
-nowMillis += 10_000;
+  void startsTheNextDayAJoinPeriodAfterAFirstRunHasConverged() {
+    String id = "2027-01-20-1";
+    endsAtConvergence = true;
+    openRun("2027-01-20", 10_000_000, Amendment.REQUESTED);
+    state.readRuns(runs -> runs.getById(id)).startWithoutRoot(nowMillis);
+    openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
+    apply(new Command.Reconfigure(0, List.of(), List.of(state.getRun("2027-01-21-1").request())));
+    nowMillis += 10_000;
 
-apply(new Command.FinalizeRun(getKey(id), 0));
+    apply(new Command.FinalizeRun(getKey(id), 0));
 
-assertThat(state.getRun("2027-01-21-1").request().startAtMillis()).isEqualTo(nowMillis + 30_000);
-}
+    assertThat(state.getRun("2027-01-21-1").request().startAtMillis())
+        .isEqualTo(nowMillis + 30_000);
+  }
 
-private void finalizeTheNextDay() {
+  @Test
+  @ExpectedToFail(
+      value = "every run that ends at convergence may close first",
+      withExceptions = AssertionError.class)
+  void freezesNoFirstRunForANextDayThatCouldWait() {
+    endsAtConvergence = true;
+    openRun("2027-01-21", 90_000_000, Amendment.REQUESTED);
+    openRun("2027-01-20", 1_000_000, Amendment.REQUESTED);
+
+    assertThat(isFrozen("2027-01-20-1")).isFalse();
+  }
+
+  private void finalizeTheNextDay() {
     openRun("2027-01-13", 500_000, Amendment.REQUESTED);
     finalizeAtCutoff("2027-01-13-1");
   }

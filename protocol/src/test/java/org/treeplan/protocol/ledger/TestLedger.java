@@ -1,9 +1,5 @@
 package org.treeplan.protocol.ledger;
 
-import org.treeplan.protocol.run.ZoneTotals;
-import org.treeplan.protocol.token.LinearChecksum;
-import org.treeplan.protocol.message.RoundProposal;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -14,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -25,6 +22,7 @@ import org.treeplan.protocol.grid.GridDefinition;
 import org.treeplan.protocol.member.AgentIdentity;
 import org.treeplan.protocol.message.Command;
 import org.treeplan.protocol.message.Reply;
+import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.registry.AgentTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.registry.RegistryCommand;
@@ -32,6 +30,8 @@ import org.treeplan.protocol.run.Amendment;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.TreeSettings;
+import org.treeplan.protocol.run.ZoneTotals;
+import org.treeplan.protocol.token.LinearChecksum;
 import org.treeplan.protocol.token.Token;
 import org.treeplan.protocol.token.TokenTable;
 
@@ -48,8 +48,8 @@ public final class TestLedger {
   long nowMillis = Instant.parse("2027-01-11T12:00:00Z").toEpochMilli();
   byte formatVersion = LedgerFormat.VERSION;
   long windowMillis = 60_000;
-boolean endsAtConvergence = true;
-private long nonce;
+  boolean endsAtConvergence = true;
+  private long nonce;
 
   public TestLedger() {
     this(0);
@@ -118,7 +118,8 @@ private long nonce;
         21_600,
         StandardProfile.createShape(4),
         nowMillis + 10_000,
-        nowMillis + windowMillis, endsAtConvergence,
+        nowMillis + windowMillis,
+        endsAtConvergence,
         TreeSettings.create(4, 512, minMovers, 1),
         SearchSettings.create(Objective.of("peak")));
   }
@@ -133,9 +134,11 @@ private long nonce;
   }
 
   /** Returns a final first run in which all homes but the last have joined. */
-  RunRecord completeFirstRun(RunRequest request, long... joinedWatts) { return finalizeRun(startFirstRun(request, joinedWatts)); }
+  RunRecord completeFirstRun(RunRequest request, long... joinedWatts) {
+    return finalizeRun(startFirstRun(request, joinedWatts));
+  }
 
-RunRecord startFirstRun(RunRequest request, long... joinedWatts) {
+  RunRecord startFirstRun(RunRequest request, long... joinedWatts) {
     RunRecord run = openRun(request);
     TokenTable tokens = TokenTable.create(HOME_COUNT);
     IntStream.range(0, HOME_COUNT - 1)
@@ -153,15 +156,37 @@ RunRecord startFirstRun(RunRequest request, long... joinedWatts) {
   }
 
   /** Commits an amendment's first round, in which home 0 takes another of its counted plans. */
-void commitMove(RunRecord run, long[] total, boolean hasRevisedShifts) {
-TokenTable tokens = run.getTokens().copy();
-tokens.set(0, new Token(2, (byte) 1, 7, 0));
-RoundProposal start = run.getHead().baseline().round();
-var content = new Command.RoundContent(total, start.blinding() + LinearChecksum.compute(start.total()) - LinearChecksum.compute(total), tokens.computeUpdates(TokenTable.create(HOME_COUNT)), 0, ZoneTotals.NONE, new long[0], ZoneTotals.NONE);
-execute(new Command.CommitRound(run.getSpec().key(), 0, 3, 0, content, 1, Optional.empty(), new byte[0], Optional.empty(), hasRevisedShifts, new BitSet()));
-}
+  void commitMove(RunRecord run, long[] total, boolean hasRevisedShifts) {
+    TokenTable tokens = run.getTokens().copy();
+    tokens.set(0, new Token(2, (byte) 1, 7, 0));
+    RoundProposal start = run.getHead().baseline().round();
+    var content =
+        new Command.RoundContent(
+            total,
+            start.blinding()
+                + LinearChecksum.compute(start.total())
+                - LinearChecksum.compute(total),
+            tokens.computeUpdates(TokenTable.create(HOME_COUNT)),
+            0,
+            ZoneTotals.NONE,
+            new long[0],
+            ZoneTotals.NONE);
+    execute(
+        new Command.CommitRound(
+            run.getSpec().key(),
+            0,
+            3,
+            0,
+            content,
+            1,
+            Optional.empty(),
+            new byte[0],
+            Optional.empty(),
+            hasRevisedShifts,
+            new BitSet()));
+  }
 
-RunRecord finalizeRun(RunRecord run) {
+  RunRecord finalizeRun(RunRecord run) {
     nowMillis = run.getRequest().cutoffMillis() - 1;
     execute(new Command.FinalizeIfDue(run.getSpec().key()));
     return getRun(run.getSpec().id());

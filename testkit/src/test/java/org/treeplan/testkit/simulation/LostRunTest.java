@@ -193,36 +193,52 @@ class LostRunTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 13})
-void keepsTheNightOfAHiddenResultOnceTheNextDayIsFinal(int frozenSlotCount) {
-for (int home = 0; home < HOME_COUNT; home++) {
-int[][] watts = new int[2][36];
-watts[0][18] = 3000;
-watts[1][26] = 3000;
-for (int[] plan : watts) { plan[30] = 100 + home; }
-restored.simulation.submitPlans(home, restored.createRequest(1).date(), new PlanSet(watts, new long[2], 0));
-}
-restored.completeRun(createPricedRequest(26));
-planDay(restored, 2);
-restored.execute(new Command.OpenRun(createPricedRequest(26).withFixedStart()));
-restored.execute(new Command.MarkRestored(1));
+  @ValueSource(ints = {0, 13})
+  void keepsTheNightOfAHiddenResultOnceTheNextDayIsFinal(int frozenSlotCount) {
+    for (int home = 0; home < HOME_COUNT; home++) {
+      int[][] watts = new int[2][36];
+      watts[0][18] = 3000;
+      watts[1][26] = 3000;
+      for (int[] plan : watts) {
+        plan[30] = 100 + home;
+      }
+      restored.simulation.submitPlans(
+          home, restored.createRequest(1).date(), new PlanSet(watts, new long[2], 0));
+    }
+    restored.completeRun(createPricedRequest(26));
+    planDay(restored, 2);
+    restored.execute(new Command.OpenRun(createPricedRequest(26).withFixedStart()));
+    restored.execute(new Command.MarkRestored(1));
 
-RunStatus run = restored.completeRun(createPricedRequest(18).withFrozenSlotCount(frozenSlotCount));
+    RunStatus run =
+        restored.completeRun(createPricedRequest(18).withFrozenSlotCount(frozenSlotCount));
 
-assertThat(run.latestRound().orElseThrow().total()[26]).isGreaterThanOrEqualTo(3000L * (HOME_COUNT - MIN_MOVERS));
-for (int home = 0; home < HOME_COUNT; home++) {
-assertThat(restored.simulation.getHosts().get(home).findInstruction(restored.simulation.getPopulation().getIdentity(home), run.request().date()).orElseThrow().plan().watts()[26]).as("home %d", home).isEqualTo(3000);
-}
-}
+    assertThat(run.latestRound().orElseThrow().total()[26])
+        .isGreaterThanOrEqualTo(3000L * (HOME_COUNT - MIN_MOVERS));
+    for (int home = 0; home < HOME_COUNT; home++) {
+      assertThat(
+              restored
+                  .simulation
+                  .getHosts()
+                  .get(home)
+                  .findInstruction(
+                      restored.simulation.getPopulation().getIdentity(home), run.request().date())
+                  .orElseThrow()
+                  .plan()
+                  .watts()[26])
+          .as("home %d", home)
+          .isEqualTo(3000);
+    }
+  }
 
-private RunRequest createPricedRequest(int cheapSlot) {
-long[] prices = new long[36];
-Arrays.setAll(prices, slot -> slot == cheapSlot ? 1 : 9);
-Objective objective = Objective.of("price", prices);
-return restored.createRequest(1).withLookahead(12, objective);
-}
+  private RunRequest createPricedRequest(int cheapSlot) {
+    long[] prices = new long[36];
+    Arrays.setAll(prices, slot -> slot == cheapSlot ? 1 : 9);
+    Objective objective = Objective.of("price", prices);
+    return restored.createRequest(1).withLookahead(12, objective);
+  }
 
-@Test
+  @Test
   void countsTheMovedLoadOfShortPlansUnderPrices() {
     long[] prices = new long[24];
     Arrays.fill(prices, Objective.PRICE_SCALE);
