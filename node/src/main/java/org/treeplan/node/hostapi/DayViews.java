@@ -107,9 +107,7 @@ final class DayViews {
     return resolved
         .version()
         .filter(
-            version ->
-                version.isOptedOut()
-                    || store.hasPersistentOptOut(resolved.selection().agent(), date))
+            version -> version.isOptedOut() || store.isOptedOut(resolved.selection().agent(), date))
         .isPresent();
   }
 

@@ -298,6 +298,15 @@ public final class PlanStore implements PlanSource {
   }
 
   @Override
+  public boolean isOptedOut(int agent, String date) {
+    return findLatest(agent, date)
+        .map(PlanVersion::isOptedOut)
+        .orElseGet(() -> hasPersistentOptOut(agent, date));
+  }
+
+  /**
+   * Returns whether the agent's next submission for {@code date} is reduced to its default plan.
+   */
   public boolean hasPersistentOptOut(int agent, String date) {
     DateStore store = dates.get(date);
     return findLatest(agent, date)

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.node.storage.DurableFiles;
@@ -186,6 +187,38 @@ class DiskErrorTest extends HomeRoutesFixture {
     assertThat(sendRequest("GET", "days", "").findValuesAsText("date"))
         .containsExactly("2027-02-02");
     assertThat(fetchHealth()).contains("degraded");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDamagedOptOutIsServedAfterManyAmendments() throws IOException {
+    putPlans(TODAY, -1, 18, 21);
+    setHour(1);
+    for (int count = 0; count < 40; count++) {
+      commitPlan(0);
+    }
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    damageSecondSegment();
+
+    assertChargingHours(18);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theRecordOutlastsTheOnlyPlanFile(boolean hasSelection) throws IOException {
+    putPlans(TODAY, -1, 21);
+    if (hasSelection) {
+      commitPlan(0);
+    }
+    setHour(12);
+    assertChargingHours(21);
+
+    Files.write(directory.resolve("plans/2027-02-02/000000000001-0.segment"), new byte[9]);
+    restartHost();
+
+    assertChargingHours(21);
+    sendRequest("GET", "days/" + TODAY.date(), "");
   }
 
   private void damageSecondSegment() throws IOException {

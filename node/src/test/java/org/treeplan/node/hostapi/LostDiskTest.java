@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.protocol.host.KnownRound;
@@ -149,6 +150,23 @@ class LostDiskTest extends HomeRoutesFixture {
     readBackup();
 
     assertThat(listScheduledHours()).containsExactly(21);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT,opt-out/", "DELETE,plans/"})
+  void anOptOutAppliesToCountedPlansThatAreResubmittedForTheNextRun(String method, String route)
+      throws IOException {
+    Object[] plans = {createCarPlan(TODAY, 0, 36, 18), createCarPlan(TODAY, 0, 36, 21)};
+    submitPlans(TODAY, "", plans);
+    commitPlan(1);
+    readBackup();
+    submitPlans(TODAY, "?next_run=true", plans);
+    setHour(1);
+
+    sendRequest(method, route + TODAY.date(), "");
+    assertChargingHours(18);
+    sendRequest("DELETE", "opt-out/" + TODAY.date(), "");
+    assertChargingHours(21);
   }
 
   private void readBackup() throws IOException {

@@ -1,6 +1,8 @@
 package org.treeplan.protocol.host;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -23,10 +25,27 @@ import org.treeplan.protocol.token.Token;
 /**
  * Derives an agent's {@link Instruction} for the ISO {@code date} from local data alone. It
  * continues the elapsed slots of {@code served}. In fixed slots that have no such record, each
- * known round continues the instruction of the round before it.
+ * known round continues the instruction of the round before it. Not thread-safe.
+ *
+ * @param earlierInstructions by round and elapsed slot count. A round asks for that of its
+ *     predecessor several times, which would otherwise take exponential time
  */
 public record InstructionFinder(
-    AgentIdentity identity, PlanSource source, String date, KnownRounds rounds, ServedPlan served) {
+    AgentIdentity identity,
+    PlanSource source,
+    String date,
+    KnownRounds rounds,
+    ServedPlan served,
+    Map<Map.Entry<Optional<KnownRound>, Integer>, Optional<Instruction>> earlierInstructions) {
+  public InstructionFinder(
+      AgentIdentity identity,
+      PlanSource source,
+      String date,
+      KnownRounds rounds,
+      ServedPlan served) {
+    this(identity, source, date, rounds, served, new HashMap<>());
+  }
+
   static InstructionFinder create(
       HostEnvironment environment, AgentIdentity identity, String date) {
     RoundStore store = environment.rounds();
@@ -52,7 +71,8 @@ public record InstructionFinder(
                 followDefault(
                     version,
                     createChooser(version).chooseDefault(),
-                    Selection.Kind.STANDARD_PROFILE));
+                    Selection.Kind.STANDARD_PROFILE))
+        .or(() -> followRecord(Source.DEFAULT, Selection.Kind.STANDARD_PROFILE));
   }
 
   /** Returns whether the newest round counts the agent by a plan set that is not stored. */
@@ -112,7 +132,14 @@ public record InstructionFinder(
   /** Returns the instruction of {@code round}, which ignores the record from {@code endSlot} on. */
   private Optional<Instruction> findEarlierInstruction(Optional<KnownRound> round, int endSlot) {
     ServedPlan earlier = served.withElapsedSlotCount(Math.min(served.elapsedSlotCount(), endSlot));
-    return new InstructionFinder(identity, source, date, rounds, earlier).findInstruction(round);
+    var key = Map.entry(round, earlier.elapsedSlotCount());
+    if (!earlierInstructions.containsKey(key)) {
+      earlierInstructions.put(
+          key,
+          new InstructionFinder(identity, source, date, rounds, earlier, earlierInstructions)
+              .findInstruction(round));
+    }
+    return earlierInstructions.getOrDefault(key, Optional.empty());
   }
 
   /**
@@ -225,7 +252,11 @@ public record InstructionFinder(
             .isPresent()) {
       return latest
           .or(() -> createVersionChooser().findVersion(round.openedAtMillis()))
-          .map(version -> recommendPlan(round, version, selection.kind()));
+          .map(version -> recommendPlan(round, version, selection.kind()))
+          .or(
+              () ->
+                  followRecord(
+                      token.isJoined() ? Source.NEAREST : Source.RECOMMENDATION, selection.kind()));
     }
     return Optional.of(
         latest
@@ -244,20 +275,30 @@ public record InstructionFinder(
             .map(plans -> new Version(plans, round.openedAtMillis()))
             .map(
                 version ->
-                    source.hasPersistentOptOut(identity.getNumber(), date)
+                    source.isOptedOut(identity.getNumber(), date)
                         ? followOptOut(round, version, committed)
                         : followSelection(round, version, committed))
+            .map(
+                standIn ->
+                    new Instruction(
+                        standIn.source(),
+                        standIn.plan(),
+                        standIn.countedAs(),
+                        served.versionMillis()))
             .orElseGet(() -> followCommittedPlan(committed, served.versionMillis()));
-    if (served.versionMillis() == 0
-        || Arrays.equals(served.keepElapsedSlots(counted.plan().watts()), served.watts())) {
-      return counted;
-    }
-    return new Instruction(
-        Source.NEAREST,
+    return Arrays.equals(served.keepElapsedSlots(counted.plan().watts()), served.watts())
+        ? counted
+        : followRecord(Source.NEAREST, committed.kind()).orElse(counted);
+  }
+
+  /** Returns the recorded plan if it is of a version, which the caller has found to be lost. */
+  private Optional<Instruction> followRecord(Source origin, Selection.Kind countedAs) {
+    var plan =
         new Selection(
-            identity.getNumber(), Selection.Kind.PLAN, -1, served.watts(), Optional.empty()),
-        committed.kind(),
-        served.versionMillis());
+            identity.getNumber(), Selection.Kind.PLAN, -1, served.watts(), Optional.empty());
+    return served.versionMillis() == 0
+        ? Optional.empty()
+        : Optional.of(new Instruction(origin, plan, countedAs, served.versionMillis()));
   }
 
   private Instruction followOptOut(KnownRound round, Version counted, Selection committed) {

@@ -72,8 +72,8 @@ public interface PlanSource {
     return 0;
   }
 
-  /** Returns whether the agent's next submission is reduced to its default plan. */
-  default boolean hasPersistentOptOut(int agent, String date) {
+  /** Returns whether the agent has opted out, even if its latest version is damaged. */
+  default boolean isOptedOut(int agent, String date) {
     return false;
   }
 
