@@ -221,6 +221,19 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
   }
 
   @Test
+  void aLostFirstRunAndItsRepetitionChangeNoElapsedSlot() throws IOException {
+    putPlans(TODAY, -1, 18, 2);
+    commitPlan(1);
+    setHour(10);
+
+    ledger.loseLatestRun().forEach(this::loseRun);
+    assertChargingHours(2);
+    commitPlan(0);
+
+    assertChargingHours(2);
+  }
+
+  @Test
   void aLostResultForTheNextDayFixesNoSlotAfterMidnight() throws IOException {
     putPlans(TODAY, -1, 18, 26);
     commitPlan(0);
