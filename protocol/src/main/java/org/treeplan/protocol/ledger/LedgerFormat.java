@@ -37,8 +37,7 @@ public final class LedgerFormat {
       boolean isRestored,
       GridDefinition grid,
       WriteOutcomes.Snapshot writeOutcomes,
-      ClockReadings clocks,
-      long resumedAtMillis) {}
+      ClockReadings clocks) {}
 
   /** A snapshot as it was read, with the registry that its runs refer to. */
   record Loaded(Head head, Registry registry, List<RunRecord> runs) {}

@@ -76,7 +76,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     this.firstEnrolledHost = firstEnrolledHost;
     this.bufferFactory = bufferFactory;
     registry = initialRegistry;
-    runs = new RunCatalog(bufferFactory, false, 0);
+    runs = new RunCatalog(bufferFactory, false);
   }
 
   @Override
@@ -104,8 +104,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
             runs.isRestored(),
             grid,
             writeOutcomes.createSnapshot(),
-            clocks,
-            runs.getResumedAtMillis()),
+            clocks),
         runs.getAll());
   }
 
@@ -117,9 +116,7 @@ public final class LedgerState implements ReplicatedLog.StateMachine {
     settings.clear();
     snapshot.head().settings().forEach(setting -> settings.put(setting.key(), setting.value()));
     runs.getAll().forEach(run -> run.getBackupTable().clear());
-    runs =
-        new RunCatalog(
-            bufferFactory, snapshot.head().isRestored(), snapshot.head().resumedAtMillis());
+    runs = new RunCatalog(bufferFactory, snapshot.head().isRestored());
     clocks = snapshot.head().clocks();
 
     writeOutcomes = new WriteOutcomes(snapshot.head().writeOutcomes());

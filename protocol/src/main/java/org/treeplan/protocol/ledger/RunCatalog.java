@@ -3,9 +3,6 @@ package org.treeplan.protocol.ledger;
 import static org.treeplan.protocol.runtime.RefusedException.Reason.NOT_FOUND;
 
 import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,7 +22,6 @@ import java.util.stream.Stream;
 import org.treeplan.protocol.attendance.AttendanceTable;
 import org.treeplan.protocol.registry.Registry;
 import org.treeplan.protocol.run.RunPhase;
-import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.runtime.RefusedException;
 
@@ -44,34 +40,13 @@ final class RunCatalog {
   /** Whether no run has opened since a restore, which may have lost a run for the same date. */
   private boolean isRestored;
 
-  /** When the first run after the latest restore opened; 0 without one, or before format 6. */
-  private long resumedAtMillis;
-
-  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored, long resumedAtMillis) {
-    this.resumedAtMillis = resumedAtMillis;
+  RunCatalog(Supplier<AppendBuffer> bufferFactory, boolean isRestored) {
     this.bufferFactory = bufferFactory;
     this.isRestored = isRestored;
   }
 
   boolean isRestored() {
     return isRestored;
-  }
-
-  long getResumedAtMillis() {
-    return resumedAtMillis;
-  }
-
-  /**
-   * Returns whether {@code request} is the first after a restore, or is for the day on which that
-   * one opened or the next. Daily operation opens no run for a later date.
-   */
-  boolean mayRepeatLostRun(RunRequest request) {
-    if (isRestored || resumedAtMillis == 0) {
-      return isRestored;
-    }
-    LocalDate resumedDate =
-        LocalDate.ofInstant(Instant.ofEpochMilli(resumedAtMillis), ZoneId.of(request.timeZone()));
-    return List.of(resumedDate, resumedDate.plusDays(1)).contains(LocalDate.parse(request.date()));
   }
 
   void markRestored() {
@@ -93,7 +68,6 @@ final class RunCatalog {
 
   void addOpenedRun(RunRecord run) {
     add(run);
-    resumedAtMillis = isRestored ? run.getSpec().windowStartMillis() : resumedAtMillis;
     isRestored = false;
   }
 

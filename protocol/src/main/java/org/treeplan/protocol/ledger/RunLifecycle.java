@@ -506,7 +506,7 @@ record RunLifecycle(
 
   /** The members report the runs that a restore has lost, unless they have lost their disks too. */
   private boolean isRepeat(RunRequest request) {
-    return runs.mayRepeatLostRun(request)
+    return runs.isRestored()
         || runs.findNewest(request.date(), phase -> true)
             .filter(run -> version < LedgerFormat.ANCHOR_VERSION || mayHaveOpenedPlans(run))
             .isPresent();

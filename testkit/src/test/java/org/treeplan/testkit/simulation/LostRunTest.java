@@ -114,19 +114,12 @@ class LostRunTest {
   }
 
   @Test
+  @ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
   void protectsALaterRunIfAllHomesHaveLostTheirDisks() {
     planDay(original, 1);
     restoreLedger(known -> KnownRounds.NONE);
+
     assertThat(planDay(restored, 1)).isEqualTo(MIN_MOVERS);
-  }
-
-  @Test
-  @ExpectedToFail(value = "only the homes know a lost run", withExceptions = AssertionError.class)
-  void protectsARunAWeekAheadIfAllHomesHaveLostTheirDisks() {
-    planDay(original, 7);
-    restoreLedger(known -> KnownRounds.NONE);
-
-    assertThat(planDay(restored, 7)).isEqualTo(MIN_MOVERS);
   }
 
   @Test
