@@ -58,7 +58,7 @@ record EmhassPlan(
       Pattern.compile("(?i)[(\\[][km]?(wh?|va)[)\\]][ ;:]*\\d+([.,]\\d+)?(?= *(;|$))");
 
   private static final Pattern POWER_UNIT_STATEMENT =
-      Pattern.compile("(?i)(?<=\\bin |[(\\[])[km]?w(?![\\w/]| h\\b)");
+      Pattern.compile("(?i)(?<=\\bin |\\bunits?[ :;]{1,4}1 ?|[(\\[])[km]?w(?![\\w/]| h\\b)");
 
   /** A unit after a number or within a quotient is not that of the columns. */
   private static final Pattern AMOUNT_OR_QUOTIENT =
@@ -119,8 +119,14 @@ record EmhassPlan(
         table.columns().stream().filter(column -> column.header().matches("(?i)P[ _].*")).toList();
     DecimalSeparator decimal = table.resolveDecimalSeparator(powerColumns);
     Matcher largeUnit = LARGE_POWER_UNIT.matcher(table.title());
+    boolean hasStatedUnit =
+        requestedUnit.isPresent()
+            || columns.stream()
+                .anyMatch(
+                    column ->
+                        formatKey(column).equalsIgnoreCase(GRID_COLUMN) && !lacksUnit(column));
     String unitStatement =
-        largeUnit.find() && hasOnlySmallValues(table, powerColumns, decimal)
+        !hasStatedUnit && largeUnit.find() && hasOnlySmallValues(table, powerColumns, decimal)
             ? largeUnit.group()
             : extractUnitStatement(table.title());
     SeriesUnit unit = resolveUnit(table.withTitle(unitStatement), columns, requestedUnit);

@@ -32,11 +32,11 @@ final class MeterColumns {
   /** The characters that enumerate three phases. OBIS codes begin with 2, 4 and 6. */
   private static final Set<String> PHASE_ENUMERATIONS = Set.of("123", "abc", "rst", "uvw", "246");
 
-  /** The short words must end a word, unlike in "plant" or "Grundlast". */
+  /** Excludes "plant", and short words inside others, as in "Grundlast". */
   private static final Pattern PLAN_NAME =
       Pattern.compile(
-          "(?i)plan(n|ung)|opti[oe]|variant|s[cz]enario|alternati|candidate|choice|schedule|profi|strateg|program"
-              + "|(plans?|alt|case|model{0,2}|run)(?-i:(?!\\p{Ll}))");
+          "(?i)plan(?!t)|opti[oe]|variant|s[cz]enario|alternati|candidate|choice|schedule|profi|strateg|program"
+              + "|(alt|case|model{0,2}|run)(?-i:(?!\\p{Ll}))");
 
   private static final Pattern MEASUREMENT_NAME =
       Pattern.compile("(?i)power|energ|leistung|vermogen|channel|kana+l|circuit");
