@@ -30,7 +30,11 @@ final class SearchDelay {
   private final long firstThirdMillis;
   private final long initialWaitMillis;
   private final boolean isTakenOver;
+  private final int minMovers;
   private boolean isActive;
+
+  /** In milliseconds until the run closes. */
+  private long lastArrivalMillis = Long.MAX_VALUE;
 
   /** In milliseconds until the run closes; empty before the first member counts. */
   private OptionalLong waitEndMillis = OptionalLong.empty();
@@ -41,6 +45,7 @@ final class SearchDelay {
     windowMillis = spec.getCloseAtMillis() - spec.getStartAtMillis();
     firstThirdMillis = (spec.request().cutoffMillis() - spec.getStartAtMillis()) / 3;
     initialWaitMillis = Math.min(MAX_INITIAL_WAIT_MILLIS, windowMillis / WINDOW_PER_INITIAL_WAIT);
+    minMovers = spec.request().tree().minMovers();
     this.isActive = isActive;
   }
 
@@ -54,8 +59,15 @@ final class SearchDelay {
     }
     waitEndMillis = OptionalLong.of(endMillis);
     boolean isSilent = millisUntilClose <= endMillis;
+    if (counts.arrivalCount() > 0) {
+      lastArrivalMillis = millisUntilClose;
+    }
+    // Fewer homes can revise in bursts too, so each burst is followed by the initial wait again.
+    boolean followsBurst =
+        counts.revisedDefaultCount() >= minMovers
+            && millisUntilClose > lastArrivalMillis - initialWaitMillis;
     boolean expectsRevisions =
-        counts.revisedDefaultCount() > COMMON_REVISION_SHARE * counts.joinedCount()
+        (followsBurst || counts.revisedDefaultCount() > COMMON_REVISION_SHARE * counts.joinedCount())
             && windowMillis - millisUntilClose < firstThirdMillis;
     isActive &=
         millisUntilClose > windowMillis / 2 && (expectsArrivals || expectsRevisions || !isSilent);

@@ -45,6 +45,20 @@ class RisingForecastTest {
   }
 
   @Test
+  void countsBurstsOfUnderATenthOfTheHomes() {
+    IntStream.of(1, 25, 50, 75, 99)
+        .forEach(
+            seconds ->
+                date.simulation
+                    .getEvents()
+                    .schedule(
+                        seconds * SECOND,
+                        () -> date.raisePlans(IntStream.range(0, AGENT_COUNT / 12), 400)));
+
+    assertLatestPlansAreCountedAndOptimal();
+  }
+
+  @Test
   void countsARiseThatBeginsAfterASilence() {
     scheduleRevisions(30, 5, 250);
 
