@@ -10,13 +10,14 @@ package org.treeplan.core.optimize;
  * @param damping per watt; it freezes the large changes
  * @param inheritedPlanPrice in an amendment, what a move from the inherited plan must gain
  * @param abstentionProbability with which a member keeps its working plan, whatever it would gain
+ * @param retentionProbability with which a member keeps a counted shift that its latest plans lack
  */
 public record ChoiceRule(
     float noise,
     float threshold,
     float damping,
     float inheritedPlanPrice,
-    float abstentionProbability) {
+    float abstentionProbability, float retentionProbability) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
@@ -24,11 +25,15 @@ public record ChoiceRule(
   public static final ChoiceRule NO_MOVE = new ChoiceRule(0, Float.MAX_VALUE, 0, 0);
 
   public ChoiceRule(float noise, float threshold, float damping, float inheritedPlanPrice) {
-    this(noise, threshold, damping, inheritedPlanPrice, 0);
+    this(noise, threshold, damping, inheritedPlanPrice, 0, 0);
   }
 
   public ChoiceRule withAbstention(float probability) {
-    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, probability);
+    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, probability, retentionProbability);
+  }
+
+  public ChoiceRule withRetention(float probability) {
+    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, abstentionProbability, probability);
   }
 
   ChoiceRule multiplyPrices(double factor) {
@@ -36,7 +41,6 @@ public record ChoiceRule(
         (float) (factor * noise),
         (float) (factor * threshold),
         (float) (factor * damping),
-        (float) (factor * inheritedPlanPrice),
-        abstentionProbability);
+        (float) (factor * inheritedPlanPrice), abstentionProbability, retentionProbability);
   }
 }

@@ -169,6 +169,11 @@ public final class Member {
       index = latest.getDefaultIndex();
     }
     Shift next = plans.normalizeShift(new Shift(latest, latest.source().toEligibleIndex(index)));
+    if (status == MemberStatus.REVISED
+        && new SplittableRandom(randomness.seed() + 1).nextDouble()
+            < poll.signal().orElseThrow().rule().retentionProbability()) {
+      next = current;
+    }
     long[] words = computeMove(poll, current, next);
     boolean movesLookahead = latest.source().changesLookahead(words, false);
     if (movesLookahead

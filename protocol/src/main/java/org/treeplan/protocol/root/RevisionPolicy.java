@@ -10,12 +10,14 @@ final class RevisionPolicy {
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   private final int minMovers;
+  private final AbstentionPolicy retention;
   private int pendingCount;
   private int attemptCount;
   private float abstentionProbability;
 
   RevisionPolicy(int minMovers) {
     this.minMovers = minMovers;
+    retention = new AbstentionPolicy(minMovers);
   }
 
   /** Records that the next round should have the new shifts of {@code homeCount} homes. */
@@ -30,7 +32,7 @@ final class RevisionPolicy {
 
   /**
    * Returns false if the moves are rejected. Twice {@code minMovers} random homes then take their
-   * default plans instead, and at last all.
+   * default plans instead, and at last all. If that fails too, some keep their counted shifts for one attempt.
    */
   boolean recordAttempt(int moverCount, boolean canPublish) {
     if (!canPublish && abstentionProbability < 1) {
@@ -38,6 +40,10 @@ final class RevisionPolicy {
           abstentionProbability > 0 ? 1 : Math.min(1, 2f * minMovers / moverCount);
       return false;
     }
+    if (!canPublish && retention.claimRetry(moverCount)) {
+      return false;
+    }
+    retention.recordApproval();
     abstentionProbability = 0;
     pendingCount -= moverCount;
     attemptCount++;
@@ -46,6 +52,10 @@ final class RevisionPolicy {
 
   float getAbstentionProbability() {
     return abstentionProbability;
+  }
+
+  float getRetentionProbability() {
+    return retention.getProbability();
   }
 
   boolean isDue() {

@@ -34,6 +34,9 @@ final class RoundSelector {
   /** The best totals with the new plans, while all of them are worse than the last round. */
   private Optional<Candidate> bestWithNewPlans = Optional.empty();
 
+  /** Totals with some of the revised shifts, for the case that none with all can be revealed. */
+  private Optional<Candidate> partlyRevised = Optional.empty();
+
   /**
    * The checkpoint of an inherited round is that of another search, so {@code loop} replaces it.
    */
@@ -55,7 +58,7 @@ final class RoundSelector {
     return isDeferred;
   }
 
-  /** Returns true once if the totals of the last call of {@link #offerTotals} have been kept. */
+  /** Returns true once if the latest working totals have been kept for a later round. */
   boolean takeNewDeferredRound() {
     boolean isNew = hasNewDeferredRound;
     hasNewDeferredRound = false;
@@ -63,14 +66,20 @@ final class RoundSelector {
   }
 
   void discardDeferredRound() {
+    partlyRevised = Optional.empty();
     bestWithNewPlans = Optional.empty();
     reserve.discardRound();
   }
 
   /** Records that the working shifts have replaced some that must not get a new batch. */
-  void recordRevisedShifts() {
+  void recordRevisedShifts(WorkingTotals working) {
     hasRevisedShifts = true;
     bestWithNewPlans = Optional.empty();
+    if (canPublish(working)) {
+      reserve.discardRound();
+      partlyRevised = Optional.of(new Candidate(working, loop.getState()));
+      hasNewDeferredRound = true;
+    }
   }
 
   boolean hasRevisedShifts() {
@@ -122,7 +131,6 @@ final class RoundSelector {
         (hasNewBatches(working) || !working.hasTotalsOf(last.totals()))
             && (mayRaiseCost ? canPublish(working) : canCommit(working));
     isDeferred = isEligible && reserveShare > 0;
-    hasNewDeferredRound = false;
     Candidate latest = new Candidate(working, loop.getState());
     Optional<Candidate> better =
         bestWithNewPlans.filter(
@@ -131,11 +139,18 @@ final class RoundSelector {
                     && canPublish(best.totals())
                     && (!canPublish(working)
                         || best.totals().computeCost().compareTo(working.computeCost()) < 0));
+    if (mayRaiseCost && better.isEmpty() && !canPublish(working)) {
+      better =
+          partlyRevised
+              .map(part -> new Candidate(part.totals().withBatchesOf(working), part.state()))
+              .filter(part -> canPublish(part.totals()));
+    }
     if (mayRaiseCost && better.isPresent()) {
       isDeferred = false;
       hasRevisedShifts = false;
       return Optional.of(selectRound(better.get(), RoundNotice.Shifts.DEFERRED));
     } else if (isDeferred) {
+      partlyRevised = Optional.empty();
       bestWithNewPlans = Optional.empty();
       Optional<Candidate> earlier =
           reserve.deferRound(latest, loop.computeSaving(working.copyUnfrozenSlots()), reserveShare);
@@ -159,7 +174,7 @@ final class RoundSelector {
         && better.isEmpty()
         && canPublish(working)) {
       // The coordinator keeps the tokens of only one deferred round.
-      reserve.discardRound();
+      discardDeferredRound();
       bestWithNewPlans = Optional.of(latest);
       hasNewDeferredRound = true;
     }
@@ -181,6 +196,7 @@ final class RoundSelector {
     }
     hasRevisedShifts &= shifts != RoundNotice.Shifts.WORKING;
     bestWithNewPlans = Optional.empty();
+    partlyRevised = Optional.empty();
     last = candidate;
     guard = guard.addSketches(candidate.totals().concatSketches());
     loadGuard = loadGuard.revealTotal(candidate.totals().listLoads());

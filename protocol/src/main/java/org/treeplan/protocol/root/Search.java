@@ -190,13 +190,13 @@ final class Search {
   }
 
   /** Returns signals under which only revised homes move, each to its nearest shift. */
-  List<ZoneSignal> createRevisionSignals(float abstentionProbability) {
+  List<ZoneSignal> createRevisionSignals(float abstentionProbability, float retentionProbability) {
     // Under a separable cost they take their cheapest plans at once, since later they may be too
     // few.
     return mapRules(
         rule ->
             (rule.equals(ChoiceRule.NONE) ? rule : ChoiceRule.NO_MOVE)
-                .withAbstention(abstentionProbability));
+                .withAbstention(abstentionProbability).withRetention(retentionProbability));
   }
 
   List<ZoneSignal> createZoneSignals() {
@@ -219,8 +219,8 @@ final class Search {
   void addRevisedShifts(List<SealedContent.Proposal> moves) {
     if (!moves.isEmpty()) {
       totals = totals.addSums(sumByZone(moves));
-      rounds.recordRevisedShifts();
       loop.replaceTotals(totals.copyUnfrozenSlots());
+      rounds.recordRevisedShifts(totals);
     }
   }
 

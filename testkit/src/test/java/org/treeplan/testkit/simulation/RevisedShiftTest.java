@@ -50,6 +50,22 @@ class RevisedShiftTest {
     assertThat(date.streamEstimatedAgents()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAmendmentCountsMostOptOutsIfNearlyAllHomesOptOut(boolean hasPrices) {
+    SimulatedDate date =
+        hasPrices ? createPricedDate() : new SimulatedDate(WorkloadRun.generateHomes(300), 0);
+    Objective objective = hasPrices ? PRICES : PEAK;
+    date.executeRun(objective);
+    date.submitPlans(
+        IntStream.range(10, date.getLatestRound().agentCount()),
+        agent -> createPlans(date.getPlans(agent).getWatts(0)));
+
+    date.executeRun(objective);
+
+    assertThat(date.streamEstimatedAgents().count()).isBetween(22L, 64L);
+  }
+
   @Test
   void anAmendmentOfAPeakResultCountsOptOuts() {
     SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(400), 0);
