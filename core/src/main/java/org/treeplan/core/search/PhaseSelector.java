@@ -300,7 +300,12 @@ final class PhaseSelector {
   }
 
   private Schedule endCycle() {
-    Optional<StopReason> found = selectReason();
+    // A refinement first raises the working cost, which a reserve then commits instead of the best.
+    boolean lacksIterations =
+        progress.best().meetsLimits()
+            && problem.settings().maxIterations() - progress.iterationCount() < CYCLE.length() / 2;
+    Optional<StopReason> found =
+        selectReason().or(() -> Optional.of(StopReason.BUDGET).filter(unused -> lacksIterations));
     if (found.isPresent()) {
       progress = progress.endCycle();
       return stopFor(found.get());

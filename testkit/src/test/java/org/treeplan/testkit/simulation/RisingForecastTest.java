@@ -3,7 +3,12 @@ package org.treeplan.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
+import org.treeplan.core.plan.PlanSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -74,6 +79,22 @@ class RisingForecastTest {
     scheduleRevisions(1, 5, 250);
 
     assertLatestPlansAreCountedAndOptimal();
+  }
+
+  /** The stream keeps the reserve, so the total at which the search stops is committed. */
+  @Test
+  void theLastIterationsDoNotSpoilADeferredResult() {
+    List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(20_000));
+    Collections.shuffle(homes, new Random(6));
+    SimulatedDate small = new SimulatedDate(6, homes.subList(0, 600), 0, LinkModel.DATA_CENTER);
+    small.startRun(SimulatedDate.PEAK, 300);
+    for (int burst = 0; burst < 5; burst++) {
+      small.raisePlans(IntStream.range(0, 48), 400);
+      small.simulation.getEvents().runFor(25 * SECOND);
+    }
+    small.cluster.awaitFinalRuns();
+
+    assertThat(small.computeGap()).isBetween(0.0, 0.015);
   }
 
   private void scheduleRevisions(int startSeconds, int durationSeconds, int addedWatts) {
