@@ -6,7 +6,7 @@
 
 **Cause.** A refinement was repeated with the last four iterations. Without a reserve the best total is committed before that. With one, the root keeps only an earlier, worse total, and commits the working one when the reserve ends.
 
-**Fix.** If the limits are met and less than half of a refinement's iterations remain, the search stops with `budget`.
+**Fix.** If the limits are met and less than half of a refinement's iterations remain after a repeated one, the search stops with `budget`. Stopping after the first one too cut short a batch's iterations (`SearchLoopTest.aBatchGetsAllIterations`).
 Keeping the best total too would take a second deferred token table at the coordinator.
 
 **Left.** Under a reserve, a whole refinement that ends above the one before it is still committed instead of that.

@@ -17,7 +17,8 @@ public record ChoiceRule(
     float threshold,
     float damping,
     float inheritedPlanPrice,
-    float abstentionProbability, float retentionProbability) {
+    float abstentionProbability,
+    float retentionProbability) {
   /** Chooses the cheapest plan. */
   public static final ChoiceRule NONE = new ChoiceRule(0, 0, 0, 0);
 
@@ -29,11 +30,13 @@ public record ChoiceRule(
   }
 
   public ChoiceRule withAbstention(float probability) {
-    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, probability, retentionProbability);
+    return new ChoiceRule(
+        noise, threshold, damping, inheritedPlanPrice, probability, retentionProbability);
   }
 
   public ChoiceRule withRetention(float probability) {
-    return new ChoiceRule(noise, threshold, damping, inheritedPlanPrice, abstentionProbability, probability);
+    return new ChoiceRule(
+        noise, threshold, damping, inheritedPlanPrice, abstentionProbability, probability);
   }
 
   ChoiceRule multiplyPrices(double factor) {
@@ -41,6 +44,8 @@ public record ChoiceRule(
         (float) (factor * noise),
         (float) (factor * threshold),
         (float) (factor * damping),
-        (float) (factor * inheritedPlanPrice), abstentionProbability, retentionProbability);
+        (float) (factor * inheritedPlanPrice),
+        abstentionProbability,
+        retentionProbability);
   }
 }

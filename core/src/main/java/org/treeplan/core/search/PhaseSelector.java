@@ -303,6 +303,7 @@ final class PhaseSelector {
     // A refinement first raises the working cost, which a reserve then commits instead of the best.
     boolean lacksIterations =
         progress.best().meetsLimits()
+            && progress.cycleCount() > 0
             && problem.settings().maxIterations() - progress.iterationCount() < CYCLE.length() / 2;
     Optional<StopReason> found =
         selectReason().or(() -> Optional.of(StopReason.BUDGET).filter(unused -> lacksIterations));

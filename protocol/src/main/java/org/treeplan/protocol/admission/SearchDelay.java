@@ -67,7 +67,8 @@ final class SearchDelay {
         counts.revisedDefaultCount() >= minMovers
             && millisUntilClose > lastArrivalMillis - initialWaitMillis;
     boolean expectsRevisions =
-        (followsBurst || counts.revisedDefaultCount() > COMMON_REVISION_SHARE * counts.joinedCount())
+        (followsBurst
+                || counts.revisedDefaultCount() > COMMON_REVISION_SHARE * counts.joinedCount())
             && windowMillis - millisUntilClose < firstThirdMillis;
     isActive &=
         millisUntilClose > windowMillis / 2 && (expectsArrivals || expectsRevisions || !isSilent);

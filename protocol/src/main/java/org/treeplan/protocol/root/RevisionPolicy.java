@@ -32,7 +32,8 @@ final class RevisionPolicy {
 
   /**
    * Returns false if the moves are rejected. Twice {@code minMovers} random homes then take their
-   * default plans instead, and at last all. If that fails too, some keep their counted shifts for one attempt.
+   * default plans instead, and at last all. If that fails too, some keep their counted shifts for
+   * one attempt.
    */
   boolean recordAttempt(int moverCount, boolean canPublish) {
     if (!canPublish && abstentionProbability < 1) {

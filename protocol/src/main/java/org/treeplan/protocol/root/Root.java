@@ -378,7 +378,8 @@ public final class Root {
 
   private List<ZoneSignal> createZoneSignals() {
     return state == State.REVISING
-        ? search.createRevisionSignals(revisions.getAbstentionProbability(), revisions.getRetentionProbability())
+        ? search.createRevisionSignals(
+            revisions.getAbstentionProbability(), revisions.getRetentionProbability())
         : search.createZoneSignals();
   }
 }

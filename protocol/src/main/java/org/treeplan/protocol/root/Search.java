@@ -196,7 +196,8 @@ final class Search {
     return mapRules(
         rule ->
             (rule.equals(ChoiceRule.NONE) ? rule : ChoiceRule.NO_MOVE)
-                .withAbstention(abstentionProbability).withRetention(retentionProbability));
+                .withAbstention(abstentionProbability)
+                .withRetention(retentionProbability));
   }
 
   List<ZoneSignal> createZoneSignals() {

@@ -8,12 +8,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.treeplan.core.plan.PlanSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.plan.PlanSet;
 
 /** Nine homes in ten revise upward after round 0 of a window of 300 s. */
 @Execution(ExecutionMode.CONCURRENT)
