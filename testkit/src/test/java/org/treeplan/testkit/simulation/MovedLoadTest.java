@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.run.TreeSettings;
@@ -71,6 +72,14 @@ class MovedLoadTest {
     date.executeRun(createPrices(NIGHT));
 
     assertExactAndHidden(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sketch proves fewer homes than differ",
+      withExceptions = AssertionError.class)
+  void countsASecondRevisionOfExactlyMinMoversHomes() {
+    amendmentsAndAFreshRunCountEachRevision(TreeSettings.DEFAULT_MIN_MOVERS, false);
   }
 
   @Test

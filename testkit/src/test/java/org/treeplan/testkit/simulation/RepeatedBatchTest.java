@@ -97,6 +97,17 @@ class RepeatedBatchTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the opened batch and a total without home 0 would reveal its revision",
+      withExceptions = AssertionError.class)
+  void countsTheRestAfterOneHomeWithdraws() {
+    date.raisePlans(IntStream.of(0), -3000);
+    date.executeRun(PEAK);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
   void theRoundThatCountsRevisionsEndsTheirWaiting() {
     date.cluster.openRun(date.createRequest(PEAK, 300, true), 0);
 

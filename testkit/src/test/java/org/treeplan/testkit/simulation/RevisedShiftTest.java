@@ -24,6 +24,8 @@ import org.treeplan.core.cost.Weights;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
 import org.treeplan.protocol.member.Selection;
+import org.treeplan.protocol.message.Command;
+import org.treeplan.protocol.message.Reply;
 
 /**
  * Revisions whose shifts or offsets raise the cost are counted once, at the latest by an amendment.
@@ -345,6 +347,39 @@ class RevisedShiftTest {
     date.executeRun(PRICES);
 
     assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the failed root may have read the batch, and the ledger lacks its sum",
+      withExceptions = AssertionError.class)
+  void countsTheRestOfABatchAfterItsRootAndAMemberFail() {
+    SimulatedDate date = createPricedDate();
+    date.executeRun(PRICES);
+    date.raisePlans(IntStream.range(0, 48), 20);
+    date.simulation.addObserver(
+        new Observer() {
+          private int root;
+
+          @Override
+          public void onCommit(Command command, Reply reply, byte[] entry) {
+            if (command instanceof Command.ClaimEpoch claim) {
+              root = claim.agent();
+            } else if (command instanceof Command.ReleaseBatches) {
+              IntStream.of(root, 0)
+                  .forEach(
+                      agent ->
+                          date.simulation
+                              .getAgentFaults()
+                              .crashAgent(agent, AgentFaultTable.PERMANENT_NANOS));
+              root = 0;
+            }
+          }
+        });
+    date.executeRun(PRICES);
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents()).hasSizeLessThanOrEqualTo(2);
   }
 
   @Test

@@ -234,8 +234,12 @@ public final class RoundChecker implements Observer {
     return sum;
   }
 
+  static PlanSet fitToHorizon(PlanSet plans, RunRequest request) {
+    return fitToHorizon(plans, plans.getWatts(plans.getDefaultIndex()), request);
+  }
+
   /** Restates the members' rule, for days without a DST transition. */
-  private static PlanSet fitToHorizon(PlanSet plans, RunRequest request) {
+  static PlanSet fitToHorizon(PlanSet plans, int[] reference, RunRequest request) {
     if (plans.getSlotCount() == request.getSlotCount()) {
       return plans;
     }
@@ -243,7 +247,7 @@ public final class RoundChecker implements Observer {
     int[][] watts = new int[plans.getPlanCount()][request.getSlotCount()];
     for (int index = 0; index < watts.length; index++) {
       int[] own = plans.getWatts(index);
-      int[] morning = hasPrices ? plans.getWatts(plans.getDefaultIndex()) : own;
+      int[] morning = hasPrices ? reference : own;
       Arrays.setAll(
           watts[index],
           slot -> slot < own.length ? own[slot] : morning[slot - request.getDaySlotCount()]);

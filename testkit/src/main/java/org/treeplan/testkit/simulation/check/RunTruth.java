@@ -105,11 +105,10 @@ public final class RunTruth {
   }
 
   /**
-   * Returns the anchor plus the shift of a joined {@code token}. Its delivery day follows from the
+   * Returns the anchor plus the shift of a joined {@code token}. Its watts follow from the
    * submitted plans, and its other words from the agent's reader.
    */
   long[] computeAggregate(int agent, Token token) {
-    int[] watts = resolveToken(agent, token).countedWatts().clone();
     int[] anchor = readReference(agent, token.withoutShift());
     int[] reference = readReference(agent, new Token(0, (byte) 0, token.digest(), 0));
     Selection named =
@@ -117,49 +116,26 @@ public final class RunTruth {
     int[] candidate =
         token.iteration() == 0
             ? reference
-            : named.plans().orElseThrow().getWatts(named.planIndex());
-    for (int slot = 0; slot < request.getDaySlotCount(); slot++) {
-      watts[slot] = anchor[slot] + candidate[slot] - reference[slot];
-    }
+            : RoundChecker.fitToHorizon(named.plans().orElseThrow(), reference, request)
+                .getWatts(named.planIndex());
     long[] aggregate = readers[agent].computeAggregate(token).orElseThrow();
-    Arrays.setAll(aggregate, word -> word < watts.length ? watts[word] : aggregate[word]);
+    for (int slot = 0; slot < request.getSlotCount(); slot++) {
+      aggregate[slot] = (long) anchor[slot] + candidate[slot] - reference[slot];
+    }
     return aggregate;
   }
 
   private int[] readReference(int agent, Token unshifted) {
     Selection selection = resolveToken(agent, unshifted);
-    int[] watts = Arrays.copyOf(selection.countedWatts(), request.getDaySlotCount());
-    List<PlanSet> versions = population.getSubmittedPlans().getVersions(agent, request.date());
+    int[] watts = selection.countedWatts();
+    var checker =
+        new ReferenceChecker(
+            request, population.getSubmittedPlans().getVersions(agent, request.date()));
     Violation.require(
-        selection.plans().isEmpty() || isReference(watts, versions, 2),
+        selection.plans().map(plans -> checker.isReference(watts, plans)).orElse(true),
         Violation.Invariant.EXACT,
         () -> "the reference of agent " + agent + " does not follow from its submitted plans");
     return watts;
-  }
-
-  /**
-   * Returns whether {@code watts} is a submitted plan, plus at most {@code changeCount} changes
-   * from a submitted plan to the default plan of another version.
-   */
-  private static boolean isReference(int[] watts, List<PlanSet> versions, int changeCount) {
-    for (PlanSet earlier : versions) {
-      for (int index = 0; index < earlier.getPlanCount(); index++) {
-        int[] plan = earlier.getWatts(index);
-        if (Arrays.equals(watts, 0, watts.length, plan, 0, watts.length)) {
-          return true;
-        }
-        for (PlanSet revised : changeCount == 0 ? List.<PlanSet>of() : versions) {
-          int[] before = new int[watts.length];
-          Arrays.setAll(
-              before,
-              slot -> watts[slot] + plan[slot] - revised.getWatts(revised.getDefaultIndex())[slot]);
-          if (!revised.equals(earlier) && isReference(before, versions, changeCount - 1)) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
   }
 
   /** Returns the load at which {@code agent} is counted in round {@code roundNumber}. */
