@@ -100,12 +100,28 @@ record DayPlan(
   private boolean completesLoad(DayPlan previous, String name, int slot) {
     int midnightSlot = previous.day.getSlotCount();
     return previous.setpoints.continuesLoad(name, midnightSlot + slot, previous.watts.length)
-        && CarriedLoads.continuesLoad(
-            previous.getSetpointsAfterMidnight(),
-            name,
-            previous.watts.length - midnightSlot,
-            setpoints,
-            watts);
+        && previous
+            .version
+            .map(
+                stored ->
+                    new CarriedLoads(
+                            stored
+                                .getSubmitted()
+                                .parseSetpoints(previous.getSubmittedIndex(stored), midnightSlot)
+                                .dropSlots(midnightSlot),
+                            previous.dropDaySlots(previous.getSubmittedWatts(stored)),
+                            setpoints,
+                            watts)
+                        .continuesLoad(name, previous.watts.length - midnightSlot))
+            .orElse(true);
+  }
+
+  private int getSubmittedIndex(PlanVersion stored) {
+    return stored.toSubmittedIndex(instruction.plan().planIndex());
+  }
+
+  private int[] getSubmittedWatts(PlanVersion stored) {
+    return stored.getSubmitted().plans().getWatts(getSubmittedIndex(stored));
   }
 
   /** Returns this plan as it would be if {@code previous} ended after {@code slotCount} slots. */
@@ -128,14 +144,9 @@ record DayPlan(
   }
 
   private BiPredicate<String, Integer> findRemovedLoads(PlanVersion stored) {
-    int[] submittedWatts =
-        stored
-            .getSubmitted()
-            .plans()
-            .getWatts(stored.toSubmittedIndex(instruction.plan().planIndex()));
     return stored
         .findCarryOver()
-        .map(carryOver -> carryOver.findRemovedLoads(setpoints, submittedWatts))
+        .map(carryOver -> carryOver.findRemovedLoads(setpoints, getSubmittedWatts(stored)))
         .orElse((name, slot) -> false);
   }
 

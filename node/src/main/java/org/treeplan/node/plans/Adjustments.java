@@ -19,6 +19,7 @@ import org.treeplan.core.plan.PlanSet;
  * @param requestMillis when the home requested the version; 0 for imported plans and those of
  *     earlier releases
  * @param isFromFormat4 whether the submission was first stored in plan store format 4
+ * @param filledSlotCount the first slots, which a plan of the request has omitted
  */
 record Adjustments(
     Optional<CarryOver> carryOver,
@@ -28,7 +29,8 @@ record Adjustments(
     Optional<String> fixedPayload,
     int keptIndex,
     long requestMillis,
-    boolean isFromFormat4) {
+    boolean isFromFormat4,
+    int filledSlotCount) {
   static Adjustments createNeutral(PlanSet submitted, boolean isFromFormat4) {
     return new Adjustments(
         Optional.empty(),
@@ -38,7 +40,8 @@ record Adjustments(
         Optional.empty(),
         submitted.getDefaultIndex(),
         0,
-        isFromFormat4);
+        isFromFormat4,
+        0);
   }
 
   Adjustments withCarryOver(CarryOver other) {
@@ -50,7 +53,8 @@ record Adjustments(
         fixedPayload,
         keptIndex,
         requestMillis,
-        isFromFormat4);
+        isFromFormat4,
+        filledSlotCount);
   }
 
   Adjustments withRequestMillis(long millis) {
@@ -62,7 +66,8 @@ record Adjustments(
         fixedPayload,
         keptIndex,
         millis,
-        isFromFormat4);
+        isFromFormat4,
+        filledSlotCount);
   }
 
   Adjustments clearFixedLoad(int defaultIndex) {
@@ -74,7 +79,8 @@ record Adjustments(
         Optional.empty(),
         defaultIndex,
         requestMillis,
-        isFromFormat4);
+        isFromFormat4,
+        filledSlotCount);
   }
 
   Adjustments clearAlignment() {
@@ -86,7 +92,8 @@ record Adjustments(
         fixedPayload,
         keptIndex,
         requestMillis,
-        isFromFormat4);
+        isFromFormat4,
+        filledSlotCount);
   }
 
   Adjustments releaseNextDay() {
@@ -99,7 +106,8 @@ record Adjustments(
         fixedPayload,
         keptIndex,
         requestMillis,
-        isFromFormat4);
+        isFromFormat4,
+        filledSlotCount);
   }
 
   /**
@@ -127,7 +135,8 @@ record Adjustments(
             followed.payload(),
             kept,
             requestMillis,
-            isFromFormat4)
+            isFromFormat4,
+            filledSlotCount)
         : new Adjustments(
             carryOver,
             keepAlignedNight(load),
@@ -136,7 +145,8 @@ record Adjustments(
             followed.payload(),
             kept,
             requestMillis,
-            isFromFormat4);
+            isFromFormat4,
+            filledSlotCount);
   }
 
   /**
@@ -163,10 +173,11 @@ record Adjustments(
   }
 
   /**
-   * Returns the adjustments that give all of {@code submitted} the fixed values of {@code
+   * Returns the adjustments that give all of {@code submission} the fixed values of {@code
    * followed}.
    */
-  static Adjustments createAligned(PlanSet submitted, FollowedPlan followed) {
+  static Adjustments createAligned(Submission submission, FollowedPlan followed) {
+    PlanSet submitted = submission.plans();
     FixedLoad load = followed.toFixedLoad();
     BitSet all = new BitSet();
     all.set(0, submitted.getPlanCount());
@@ -178,7 +189,8 @@ record Adjustments(
         followed.payload(),
         submitted.getDefaultIndex(),
         0,
-        false);
+        false,
+        submission.filledSlotCount());
   }
 
   /** Returns all plans of {@code submitted}, in their order. */

@@ -64,6 +64,7 @@ public final class CarriedLoads {
       // Of simultaneous loads, the one that best explains the missing power is removed first.
       Optional<Interval> removed =
           kept.stream()
+              .filter(power::lacksOtherSlots)
               .filter(load -> power.lacksRoom(load) || (mayRemoveLoads && power.hasFallen(load)))
               .min(Comparator.comparingDouble(power::computeMismatchWatts));
       if (removed.isEmpty()) {
@@ -112,21 +113,27 @@ public final class CarriedLoads {
   }
 
   /**
-   * Returns whether the power {@code ownWatts} goes on at {@code endSlot} as a plan's would that
-   * still has {@code carried}'s load {@code name} there.
+   * Returns by how much the power that {@code setpoints} do not account for rises at {@code slot}.
+   * It includes the device {@code name}.
    */
-  public static boolean continuesLoad(
-      Setpoints carried, String name, int endSlot, Setpoints own, int[] ownWatts) {
-    if (endSlot == 0 || endSlot >= ownWatts.length) {
-      return true;
-    }
-    double decrease =
-        subtractDevices(own, ownWatts, endSlot - 1, 0)
-            - subtractDevices(own, ownWatts, endSlot, 0)
-            + own.getValue(name, endSlot - 1);
-    double loadWatts = carried.getValue(name, endSlot);
-    return decrease - (carried.getValue(name, endSlot - 1) - loadWatts)
-        < MIN_MISSING_SHARE * loadWatts;
+  private static double computeStep(Setpoints setpoints, int[] watts, int slot, String name) {
+    return subtractDevices(setpoints, watts, slot, 0)
+        + setpoints.getValue(name, slot)
+        - subtractDevices(setpoints, watts, slot - 1, 0)
+        - setpoints.getValue(name, slot - 1);
+  }
+
+  /**
+   * Returns whether the plan's power still has the load {@code name} in {@code slot}, given that it
+   * has it in the slot before, and the previous day's plan runs that device in both.
+   */
+  public boolean continuesLoad(String name, int slot) {
+    return slot == 0
+        || slot >= slotCount
+        || (carried.getValue(name, slot - 1) != 0
+            && computeStep(carried, carriedWatts, slot, name)
+                    - computeStep(own, ownWatts, slot, name)
+                < MIN_MISSING_SHARE * carried.getValue(name, slot));
   }
 
   /** Returns the power in {@code slot} that {@code setpoints} do not account for. */
@@ -191,6 +198,26 @@ public final class CarriedLoads {
                           && actual[slot] >= 0
                           && expected[slot] - previousBase[slot] - actual[slot]
                               > (1 - MIN_MISSING_SHARE) * carried.getValue(load.name, slot));
+    }
+
+    /**
+     * Returns whether each slot with an eighth of the load's highest power lacks half of its own.
+     */
+    boolean lacksOtherSlots(Interval load) {
+      double peakWatts =
+          load.streamSlots()
+              .mapToDouble(slot -> carried.getValue(load.name, slot))
+              .max()
+              .orElseThrow();
+      return load.streamSlots()
+          .filter(
+              slot ->
+                  !load.mainSlots.contains(slot)
+                      && carried.getValue(load.name, slot) >= peakWatts / 8)
+          .allMatch(
+              slot ->
+                  Math.max(expected[slot] - actual[slot], computeMissingWatts(load, slot))
+                      >= carried.getValue(load.name, slot) / 2);
     }
 
     boolean hasFallen(Interval load) {

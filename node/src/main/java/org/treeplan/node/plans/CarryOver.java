@@ -90,7 +90,8 @@ public record CarryOver(
     Setpoints own = submitted.parseSetpoints(submitted.plans().getDefaultIndex(), daySlotCount);
     // The plans' own battery and curtailment setpoints replace those of the previous day.
     Setpoints replaced = included.retainNames(own);
-    boolean keepsLastChange = !included.namesLoads() && hasMovedUnknownLoad();
+    boolean keepsLastChange =
+        !included.namesLoads() && hasMovedUnknownLoad(included.omitSupply(includedWatts, own));
     int[] added =
         Arrays.copyOf(
             addedWatts,
@@ -144,13 +145,15 @@ public record CarryOver(
 
   /**
    * Returns whether {@link #addedWatts} removes a load that {@link #includedDeviceWatts} lacks. A
-   * shorter instruction would otherwise return it to its old time.
+   * shorter instruction would otherwise return it to its old time. A decrease of {@code oldWatts}
+   * below 0 is solar power.
    */
-  private boolean hasMovedUnknownLoad() {
+  private boolean hasMovedUnknownLoad(int[] oldWatts) {
     int[] devices = Arrays.copyOf(includedDeviceWatts, addedWatts.length);
     int maxRiseWatts = Arrays.stream(addedWatts).reduce(0, Math::max);
     int maxDeviceWatts = Arrays.stream(includedDeviceWatts).reduce(0, Math::max);
-    return IntStream.range(0, addedWatts.length)
+    return IntStream.range(0, Math.min(addedWatts.length, includedWatts.length))
+        .filter(slot -> oldWatts[slot] + addedWatts[slot] >= 0)
         .anyMatch(
             slot -> -addedWatts[slot] - devices[slot] > Math.max(maxRiseWatts, maxDeviceWatts) / 2);
   }

@@ -56,7 +56,7 @@ public final class PlanVersion {
   /** Like {@link #createAligned}, without the check. */
   public static PlanVersion alignPlans(Submission submitted, FollowedPlan followed) {
     return new PlanVersion(
-        submitted, 0, OptOut.NONE, Adjustments.createAligned(submitted.plans(), followed));
+        submitted, 0, OptOut.NONE, Adjustments.createAligned(submitted, followed));
   }
 
   public Submission getSubmitted() {
@@ -91,10 +91,16 @@ public final class PlanVersion {
   public Setpoints readSetpoints(int planIndex, int daySlotCount) {
     int slotCount = Math.max(plans.getSlotCount(), submitted.plans().getSlotCount());
     FixedLoad load = getFixedLoad();
-    return Setpoints.parsePayload(getAnnotation(planIndex).payload(), daySlotCount, slotCount)
-        .keepSlots(
-            Setpoints.parsePayload(adjustments.fixedPayload(), daySlotCount, load.watts().length),
-            load::isFixed);
+    Setpoints own =
+        Setpoints.parsePayload(getAnnotation(planIndex).payload(), daySlotCount, slotCount);
+    // A payload without series is not filled with the setpoints of the slots that its plan omits.
+    int filledEnd = own.seriesByName().isEmpty() ? adjustments.filledSlotCount() : 0;
+    return own.keepSlots(
+        Setpoints.parsePayload(adjustments.fixedPayload(), daySlotCount, load.watts().length),
+        slot ->
+            load.isFixed(slot)
+                || (slot < filledEnd
+                    && own.mayBeFilled(slot, plans.getWatts(planIndex), load.watts())));
   }
 
   /** Returns whether the runs that were open at the submission use an earlier version. */

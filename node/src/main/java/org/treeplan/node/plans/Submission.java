@@ -8,7 +8,7 @@ import org.treeplan.core.plan.PlanSet;
  * A plan set as its owner has sent it.
  *
  * @param annotations one per plan, or empty if the input format has none
- * @param filledSlotCount the first slots, which a plan of the request has omitted. It is not stored
+ * @param filledSlotCount the first slots, which a plan of the request has omitted
  * @param startsInCurrentStep whether each plan of the request starts with a step that has partly
  *     elapsed, so that it cannot omit the elapsed slots. It is not stored
  */

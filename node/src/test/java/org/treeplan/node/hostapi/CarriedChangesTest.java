@@ -170,6 +170,41 @@ class CarriedChangesTest extends TwoDayFixture {
     assertThat(fetchSlots(TOMORROW).at("/40/setpoints/" + DEVICE).asInt()).isEqualTo(loadWatts);
   }
 
+  @Test
+  void aPlanThatRemovesOnlyThePeakOfAChargeKeepsTheRest() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 27).addLoad(DEVICE, 26, 27, 11_000));
+
+    assertStatus(200, TOMORROW, planTomorrow().addPower(3, 4, CAR_WATTS));
+
+    assertThat(fetchSlots(TOMORROW).at("/12/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
+  }
+
+  @Test
+  void aShorterRevisionRemovesACandidatesChargeAfterANewSolarForecast() throws IOException {
+    assertStatus(200, TODAY, planCharge("unnamed", 26), planCharge("unnamed", 21));
+    assertStatus(200, TOMORROW, planTomorrow().addPower(2, 3, CAR_WATTS));
+    assertStatus(200, TODAY, planCharge("unnamed", 26).addPower(32, 36, -4000));
+
+    assertStatus(200, TODAY, planToday(0, 24).addPower(21, 22, CAR_WATTS));
+
+    assertThat(fetchSlots(TOMORROW).at("/8/watts").asInt()).isEqualTo(BASE_WATTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "today's other candidates stay on offer after the next day has moved their load",
+      withExceptions = AssertionError.class)
+  void anAmendmentDoesNotRepeatAChargeThatTheNextDayHasMoved() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 26), planCharge(DEVICE, 21));
+    commitPlan(0);
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 5, 6, CAR_WATTS));
+
+    commitPlan(
+        store.findLatest(0, TODAY.date().toString()).orElseThrow().getPlans().getPlanCount() - 1);
+
+    assertOnlyLoad(29);
+  }
+
   private static PlanBuilder planCharge(String name, int hour) {
     return planToday(0, 36).addLoad(name, hour, hour + 1, CAR_WATTS);
   }

@@ -174,6 +174,34 @@ class RollingPlansTest extends TwoDayFixture {
     assertStatus(200, TODAY, planToday(16, 36).addPower(24, 30, 2000));
   }
 
+  @Test
+  void aLaterPlanWithoutSetpointsKeepsThoseBeforeItsStart() throws IOException {
+    assertStatus(200, TODAY, planToday(0, 24).addLoad(DEVICE, 21, 24, CAR_WATTS));
+    setHour(13);
+
+    assertStatus(200, TODAY, planToday(23, 24));
+    restartHost();
+    sendRequest("PUT", "opt-out/" + TODAY.date(), "");
+
+    assertOnlyLoad(21, 22);
+  }
+
+  @Test
+  void aCutOffChargeIsCompletedAlthoughTheHeatingEndsAndTheNextDayIsRevised() throws IOException {
+    PlanBuilder nextPlan =
+        planTomorrow().addPower(0, 3, 3500).addPower(2, 6, CAR_WATTS).addLoad(DEVICE, 0, 24, 0);
+    finalizeNight(
+        planToday(0, 27).addPower(24, 27, 3500).addLoad(DEVICE, 26, 27, CAR_WATTS), nextPlan);
+
+    assertStatus(
+        200, TODAY, planToday(16, 32).addPower(24, 27, 3500).addLoad(DEVICE, 26, 30, CAR_WATTS));
+    assertChargingHours(26, 27, 28, 29);
+    setHour(28);
+    assertStatus(200, TOMORROW, nextPlan.addPower(12, 24, 50));
+
+    assertChargingHours(26, 27, 28, 29);
+  }
+
   /** Follows both plans until 16:00, when the next day is final. */
   private void finalizeNight(PlanBuilder plan, PlanBuilder nextPlan) {
     assertStatus(200, TODAY, plan);
