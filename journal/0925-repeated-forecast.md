@@ -8,6 +8,6 @@
 
 **Not chosen.** Carrying only named loads would drop a forecast that is sent for today alone, and unnamed loads.
 
-**Not fixed.** Without setpoints, an equal rise of the imported power can be one forecast or two loads. It is added, since that loses no load.
+**Not fixed.** An equal rise of the imported power can be one forecast or two loads. It is added, since that loses no load.
 
-**Test.** `CarriedChangesTest.aForecastThatBothDaysChangeIsCountedOnce`; `aHeatingForecastWithoutSetpointsThatBothDaysChangeIsCountedOnce` is expected to fail.
+**Test.** `CarriedChangesTest.aForecastThatBothDaysChangeIsCountedOnce`; `aHeatingForecastThatBothDaysChangeIsCountedOnce` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Fix.** The version stores how many slots were omitted, and reads their setpoints from the instruction that it replaced.
 
-**Test.** `RollingPlansTest.aLaterPlanWithoutSetpointsKeepsThoseBeforeItsStart`.
+Beside a final night, such a plan also got the setpoint 0 for the rest of its day. Those slots now have none.
+
+**Test.** `aPlanWithoutSetpointsGetsNoneBeforeAFinalNight` and `RollingPlansTest.aLaterPlanWithoutSetpointsKeepsThoseBeforeItsStart`.

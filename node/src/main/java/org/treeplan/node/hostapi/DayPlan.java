@@ -146,6 +146,7 @@ record DayPlan(
   private BiPredicate<String, Integer> findRemovedLoads(PlanVersion stored) {
     return stored
         .findCarryOver()
+        .filter(carryOver -> !carryOver.precedesInstruction())
         .map(carryOver -> carryOver.findRemovedLoads(setpoints, getSubmittedWatts(stored)))
         .orElse((name, slot) -> false);
   }

@@ -94,11 +94,7 @@ record Candidate(
 
   private Submission.Annotation fillAnnotation(int index, FollowedPlan followed) {
     Optional<String> payload =
-        Setpoints.fillPayload(
-            Setpoints.resamplePayload(annotation.payload(), series, watts.length),
-            followed,
-            series.firstSlot(),
-            watts.length);
+        Setpoints.fillPayload(annotation.payload(), followed, series.firstSlot(), watts.length);
     checkPayloadSize(
         describePlan(index, annotation.id().orElse(""))
             + ": payload with its setpoints from midnight",

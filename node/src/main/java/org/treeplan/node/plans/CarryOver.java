@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * @param mayRemoveLoads false for first plans that precede the day and its result, which are taken
  *     to include those loads
  * @param repeatedChanges what single plans already have of {@code addedWatts}
+ * @param precedesInstruction whether the plans are only assumed to include {@code includedWatts}.
+ *     They cannot have removed its loads
  */
 public record CarryOver(
     int[] includedWatts,
@@ -28,7 +30,8 @@ public record CarryOver(
     int[] includedDeviceWatts,
     Optional<String> includedLoads,
     boolean mayRemoveLoads,
-    Optional<RepeatedChanges> repeatedChanges) {
+    Optional<RepeatedChanges> repeatedChanges,
+    boolean precedesInstruction) {
   public CarryOver(
       int[] includedWatts,
       int[] addedWatts,
@@ -45,7 +48,8 @@ public record CarryOver(
         includedDeviceWatts,
         includedLoads,
         mayRemoveLoads,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   /** Returns whether the plans were submitted before the previous day had an instruction. */
@@ -66,7 +70,15 @@ public record CarryOver(
     Arrays.setAll(
         devices, slot -> Math.max(0, deviceWatts[slot] + included[slot] - instructedWatts[slot]));
     return new CarryOver(
-        included, addedWatts, powerLimitWatts, true, devices, defaultLoads, mayRemoveLoads);
+        included,
+        addedWatts,
+        powerLimitWatts,
+        true,
+        devices,
+        defaultLoads,
+        mayRemoveLoads,
+        Optional.empty(),
+        true);
   }
 
   /**
@@ -140,7 +152,8 @@ public record CarryOver(
         mayRemoveLoads,
         Optional.of(
             new RepeatedChangeFinder(this, added, instructed, instructedWatts.length)
-                .findChanges(version, daySlotCount)));
+                .findChanges(version, daySlotCount)),
+        precedesInstruction);
   }
 
   /**

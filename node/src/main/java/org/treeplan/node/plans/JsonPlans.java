@@ -166,9 +166,12 @@ public final class JsonPlans {
       }
       EmhassPlan emhass = EmhassPlan.fromResponse(plan);
       series = emhass.readColumn(EmhassPlan.GRID_COLUMN, followed, maxWatts);
-      payload = payload.or(() -> Optional.of(emhass.createPayload(followed)));
+      payload =
+          Setpoints.resamplePayload(payload, series)
+              .or(() -> Optional.of(emhass.createPayload(followed)));
     } else {
       series = parseSchedule(plan);
+      payload = Setpoints.resamplePayload(payload, series);
     }
     String isDefault = findText(plan, "default").orElse("false");
     if (!isDefault.matches("true|false")) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.treeplan.core.plan.EnergyTolerance;
+import org.treeplan.protocol.host.MovedEnergy;
 
 /**
  * Refuses a revision that ends before a load of the instruction, and gains such a load itself, if
@@ -59,7 +60,7 @@ public final class OmittedLoadCheck {
     return gainedSum >= CarriedLoads.MIN_MISSING_SHARE * keptSum
             && gainedSum <= 2 * keptSum
             && hasNewRun(own.getWatts(name, endSlot), instructed.getWatts(name, endSlot + 1))
-        ? describeLoad(name, gainedSum)
+        ? describeLoad(name, gainedSum, 1)
         : Optional.empty();
   }
 
@@ -87,18 +88,17 @@ public final class OmittedLoadCheck {
   private Optional<String> findUnnamedLoad(int[] plan, int[] watts) {
     int[] changes =
         IntStream.range(firstOpenSlot, plan.length).map(slot -> plan[slot] - watts[slot]).toArray();
-    int loadWatts = Arrays.stream(changes).reduce(0, Math::max);
-    int gainedCount =
-        Arrays.stream(changes)
-            .filter(change -> Math.abs(change) > loadWatts / 2)
-            .map(Integer::signum)
-            .sum();
+    int minWatts = Arrays.stream(changes).reduce(0, Math::max) / 2;
+    int[] large = Arrays.stream(changes).filter(change -> Math.abs(change) > minWatts).toArray();
+    double loadWatts = Arrays.stream(large).filter(change -> change > 0).average().orElse(0);
+    int gainedCount = Arrays.stream(large).map(Integer::signum).sum();
     for (int count = Math.max(1, gainedCount - gainedCount / 4);
         count <= gainedCount + gainedCount / 4;
         count++) {
       for (int start = plan.length; start + count <= watts.length; start++) {
         if (isKeptLoad(watts, start, start + count, loadWatts, plan.length)) {
-          return describeLoad("a load", (double) loadWatts * gainedCount);
+          return describeLoad(
+              "a load", loadWatts * gainedCount, MovedEnergy.FORECAST_TOLERANCE_FACTOR);
         }
       }
     }
@@ -106,28 +106,35 @@ public final class OmittedLoadCheck {
   }
 
   /**
-   * Returns whether exactly the omitted slots [{@code start}, {@code end}) are {@code loadWatts}
+   * Returns whether the omitted slots [{@code start}, {@code end}) are about {@code loadWatts}
    * above those around them, also in the next day.
    */
-  private boolean isKeptLoad(int[] watts, int start, int end, int loadWatts, int firstOmittedSlot) {
+  private boolean isKeptLoad(
+      int[] watts, int start, int end, double loadWatts, int firstOmittedSlot) {
     // An adjacent slot can have part of the load.
-    int[] around = Arrays.copyOfRange(watts, start - 2, Math.min(watts.length, end + 2));
-    int baseWatts = Arrays.stream(around).min().orElseThrow();
-    int peakWatts = Arrays.stream(around).max().orElseThrow();
-    int thresholdWatts = baseWatts + loadWatts / 2;
-    return Math.abs(peakWatts - baseWatts - loadWatts) <= loadWatts / 8
+    int beforeWatts = Math.min(watts[start - 2], watts[start - 1]);
+    int afterWatts = Arrays.stream(watts).skip(end).limit(2).min().orElse(beforeWatts);
+    int baseWatts = Math.min(beforeWatts, afterWatts);
+    double meanWatts = Arrays.stream(watts, start, end).average().orElseThrow();
+    double minRiseWatts =
+        meanWatts - (start == firstOmittedSlot ? afterWatts : Math.max(beforeWatts, afterWatts));
+    return minRiseWatts > loadWatts / 2
+        && minRiseWatts < loadWatts / CarriedLoads.MIN_MISSING_SHARE
+        && meanWatts - baseWatts > loadWatts * CarriedLoads.MIN_MISSING_SHARE
         && end - daySlotCount <= nextWatts.length
-        && IntStream.range(Math.max(firstOmittedSlot, start - 1), Math.min(watts.length, end + 1))
-            .allMatch(slot -> (watts[slot] > thresholdWatts) == (slot >= start && slot < end))
         && IntStream.range(start, end)
-            .allMatch(slot -> nextWatts[slot - daySlotCount] > thresholdWatts);
+            .allMatch(
+                slot ->
+                    Math.min(watts[slot], nextWatts[slot - daySlotCount])
+                        > baseWatts + loadWatts / 2);
   }
 
-  private Optional<String> describeLoad(String name, double wattSum) {
+  private Optional<String> describeLoad(String name, double wattSum, int toleranceFactor) {
     int slotSeconds = followed.day().slotSeconds();
     double wattHours = EnergyTolerance.toWattHours(wattSum, slotSeconds);
     return wattHours
-            <= EnergyTolerance.computeWattHours(followed.watts(), daySlotCount, slotSeconds)
+            <= toleranceFactor
+                * EnergyTolerance.computeWattHours(followed.watts(), daySlotCount, slotSeconds)
         ? Optional.empty()
         : Optional.of(
             String.format(

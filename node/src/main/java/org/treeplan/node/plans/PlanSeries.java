@@ -15,7 +15,7 @@ import org.treeplan.node.series.Timeline;
  * firstSlot} on.
  *
  * @param rowCount the submitted rows, including those that {@code timeline} omits
- * @param startsInCurrentStep whether the first step has both an elapsed slot and the current one
+ * @param startsInCurrentStep whether the first step has one elapsed slot and the current one
  */
 record PlanSeries(
     DeliveryDay day,
@@ -52,7 +52,7 @@ record PlanSeries(
         reader,
         Math.max(0, firstSlot),
         rows.getStepCount(),
-        firstSlot < elapsedCount && rows.getFirstStepEnd().isAfter(currentSlotStart));
+        firstSlot == elapsedCount - 1 && rows.getFirstStepEnd().isAfter(currentSlotStart));
   }
 
   /**

@@ -96,7 +96,8 @@ public final class PlanVersion {
     // A payload without series is not filled with the setpoints of the slots that its plan omits.
     int filledEnd = own.seriesByName().isEmpty() ? adjustments.filledSlotCount() : 0;
     return own.keepSlots(
-        Setpoints.parsePayload(adjustments.fixedPayload(), daySlotCount, load.watts().length),
+        Setpoints.parsePayload(
+            adjustments.fixedPayload(), filledEnd > 0 ? 1 : daySlotCount, load.watts().length),
         slot ->
             load.isFixed(slot)
                 || (slot < filledEnd

@@ -44,7 +44,9 @@ record RepeatedChangeFinder(
       if (ownWatts == 0) {
         return plan.isRemoved().test(name, slot) ? getWatts(slot) : 0;
       }
-      return includedWatts[slot] == 0 ? getWatts(slot) : Math.min(0, ownWatts + getWatts(slot));
+      return includedWatts[slot] == 0
+          ? Math.min(ownWatts, getWatts(slot))
+          : Math.min(0, ownWatts + getWatts(slot));
     }
 
     boolean isPartOf(PlanLoads plan) {

@@ -76,13 +76,18 @@ record RepeatedForecast(int[] includedWatts, int[] changeWatts, int[] planWatts,
     long oldDistance = 0;
     long newDistance = 0;
     long changeSum = 0;
-    boolean isForecast = isNamed;
+    boolean exports = false;
     for (int slot = start; slot < end; slot++) {
       oldDistance += Math.abs(planWatts[slot] - includedWatts[slot]);
       newDistance += Math.abs(planWatts[slot] - includedWatts[slot] - changeWatts[slot]);
       changeSum += Math.abs(changeWatts[slot]);
-      isForecast |= includedWatts[slot] + Math.min(0, changeWatts[slot]) < 0;
+      exports |= includedWatts[slot] + Math.min(0, changeWatts[slot]) < 0;
     }
+    // Any other rise may be a load, which must not be lost.
+    boolean isForecast =
+        changeWatts[start] < 0
+            ? isNamed || exports
+            : isNamed && exports && end == changeWatts.length;
     // A much larger difference is a load of the plans themselves.
     return isForecast && newDistance < Math.min(oldDistance, changeSum);
   }

@@ -95,12 +95,13 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
    * Converts each array with one value per row of {@code series} to that plan's slots, if its
    * length would make it a series from midnight.
    */
-  static Optional<String> resamplePayload(
-      Optional<String> payload, PlanSeries series, int planSlotCount) {
+  static Optional<String> resamplePayload(Optional<String> payload, PlanSeries series) {
     int rowCount = series.rowCount();
-    if (rowCount == planSlotCount - series.firstSlot()
-        || rowCount < series.day().getSlotCount()
-        || rowCount > planSlotCount) {
+    if (payload.isEmpty() || rowCount < series.day().getSlotCount()) {
+      return payload;
+    }
+    int[] watts = series.alignWatts();
+    if (rowCount == watts.length - series.firstSlot() || rowCount > watts.length) {
       return payload;
     }
     Setpoints byRow = parsePayload(payload, rowCount, rowCount);
@@ -113,7 +114,25 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
                 .skip(series.firstSlot())
                 .mapToObj(Setpoints::roundValue)
                 .toList());
-    return byRow.withSeries(bySlot).payload;
+    Setpoints converted = byRow.withSeries(bySlot);
+    // The power shows whether an array of this length is already in slots from midnight.
+    return byRow.computeCoveredShare(watts, 0)
+            > converted.computeCoveredShare(watts, series.firstSlot())
+        ? payload
+        : converted.payload;
+  }
+
+  /**
+   * Returns the share of the loads' slots in which {@code watts} has their power, if the series
+   * start at {@code firstSlot}.
+   */
+  private double computeCoveredShare(int[] watts, int firstSlot) {
+    int[] loads = sumDeferrableLoads(0, watts.length - firstSlot).orElse(new int[0]);
+    return IntStream.range(0, loads.length)
+        .filter(slot -> loads[slot] > 0)
+        .map(slot -> watts[firstSlot + slot] >= loads[slot] ? 1 : 0)
+        .average()
+        .orElse(0);
   }
 
   /** Removes the rounding errors of a mean. */
@@ -162,7 +181,8 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
 
   /**
    * Takes the values of {@code followed}, if it has any, in the slots that pass {@code isKept}. A
-   * deferrable load that only one of the two plans names is off in the slots of the other.
+   * deferrable load that only one of the two plans names is off in the slots of the other, if that
+   * has any series.
    */
   public Setpoints keepSlots(Setpoints followed, IntPredicate isKept) {
     if (followed.seriesByName.isEmpty()) {
@@ -183,7 +203,10 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
                       .orElse(-1)
                   + 1;
           if (keptEnd > 0) {
-            merged.put(name, replaceValues(padValues(own, keptEnd), series, isKept));
+            merged.put(
+                name,
+                replaceValues(
+                    padValues(own, keptEnd, seriesByName.isEmpty() ? GAP : 0), series, isKept));
           }
         });
     merged.replaceAll(
@@ -509,9 +532,9 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return seriesByName.values().stream().mapToInt(List::size).max().orElse(0);
   }
 
-  private static List<Number> padValues(List<Number> series, int minSize) {
+  private static List<Number> padValues(List<Number> series, int minSize, Number padding) {
     return IntStream.range(0, Math.max(series.size(), minSize))
-        .<Number>mapToObj(slot -> slot < series.size() ? series.get(slot) : 0)
+        .<Number>mapToObj(slot -> slot < series.size() ? series.get(slot) : padding)
         .toList();
   }
 

@@ -109,7 +109,7 @@ class CarriedChangesTest extends TwoDayFixture {
     "P_deferrable0,-4000,-4000,-4000",
     "P_deferrable0,-3000,-4000,-4000",
     "P_deferrable0,0,-4000,-4000",
-    "P_deferrable0,800,800,800",
+    "P_deferrable0,3000,3600,6600",
     "P_deferrable0,3000,800,3800",
     "unnamed,-4000,-4000,-4000"
   })
@@ -125,9 +125,9 @@ class CarriedChangesTest extends TwoDayFixture {
 
   @Test
   @ExpectedToFail(
-      value = "without setpoints, an equal rise of both days' imported power can be two loads",
+      value = "an equal rise of both days' imported power can be two loads",
       withExceptions = AssertionError.class)
-  void aHeatingForecastWithoutSetpointsThatBothDaysChangeIsCountedOnce() throws IOException {
+  void aHeatingForecastThatBothDaysChangeIsCountedOnce() throws IOException {
     aForecastThatBothDaysChangeIsCountedOnce("unnamed", 800, 800, 800);
   }
 
@@ -203,6 +203,38 @@ class CarriedChangesTest extends TwoDayFixture {
         store.findLatest(0, TODAY.date().toString()).orElseThrow().getPlans().getPlanCount() - 1);
 
     assertOnlyLoad(29);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P_deferrable0,32,36,-2000", "P_deferrable0,33,35,0", "unnamed,33,35,0"})
+  void aCloudierForecastIsCountedOnceButHidesNoLoad(
+      String name, int fromHour, int toHour, int expectedWatts) throws IOException {
+    assertStatus(200, TODAY, planCharge(name, 21).addPower(32, 36, -4000));
+    assertStatus(200, TOMORROW, planTomorrow().addPower(8, 16, -2000));
+
+    assertStatus(
+        200, TODAY, planCharge(name, 21).addPower(32, 36, -4000).addPower(fromHour, toHour, 2000));
+
+    assertThat(fetchSlots(TOMORROW).at("/40/watts").asInt()).isEqualTo(BASE_WATTS + expectedWatts);
+  }
+
+  @Test
+  void aChargeThatMovesOntoASmallerOneKeepsItsPower() throws IOException {
+    assertStatus(200, TODAY, planCharge(DEVICE, 21));
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 2, 3, 1400));
+
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+
+    assertThat(fetchSlots(TOMORROW).at("/8/watts").asInt()).isEqualTo(BASE_WATTS + CAR_WATTS);
+  }
+
+  @Test
+  void plansThatPrecedeANightChargeHaveNotCancelledIt() throws IOException {
+    assertStatus(200, TOMORROW, planTomorrow());
+
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+
+    assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
   private static PlanBuilder planCharge(String name, int hour) {

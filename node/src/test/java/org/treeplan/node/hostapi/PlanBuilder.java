@@ -62,9 +62,8 @@ final class PlanBuilder {
         "payload", payload);
   }
 
-  /** Returns an EMHASS result with steps of 30 minutes. */
-  Map<String, Object> toEmhassResult() {
-    return Map.of("plan", streamSlots(2).mapToObj(this::createRow).toList());
+  Map<String, Object> toEmhassResult(int slotsPerStep) {
+    return Map.of("plan", streamSlots(slotsPerStep).mapToObj(this::createRow).toList());
   }
 
   private Map<String, Object> createRow(int slot) {

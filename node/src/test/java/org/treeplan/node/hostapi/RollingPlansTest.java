@@ -5,6 +5,7 @@ import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +31,7 @@ class RollingPlansTest extends TwoDayFixture {
                 "",
                 planToday(14, 36)
                     .addLoad(DEVICE, newHour, newHour + 1, CAR_WATTS)
-                    .toEmhassResult()))
+                    .toEmhassResult(2)))
         .isEqualTo(expectedStatus);
 
     JsonNode slots = fetchSlots(TODAY);
@@ -158,7 +159,6 @@ class RollingPlansTest extends TwoDayFixture {
     PlanBuilder gradual = planToday(16, 36).addPower(29, 31, 3000);
     IntStream.range(0, 5).forEach(step -> gradual.addPower(24 + step, 34 - step, 400));
 
-    assertStatus(200, TODAY, planToday(16, 36).addPower(29, 31, 4500));
     assertStatus(200, TODAY, planToday(16, 36).addPower(29, 31, 3000).addPower(24, 30, 900));
     assertStatus(200, TODAY, gradual);
     assertStatus(400, TODAY, gradual.addPower(26, 27, CAR_WATTS));
@@ -200,6 +200,96 @@ class RollingPlansTest extends TwoDayFixture {
     assertStatus(200, TOMORROW, nextPlan.addPower(12, 24, 50));
 
     assertChargingHours(26, 27, 28, 29);
+  }
+
+  @Test
+  void aPlanWithoutSetpointsGetsNoneBeforeAFinalNight() throws IOException {
+    finalizeNight(
+        planToday(0, 36).addLoad(DEVICE, 21, 27, CAR_WATTS),
+        planTomorrow().addPower(0, 3, CAR_WATTS));
+
+    assertStatus(200, TODAY, planToday(16, 24).addPower(21, 24, CAR_WATTS));
+
+    assertThat(fetchSlots(TODAY).get(4 * 21).get("setpoints")).isEmpty();
+    assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
+  }
+
+  @Test
+  void anUnevenBaseLoadHidesNoOmittedChargeAndAShortPeakIsNone() {
+    PlanBuilder plan = planToday(0, 36).addPower(26, 28, CAR_WATTS).addPower(26.5, 27, 1500);
+    finalizeNight(
+        plan.addPower(31, 31.25, 1500),
+        planTomorrow().addPower(2, 4, CAR_WATTS).addPower(7, 7.25, 1500));
+
+    assertStatus(400, TODAY, planToday(16, 24).addPower(20, 22, CAR_WATTS));
+    assertStatus(200, TODAY, planToday(16, 24).addPower(20, 20.25, 1500));
+  }
+
+  @Test
+  void aRollingEmhassResultOfTwoDaysKeepsTheTimeOfItsSetpoints() throws IOException {
+    setHour(14);
+
+    assertThat(
+            submitPlans(
+                TODAY, "", planToday(14, 62).addLoad(DEVICE, 20, 21, CAR_WATTS).toEmhassResult(1)))
+        .isEqualTo(200);
+
+    assertOnlyLoad(20);
+  }
+
+  @Test
+  void setpointsPerSlotStayIfAPlanHasAsManyLongerSteps() throws IOException {
+    var plan = new HashMap<>(planToday(0, 48).addPower(18, 19, CAR_WATTS).toSchedule(2));
+    plan.put(
+        "payload", planToday(0, 24).addLoad(DEVICE, 18, 19, CAR_WATTS).toSchedule().get("payload"));
+
+    assertThat(submitPlans(TODAY, "", plan)).isEqualTo(200);
+
+    assertOnlyLoad(18);
+  }
+
+  @Test
+  void anHourlyPlanCannotMoveALoadIntoMostOfItsElapsedStep() {
+    assertThat(moveChargeToCurrentStep(4)).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a device that starts in a plan's current step misses its elapsed slot",
+      withExceptions = AssertionError.class)
+  void aChargeThatStartsInTheCurrentStepKeepsItsEnergy() throws IOException {
+    moveChargeToCurrentStep(2);
+
+    assertThat(fetchSlots(TODAY).findValues("watts"))
+        .filteredOn(watts -> watts.asInt() > CAR_WATTS)
+        .hasSize(4);
+  }
+
+  @Test
+  void anUnnamedLoadCannotCrossMidnightBesideAnotherLoad() {
+    finalizeNight(
+        planToday(0, 36)
+            .addLoad(DEVICE, 17, 19, 1000)
+            .addPower(20, 22, 2000)
+            .addPower(26, 28, CAR_WATTS),
+        planTomorrow().addPower(2, 4, CAR_WATTS));
+
+    assertStatus(
+        400, TODAY, planToday(16, 36).addLoad(DEVICE, 17, 18, 1000).addPower(26, 28, 6000));
+    assertStatus(
+        400, TODAY, planToday(16, 36).addLoad(DEVICE, 17, 18, 1000).addPower(20, 22, 6000));
+  }
+
+  /** Returns the status of a revision at 16:48. */
+  private int moveChargeToCurrentStep(int slotsPerStep) {
+    submitPlans(TODAY, "", planToday(0, 24).addPower(21, 22, CAR_WATTS).toSchedule());
+    setHour(16);
+    host.ledgerClockOffset = host.ledgerClockOffset.plusMinutes(47);
+    double hour = 17 - slotsPerStep / 4.0;
+    return submitPlans(
+        TODAY,
+        "",
+        planToday(hour, 24).addPower(hour, hour + 1, CAR_WATTS).toSchedule(slotsPerStep));
   }
 
   /** Follows both plans until 16:00, when the next day is final. */

@@ -26,6 +26,9 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
   /** The default lookahead. A rolling plan only predicts what the next day does after it. */
   private static final int NIGHT_SECONDS = 12 * 3600;
 
+  /** Widens the energy tolerance for an unnamed load that only one of two plans covers. */
+  public static final int FORECAST_TOLERANCE_FACTOR = 5;
+
   /** A car charges with at least 6 A at 230 V. */
   private static final int MIN_LONG_LOAD_WATTS = 1300;
 
@@ -57,7 +60,14 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     for (int slot = followedSlotCount; slot < changes.length; slot++) {
       changes[slot] = Math.max(0, plan[slot] - Math.max(0, plan[slot - daySlotCount]));
     }
-    return findMovedWattHours(dropSmallChanges(changes), loads, isElapsed);
+    wattHours = findMovedWattHours(dropSmallChanges(changes), loads, isElapsed);
+    return Math.abs(wattHours) > FORECAST_TOLERANCE_FACTOR * computeToleranceWattHours()
+        ? wattHours
+        : 0;
+  }
+
+  private double computeToleranceWattHours() {
+    return EnergyTolerance.computeWattHours(followed.watts(), daySlotCount, slotSeconds);
   }
 
   private int[] cropAtNoon(int[] plan) {
@@ -71,7 +81,8 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     }
     int[] changes = computeImportChanges(plan);
     if (sumWatts(changes, slot -> true) != 0) {
-      changes = loads.isComplete() ? new int[0] : selectSwitchedLoads(plan, changes, 0);
+      changes =
+          selectSwitchedLoads(loads.isComplete() ? omitNamedLoads(changes, loads) : changes, 0);
     }
     return findMovedWattHours(changes, loads, slot -> slot >= daySlotCount && slot < plan.length);
   }
@@ -104,7 +115,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     return findSignificantWattHours(
         loads.isKnown()
             ? loads.wattsByDevice().stream()
-            : Stream.of(selectSwitchedLoads(plan, changes, MIN_LONG_LOAD_WATTS)),
+            : Stream.of(selectSwitchedLoads(changes, MIN_LONG_LOAD_WATTS)),
         watts ->
             Math.max(
                 0,
@@ -119,11 +130,11 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
 
   /**
    * Returns the intervals of large {@code changes} in which a load is switched on or off. A
-   * forecast changes gradually, or scales the steps that the instruction already has.
+   * forecast changes gradually.
    *
    * @param minLongWatts the power below which a long rise is a forecast too
    */
-  private int[] selectSwitchedLoads(int[] plan, int[] changes, int minLongWatts) {
+  private int[] selectSwitchedLoads(int[] changes, int minLongWatts) {
     int[] loads = dropSmallChanges(changes);
     int start = 0;
     for (int end = 1; end <= loads.length; end++) {
@@ -131,7 +142,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
         int peakWatts = Arrays.stream(loads, start, end).map(Math::abs).max().orElseThrow();
         boolean isSwitched =
             IntStream.rangeClosed(Math.max(1, start), Math.min(end, loads.length - 1))
-                .anyMatch(slot -> computeNewStepWatts(plan, changes, slot) > peakWatts / 3);
+                .anyMatch(slot -> Math.abs(changes[slot] - changes[slot - 1]) > peakWatts / 3);
         boolean isBaseRise =
             loads[start] > 0
                 && peakWatts < minLongWatts
@@ -145,13 +156,25 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     return loads;
   }
 
-  /** Returns the step of {@code changes} at {@code slot}, unless both plans have a larger one. */
-  private static int computeNewStepWatts(int[] plan, int[] changes, int slot) {
-    int step = changes[slot] - changes[slot - 1];
-    int planStep = Math.max(0, plan[slot]) - Math.max(0, plan[slot - 1]);
-    return Math.abs(step) > Math.min(Math.abs(planStep), Math.abs(planStep - step))
-        ? Math.abs(step)
-        : 0;
+  /** While each device keeps its energy, the rest of {@code changes} is a forecast. */
+  private static int[] omitNamedLoads(int[] changes, LoadChanges loads) {
+    int[] rest = new int[changes.length];
+    if (!keepsEnergy(loads)) {
+      for (int slot = 0; slot < rest.length; slot++) {
+        int named = 0;
+        for (int[] watts : loads.wattsByDevice()) {
+          named += watts[slot];
+        }
+        rest[slot] =
+            changes[slot]
+                - Math.max(Math.min(0, named), Math.min(Math.max(0, named), changes[slot]));
+      }
+    }
+    return rest;
+  }
+
+  private static boolean keepsEnergy(LoadChanges loads) {
+    return loads.wattsByDevice().stream().allMatch(device -> sumWatts(device, slot -> true) == 0);
   }
 
   /**
@@ -207,9 +230,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
       return changes;
     }
     // A device that gains energy may have run in slots for which the instruction has no setpoints.
-    return loads.isKnown()
-            && loads.otherSlots().stream().noneMatch(isFixed)
-            && loads.wattsByDevice().stream().allMatch(watts -> sumWatts(watts, slot -> true) == 0)
+    return loads.isKnown() && loads.otherSlots().stream().noneMatch(isFixed) && keepsEnergy(loads)
         ? new int[0]
         : dropSmallChanges(changes);
   }
@@ -224,8 +245,7 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
 
   /** Returns the first sum of {@code loads} whose energy exceeds the tolerance, or 0. */
   private double findSignificantWattHours(Stream<int[]> loads, ToLongFunction<int[]> sumLoad) {
-    double tolerance =
-        EnergyTolerance.computeWattHours(followed.watts(), daySlotCount, slotSeconds);
+    double tolerance = computeToleranceWattHours();
     return loads
         .mapToLong(sumLoad)
         .mapToDouble(sum -> EnergyTolerance.toWattHours((double) sum, slotSeconds))
