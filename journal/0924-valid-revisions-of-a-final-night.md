@@ -5,7 +5,7 @@
 | revision | cause | fix |
 | --- | --- | --- |
 | A warmer night beside a longer run of a named device | Any change of a device's energy brought back the comparison of the power | Complete setpoints decide alone |
-| A battery that follows a new forecast | Its power counted as a load | The power is compared without it. Moving its charging from the grid is still refused |
+| A battery that follows a new forecast | Its power counted as a load | The power is compared without it. Moving imported energy with it is still refused |
 | A move that the next day's plans already have, as the guide asks | Moves were compared only with today's instruction | `FinalNightCheck` compares with both days |
 | A colder night without setpoints | Every rise above the median was a load | A load needs a new step, and a long rise needs a car's minimum power |
 

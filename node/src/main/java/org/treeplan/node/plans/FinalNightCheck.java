@@ -35,7 +35,7 @@ record FinalNightCheck(
     }
     double wattHours = comparePlan(followed).computeMovedWattHours();
     if (wattHours == 0) {
-      return computeMovedCharge();
+      return computeMovedSupply();
     }
     return compareWithNextDay()
             .filter(
@@ -55,14 +55,17 @@ record FinalNightCheck(
         wattHours, compareWithNextDay().map(Comparison::computeAddedWattHours).orElse(wattHours));
   }
 
-  /** A battery follows the forecasts, so only its charging from the grid counts as a load. */
-  private double computeMovedCharge() {
+  /** A battery follows the forecasts, so it counts only as far as it changes the imported power. */
+  private double computeMovedSupply() {
     Setpoints own = parseSetpoints();
     Setpoints current = followed.parseSetpoints();
-    return followed
-        .withValues(current.computeGridChargeWatts(followed.watts()), Optional.empty())
-        .createMovedEnergy()
-        .computeNextDayWattHours(own.computeGridChargeWatts(getWatts()), LoadChanges.UNKNOWN);
+    int[] plan = followed.watts().clone();
+    for (int slot = 0; slot < Math.min(plan.length, getWatts().length); slot++) {
+      int rise = current.subtractSupply(own, slot);
+      plan[slot] +=
+          Math.max(Math.min(0, rise), Math.min(Math.max(0, rise), getWatts()[slot] - plan[slot]));
+    }
+    return followed.createMovedEnergy().computeNextDayWattHours(plan, LoadChanges.UNKNOWN);
   }
 
   /** Omits the changes of the power that a battery or curtailment explains. */

@@ -92,10 +92,11 @@ public final class OmittedLoadCheck {
     int[] large = Arrays.stream(changes).filter(change -> Math.abs(change) > minWatts).toArray();
     double loadWatts = Arrays.stream(large).filter(change -> change > 0).average().orElse(0);
     int gainedCount = Arrays.stream(large).map(Integer::signum).sum();
+    int noonSlot = followed.createMovedEnergy().cropAtNoon(watts).length;
     for (int count = Math.max(1, gainedCount - gainedCount / 4);
         count <= gainedCount + gainedCount / 4;
         count++) {
-      for (int start = plan.length; start + count <= watts.length; start++) {
+      for (int start = plan.length; start + count <= noonSlot; start++) {
         if (isKeptLoad(watts, start, start + count, loadWatts, plan.length)) {
           return describeLoad(
               "a load", loadWatts * gainedCount, MovedEnergy.FORECAST_TOLERANCE_FACTOR);

@@ -281,13 +281,6 @@ public record Setpoints(Optional<String> payload, SortedMap<String, List<Number>
     return new Setpoints(Optional.empty(), series);
   }
 
-  /** Returns the part of the power {@code watts} that charges the battery. */
-  int[] computeGridChargeWatts(int[] watts) {
-    return IntStream.range(0, watts.length)
-        .map(slot -> Math.max(0, Math.min(watts[slot], (int) -findTotal(BATTERY, slot).orElse(0))))
-        .toArray();
-  }
-
   public boolean namesSupply() {
     return seriesByName.keySet().stream()
         .anyMatch(name -> name.startsWith(BATTERY) || name.startsWith(CURTAILMENT));

@@ -210,7 +210,7 @@ class RollingPlansTest extends TwoDayFixture {
 
     assertStatus(200, TODAY, planToday(16, 24).addPower(21, 24, CAR_WATTS));
 
-    assertThat(fetchSlots(TODAY).get(4 * 21).get("setpoints")).isEmpty();
+    assertThat(fetchSlots(TODAY).get(4 * 21).path("setpoints")).isEmpty();
     assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
@@ -234,7 +234,7 @@ class RollingPlansTest extends TwoDayFixture {
                 TODAY, "", planToday(14, 62).addLoad(DEVICE, 20, 21, CAR_WATTS).toEmhassResult(1)))
         .isEqualTo(200);
 
-    assertOnlyLoad(20);
+    assertChargingHours(20);
   }
 
   @Test
@@ -278,6 +278,20 @@ class RollingPlansTest extends TwoDayFixture {
         400, TODAY, planToday(16, 36).addLoad(DEVICE, 17, 18, 1000).addPower(26, 28, 6000));
     assertStatus(
         400, TODAY, planToday(16, 36).addLoad(DEVICE, 17, 18, 1000).addPower(20, 22, 6000));
+  }
+
+  @Test
+  void aBatteryCannotMoveItsDischargeOutOfAFinalNight() {
+    finalizeNight(planToday(0, 36).addBattery(24, 28, 300), planTomorrow().addBattery(0, 4, 300));
+
+    assertStatus(400, TODAY, planToday(16, 36).addBattery(18, 22, 300));
+  }
+
+  @Test
+  void anOmittedLoadOfTheNextEveningIsNoMove() {
+    finalizeNight(planToday(0, 48).addPower(42, 43, 2000), planTomorrow().addPower(18, 19, 2000));
+
+    assertStatus(200, TODAY, planToday(16, 40).addPower(18, 19, 2000));
   }
 
   /** Returns the status of a revision at 16:48. */

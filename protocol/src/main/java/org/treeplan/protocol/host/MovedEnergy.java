@@ -70,7 +70,8 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     return EnergyTolerance.computeWattHours(followed.watts(), daySlotCount, slotSeconds);
   }
 
-  private int[] cropAtNoon(int[] plan) {
+  /** Returns {@code plan} until the noon of the next day. */
+  public int[] cropAtNoon(int[] plan) {
     return Arrays.copyOf(plan, Math.min(plan.length, daySlotCount + NIGHT_SECONDS / slotSeconds));
   }
 
