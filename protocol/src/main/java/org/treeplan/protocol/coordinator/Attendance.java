@@ -40,6 +40,8 @@ final class Attendance {
   /** The gateway that has polled each member last. Only that one forwards its poll requests. */
   private final int[] pollingGateways;
 
+  private final Map<Integer, Long> replyNanosByGateway = new TreeMap<>();
+
   private final long[] silentSinceNanos;
   private final BitSet silentAgents = new BitSet();
   private final BitSet promptAgents = new BitSet();
@@ -104,6 +106,7 @@ final class Attendance {
   }
 
   void recordReply(int gateway, Message.RelayReply reply, TokenTable tokens) {
+    replyNanosByGateway.put(gateway, run.scheduler.getNanoTime());
     if (reply.isFirst()) {
       unsettleAgents(agent -> pollingGateways[agent] == gateway);
     }
@@ -355,6 +358,12 @@ final class Attendance {
       statuses[agent] = MemberStatus.UNKNOWN;
     }
     return !isFaulty(agent);
+  }
+
+  /** A gateway holds later answers until its next reply, so that time is no silence. */
+  boolean wasReachableAtLastReply(int agent) {
+    return isReachable(
+        agent, replyNanosByGateway.getOrDefault(pollingGateways[agent], silentSinceNanos[agent]));
   }
 
   boolean isReachable(int agent, long nowNanos) {

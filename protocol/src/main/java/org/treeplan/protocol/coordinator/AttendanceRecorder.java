@@ -173,7 +173,7 @@ final class AttendanceRecorder {
     boolean hasLostContact =
         status != MemberStatus.FAULTY
             && answered.isInContact()
-            && (!run.attendance.isReachable(agent, nowNanos) || isHostSilent(agent, nowNanos));
+            && (!run.attendance.wasReachableAtLastReply(agent) || isHostSilent(agent, nowNanos));
     return hasLostContact ? answered.toUnreachable() : answered;
   }
 }
