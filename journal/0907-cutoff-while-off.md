@@ -9,6 +9,9 @@
 That alone would break an old copy of the disk from the same interval, whose later state did follow the amendment. A host backs up only closed runs, so a backup of a token that the disk knows
 only from an open repeat run now proves the disk old.
 
+A model tester then showed that the stored time, which is up to a slot old, can precede a cutoff that the host has served. Such a round is now recorded before midnight too
+(`ElapsedSlotsTest.anEveningAmendmentThatWasServedAtItsCutoffOutlastsDowntime`).
+
 **Cost.** One flag per stored round and per record.
 
 **Test.** `ElapsedSlotsTest.aCutoffChangesNoSlotWhileTheHostIsOff`, and `LostDiskTest.aCopyFromAnOpenAmendmentRepeatsNoLoadOfItsResult` for the copy.

@@ -296,7 +296,10 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
       if (plan.filter(DayPlan::hasCalendarSlots).isPresent()
           && host.hasEnrolledSecret(agent.number())) {
         served.recordServedSlot(date, elapsedCount);
-        if (isInProgress(day) || getServedPlan(agent, day).isPresent()) {
+        if (isInProgress(day)
+            || getServedPlan(agent, day).isPresent()
+            || (elapsedCount == 0
+                && plan.flatMap(DayPlan::round).filter(this::isInForceByCutoff).isPresent())) {
           served.putPlan(
               date,
               plan.get()
@@ -384,6 +387,13 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
                                         : openedAtMillis))))
         .map(plan -> plan.recoverSetpoints(served))
         .map(plan -> previous.map(plan::continueFrom).orElse(plan).keepElapsedSlots(served));
+  }
+
+  /** Only a record tells the next process that such a round was served. */
+  private boolean isInForceByCutoff(KnownRound round) {
+    return !round.isFinal()
+        && !round.request().getAncestors().isEmpty()
+        && getNow().toEpochMilli() >= round.request().cutoffMillis();
   }
 
   private Optional<KnownRound> findRound(DeliveryDay day) {

@@ -421,6 +421,23 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
     assertThat(listScheduledHours()).containsExactly(13);
   }
 
+  @Test
+  void anEveningAmendmentThatWasServedAtItsCutoffOutlastsDowntime() throws IOException {
+    putPlans(TODAY, -1, 21, 2);
+    commitPlan(0);
+    setHour(-3);
+    storeRound(ledger.openRun(now.plusSeconds(300), false).commitPlan(store, 1).createOpenRound());
+    api.checkTime();
+    rounds.close();
+    setHour(-2);
+    assertChargingHours(2);
+
+    restartHost();
+    setHour(8);
+
+    assertChargingHours(2);
+  }
+
   private void loseRun(long run) {
     rounds.updateRounds(TODAY.date().toString(), known -> known.withLostRuns(Set.of(run)));
     rounds.close();
