@@ -7,4 +7,6 @@ Once the default plan's load had passed, that gave another plan, with another ni
 
 **Fix.** `findLoadBefore` uses only the slots that were fixed when the round came into force. It costs nothing.
 
+Seed 8657 with new forecasts showed the same kind: the earlier round was derived with reserved plans that it had skipped. A selection that is being served now needs no such derivation.
+
 **Test.** `ElapsedSlotsTest.aSelectionBeforeAFinalDayOutlastsTheLoadOfTheDefaultPlan`.

@@ -176,7 +176,7 @@ class HomeScheduleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5061,false", "5096,false", "6604,false", "7330,false", "5093,true", "6617,true"})
+  @CsvSource({"5061,false", "5096,false", "6604,false", "7330,false", "5093,true", "6617,true", "8657,true"})
   void historiesWithReservedPlansAndLateOrLostRunsHold(int seed, boolean hasNewForecasts)
       throws IOException {
     hasFaults = true;
