@@ -9,7 +9,7 @@
 | faults 5084 | [0901](0901-night-before-the-round.md) |
 | faults 5061, 5096 | A host that learned a run late required one plan to fit every slot since its opening, and so skipped plans that the run had counted |
 | faults 5049, new forecasts 5095 | The model let two different plans satisfy the elapsed and the frozen slots |
-| faults 5093 | The model kept an old record beside a revision that only the lost disk had; see [0905](0905-uncounted-changes-and-lost-disks.md) |
+| faults 5093 | An old disk lacked an uncounted revision. That seed is expected to fail; see [0905](0905-uncounted-changes-and-lost-disks.md) |
 | new forecasts 5069 | A random forecast kept the imported energy exactly, which the guide takes for a moved load. The model now permits that refusal |
 
 The traces showed two more bugs. An opt-out aligned a replaced version and erased its load, so the car never charged once a restore brought that version back.

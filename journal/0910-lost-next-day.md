@@ -12,4 +12,4 @@
 
 Seed 7330 of the faults then showed an old disk that did not notice its age, because a lost run had had the token of a later one. Only a lost run that opened later now counts as knowing a token.
 
-**Test.** `HomeScheduleTest.historiesWithReservedPlansAndLateOrLostRunsHold`. `LostDiskTest.aShorterRevisionRemovesTheNightChargeOfABackup` is expected to fail.
+**Test.** `HomeScheduleTest.historiesWithReservedPlansAndLateOrLostRunsHold`. `aShorterRevisionRemovesTheNightLoadOfABackup` is expected to fail.

@@ -47,6 +47,8 @@ class ElapsedSlotsTest extends HomeRoutesFixture {
                 createCarPlan(TODAY, 0, 36, 21)))
         .isEqualTo(200);
     setHour(10);
+    assertThat(submitPlans(TODAY, "?next_run=true", createCarPlan(TODAY, 0, 36, 18)))
+        .isEqualTo(400);
 
     storeRound(ledger.openRun(now, false).createRound(now, List.of()));
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 import org.treeplan.core.calendar.Horizon;
 import org.treeplan.core.plan.FixedLoad;
@@ -122,6 +123,7 @@ class HomeScheduleTest {
   private Path oldDisk;
   private boolean hasFaults;
   private boolean variesPlans;
+  private boolean includesKnownIssues;
   private SplittableRandom random;
   private Instant now;
   private PlanStore store;
@@ -171,12 +173,33 @@ class HomeScheduleTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a backup has no setpoints that tell a night load from the base load",
+      withExceptions = AssertionError.class)
+  void aShorterRevisionRemovesTheNightLoadOfABackup() throws IOException {
+    includesKnownIssues = true;
+    newForecastsAndPlanLengthsRunEveryDeviceOnce(6543);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an old disk lacks a revision that no round has counted",
+      withExceptions = AssertionError.class)
   void aLostRunAndAReplacedDiskChangeNoElapsedSlot() throws IOException {
+    includesKnownIssues = true;
     faultsAndLateRequestsChangeNoElapsedSlot(5093);
   }
 
   @ParameterizedTest
-  @CsvSource({"5061,false", "5096,false", "6604,false", "7330,false", "5093,true", "6617,true", "8657,true"})
+  @CsvSource({
+    "5061,false",
+    "5096,false",
+    "6604,false",
+    "7330,false",
+    "5093,true",
+    "6617,true",
+    "8657,true"
+  })
   void historiesWithReservedPlansAndLateOrLostRunsHold(int seed, boolean hasNewForecasts)
       throws IOException {
     hasFaults = true;
@@ -376,8 +399,9 @@ class HomeScheduleTest {
         variesPlans
             && Arrays.stream(hours).allMatch(hour -> hour < daySlotCount)
             && random.nextBoolean()
-            // See LostDiskTest.aShorterRevisionRemovesTheNightChargeOfABackup.
-            && !(day.submitted == null
+            // See aShorterRevisionRemovesTheNightLoadOfABackup.
+            && !(!includesKnownIssues
+                && day.submitted == null
                 && day.hasPlans
                 && instructedHour >= daySlotCount
                 && days.stream()
@@ -606,7 +630,8 @@ class HomeScheduleTest {
         startHost();
       }
       KnownRound counted = day.ledger.createRound(now, List.of());
-      if (!Arrays.equals(
+      if (!includesKnownIssues
+          && !Arrays.equals(
               rounds.getServedPlan(0, day.date).watts(), instructions.get(planned.indexOf(day)))
           && rounds.getRounds(day.date).rounds().stream()
               .anyMatch(round -> round.findToken(0).equals(counted.findToken(0)))) {

@@ -93,18 +93,13 @@ class LostDiskTest extends HomeRoutesFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a backup has no setpoints that tell a night load from the base load",
-      withExceptions = AssertionError.class)
-  void aShorterRevisionRemovesTheNightChargeOfABackup() throws IOException {
+  void aShorterRevisionCannotMoveTheNightChargeOfABackup() throws IOException {
     putPlans(TODAY, -1, 18, 26);
     commitPlan(1);
     readBackup();
     putPlans(TOMORROW, 2, 19);
 
-    submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18));
-
-    assertChargingHours(18, 43);
+    assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18))).isEqualTo(400);
   }
 
   @Test

@@ -191,6 +191,20 @@ class RevisedPlansTest extends HomeRoutesFixture {
     assertThat(
             store.findLatestVersion(0, TOMORROW.date().toString(), 1).orElseThrow().getWatts(0)[8])
         .isEqualTo(CAR_WATTS);
+    var counted = store.findLatestVersion(0, TOMORROW.date().toString(), 1).orElseThrow();
+    storeRound(
+        new TestRounds(AGENT, TOMORROW)
+            .openRun(now, false)
+            .commitPlan(store, counted, 0)
+            .createRound(now, List.of()));
+    assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+    assertThat(
+            getInstruction(TOMORROW)
+                .get("values")
+                .valueStream()
+                .mapToInt(value -> value.asInt())
+                .toArray())
+        .isEqualTo(counted.getWatts(0));
   }
 
   @ParameterizedTest

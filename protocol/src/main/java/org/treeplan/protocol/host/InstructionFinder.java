@@ -375,9 +375,15 @@ public record InstructionFinder(
   private Instruction followSelection(KnownRound round, Version version, Selection committed) {
     PlanSet plans = version.plans();
     // The record no longer names the version of the round before, so that load may be misderived.
-boolean isServed = served.run() == round.run() && committed.plans().filter(plans::hasSameContent).isPresent()
- && Arrays.equals(served.keepElapsedSlots(plans.getWatts(committed.planIndex())), served.watts());
-ContinuationChooser chooser = isServed && !round.replansElapsedSlots() ? createChooser(version, round.request(), getFixedLoad(plans), FixedLoad.NONE) : createChooser(round, version, true);
+    boolean isServed =
+        served.run() == round.run()
+            && committed.plans().filter(plans::hasSameContent).isPresent()
+            && Arrays.equals(
+                served.keepElapsedSlots(plans.getWatts(committed.planIndex())), served.watts());
+    ContinuationChooser chooser =
+        isServed && !round.replansElapsedSlots()
+            ? createChooser(version, round.request(), getFixedLoad(plans), FixedLoad.NONE)
+            : createChooser(round, version, true);
     int nearestIndex = chooser.chooseNearest(committed);
     // A candidate with the counted load keeps the total exact, whichever plan is the default now.
     int index =
