@@ -180,6 +180,16 @@ class CarriedChangesTest extends TwoDayFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "consecutive slots of a carried load are dropped only together",
+      withExceptions = AssertionError.class)
+  void aPlanThatRemovesOnlyThePeakOfAChargeSwitchesItOff() throws IOException {
+    aPlanThatRemovesOnlyThePeakOfAChargeKeepsTheRest();
+
+    assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isZero();
+  }
+
+  @Test
   void aShorterRevisionRemovesACandidatesChargeAfterANewSolarForecast() throws IOException {
     assertStatus(200, TODAY, planCharge("unnamed", 26), planCharge("unnamed", 21));
     assertStatus(200, TOMORROW, planTomorrow().addPower(2, 3, CAR_WATTS));

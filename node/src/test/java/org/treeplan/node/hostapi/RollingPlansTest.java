@@ -227,6 +227,7 @@ class RollingPlansTest extends TwoDayFixture {
 
   @Test
   void aRollingEmhassResultOfTwoDaysKeepsTheTimeOfItsSetpoints() throws IOException {
+    assertStatus(200, TODAY, planToday(0, 24));
     setHour(14);
 
     assertThat(
@@ -234,7 +235,7 @@ class RollingPlansTest extends TwoDayFixture {
                 TODAY, "", planToday(14, 62).addLoad(DEVICE, 20, 21, CAR_WATTS).toEmhassResult(1)))
         .isEqualTo(200);
 
-    assertChargingHours(20);
+    assertOnlyLoad(20);
   }
 
   @Test
