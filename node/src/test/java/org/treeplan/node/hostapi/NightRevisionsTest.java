@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 
 /**
@@ -63,6 +65,14 @@ class NightRevisionsTest extends TwoDayFixture {
       applyEvent();
       checkSchedule();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without setpoints, a move within a final night can be refused beside a new forecast",
+      withExceptions = AssertionError.class)
+  void anUnnamedMoveWithinAFinalNightIsAccepted() throws IOException {
+    theCarChargesOnceAndThePowerAgreesWithTheSetpoints(13239);
   }
 
   private void applyEvent() throws IOException {
