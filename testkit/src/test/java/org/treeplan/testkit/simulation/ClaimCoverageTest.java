@@ -124,7 +124,7 @@ class ClaimCoverageTest {
     date.submitPlans(IntStream.of(0), HOMES::get);
     date.cluster.awaitFinalRuns();
 
-    assertBoundCoversRealPlans(date, 200, 9_000 + POWER_LIMIT_WATTS);
+    assertBoundCoversRealPlans(date, 200, POWER_LIMIT_WATTS);
   }
 
   @Test
@@ -265,12 +265,13 @@ class ClaimCoverageTest {
   @ValueSource(ints = {-5000, -990, 500})
   void aBoundHoldsForRevisionsThatTheTotalLacks(int addedWatts) {
     assertBoundCoversRealPlans(
-        reviseAfterSearch(2, addedWatts), 200, 9_000 + 2 * (2L * POWER_LIMIT_WATTS + addedWatts));
+        reviseAfterSearch(2, addedWatts), 200, 2 * (2L * POWER_LIMIT_WATTS + addedWatts));
   }
 
-  @Test
-  void aBoundIsWithdrawnIfTheSlackExceedsIt() {
-    assertThat(reviseAfterSearch(10, -5000).getLatestRound().certificate()).isEmpty();
+  @ParameterizedTest
+  @ValueSource(ints = {-5000, -990, 500})
+  void aBoundIsWithdrawnIfTheSlackExceedsIt(int addedWatts) {
+    assertThat(reviseAfterSearch(10, addedWatts).getLatestRound().certificate()).isEmpty();
   }
 
   @Test
@@ -311,7 +312,7 @@ class ClaimCoverageTest {
       value = "a run has no bound if its last awaited iteration ends after the close",
       withExceptions = AssertionError.class)
   void aRunWhoseLastIterationStallsHasABound() {
-    SimulatedDate date = startRunWithRevisionsUntilClose(200);
+    SimulatedDate date = startRunWithRevisionsUntilClose(1);
     date.waitUntil(() -> date.getLatestRound().iteration() > 0);
 
     date.simulation.getHosts().forEach(host -> host.pauseFor(30 * SECOND));
@@ -349,14 +350,14 @@ class ClaimCoverageTest {
   }
 
   private static void assertBoundCoversRealPlans(
-      SimulatedDate date, int agentCount, long toleranceWatts) {
+      SimulatedDate date, int agentCount, long slackWatts) {
     assertThat(date.getLatestRound().certificate())
         .hasValueSatisfying(
             bound -> {
               double boundWatts = date.computeBoundWatts();
               assertThat(bound.coveredAgentCount()).isEqualTo(agentCount);
-              assertThat((double) bound.lowerBoundWatts())
-                  .isBetween(boundWatts - toleranceWatts, 1.001 * boundWatts);
+              assertThat((double) (bound.lowerBoundWatts() + slackWatts))
+                  .isBetween(boundWatts - 10_000, 1.001 * boundWatts);
             });
   }
 
