@@ -95,6 +95,7 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
             row -> inside.hasTrait(row, Offer.CHANGES_ONLY_COST),
             row -> !inside.hasTrait(row, LOOKAHEAD),
             row -> inside.hasTrait(row, MOVE),
+            row -> inside.hasTrait(row, MOVE | Offer.KEEPS_DAY),
             row -> inside.hasTrait(row, MOVE) && !inside.hasTrait(row, LOOKAHEAD),
             row -> inside.hasTrait(row, Offer.IS_EXPOSED),
             row -> inside.hasTrait(row, Offer.IS_EXPOSED) && !inside.hasTrait(row, LOOKAHEAD))
@@ -163,6 +164,8 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
         && offers.countTrait(Offer.CHANGES_ONLY_COST) == offers.getSize()) {
       return true;
     }
+    int dayMoveCount = offers.countTrait(MOVE) - offers.countTrait(MOVE | Offer.KEEPS_DAY);
+    boolean hidesDay = dayMoveCount == 0 || dayMoveCount >= policy.minMovers();
     return policy.canOpenOffsets(
         new SumSize(
             offers.getSize(),
@@ -170,6 +173,6 @@ public record BatchRule(OpeningPolicy policy, ReleasedOffers released) {
             offers.countTrait(Offer.IS_EXPOSED),
             offers.countTrait(Offer.CHANGES_LOOKAHEAD),
             0,
-            offers.countTrait(MOVE)));
+            hidesDay ? offers.countTrait(MOVE) : 0));
   }
 }

@@ -43,6 +43,9 @@ public record Offer(long id, long anchorDigest, int traits, boolean isReplied) {
   /** It consists only of that change. */
   public static final int IS_CARRY_OVER = 1 << 10;
 
+  /** It has {@link #MOVES_LOAD}, but changes no slot of the delivery day. */
+  public static final int KEEPS_DAY = 1 << 11;
+
   /** The bits of an id that depend only on the load, and not on its cost. */
   public static final long LOAD_ID_MASK = 0xFFFFL << 32;
 

@@ -89,8 +89,12 @@ final class MemberOffset {
         !token.isAnchored()
             || poll.request().tree().minMovers() == 1
             || Arrays.stream(words, 0, poll.request().getDaySlotCount()).sum() != 0;
+    boolean keepsDay =
+        Arrays.stream(words, 0, poll.request().getDaySlotCount()).allMatch(watts -> watts == 0);
     int traitWithoutEnergy =
-        Member.hasWatts(poll, words) ? Offer.MOVES_LOAD : Offer.CHANGES_ONLY_COST;
+        Member.hasWatts(poll, words)
+            ? Offer.MOVES_LOAD | (keepsDay ? Offer.KEEPS_DAY : 0)
+            : Offer.CHANGES_ONLY_COST;
     int traits =
         Offer.HAS_ID_FIELDS
             | (changesEnergy ? Offer.CHANGES_ENERGY : traitWithoutEnergy)

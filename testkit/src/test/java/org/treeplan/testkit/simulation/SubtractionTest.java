@@ -266,6 +266,24 @@ class SubtractionTest {
     assertHidden(addLoad(computeMoveToMorning(), 0, 1, addedWatts), 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "40, 0"})
+  void revisionsAfterMidnightHideNoMovedLoad(int movingCount, int estimateCount) {
+    createDate(agent -> SimulatedDate.createPlans(addLoad(new int[144], EVENING, 8, 2000)));
+    executeNightRun(100, 50);
+    date.submitPlans(
+        IntStream.range(0, movingCount),
+        agent -> SimulatedDate.createPlans(addLoad(new int[144], 56, 8, 2000)));
+    date.submitPlans(
+        IntStream.range(80, AGENT_COUNT),
+        agent ->
+            SimulatedDate.createPlans(addLoad(date.getPlans(agent).getWatts(0), 100, 8, agent)));
+    executeNightRun(100, 50);
+
+    assertHidden(addLoad(addLoad(new int[SLOT_COUNT], 56, 8, 2000), EVENING, 8, -2000), 0);
+    assertThat(date.streamEstimatedAgents()).hasSize(estimateCount);
+  }
+
   @Test
   void anOfflineHomeKeepsNoOtherFromLeavingTheLookahead() {
     createDate(
