@@ -95,6 +95,18 @@ class LostRunTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the unknown offer of a lost batch is no moved load, so no split is permitted",
+      withExceptions = AssertionError.class)
+  void countsMovedLoadsOfALostBatch() {
+    moveLoad(original, HOME_COUNT, 7);
+    moveLoad(restored, HOME_COUNT, 7);
+    moveLoad(original, HOME_COUNT, 9);
+    restoreLedger();
+    assertThat(moveLoad(restored, HOME_COUNT, 9)).isEqualTo(MIN_MOVERS);
+  }
+
+  @Test
   void revisionsOfLostPlansHideNoHome() {
     planDay(original, 1);
     restoreLedger();

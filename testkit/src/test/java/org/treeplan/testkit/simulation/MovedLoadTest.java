@@ -83,6 +83,16 @@ class MovedLoadTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "revised homes take their default plans to hide the changed home",
+      withExceptions = AssertionError.class)
+  void homesKeepAnUnchangedSelectionBesideOneChangedHome() {
+    mostHomesKeepTheirSelectedLoad(60, 1);
+
+    assertThat(IntStream.range(1, 60)).allMatch(agent -> date.getCountedWatts(agent)[NIGHT] > 0);
+  }
+
+  @Test
   void movesAfterAFreshRunUndoNoBatch() {
     createDate(EVENING);
     date.executeRun(createPrices(NOON));
