@@ -32,3 +32,6 @@ The sketch alone left 9 of the 14 cases of `MovedLoadTest` failing.
 A new root does not know the sketch of a subtracted batch, and totals of ledger format 5 have none.
 
 **Tests.** `MovedLoadTest`, `LoadGuardTest`, the three former expected failures, and two restored cases of `SubtractionTest`.
+
+**Why the fix stays.** A model tester found two regressions that are open: homes that go to their default plans can break a cap, and a first run withholds a batch in which barely `min_movers` homes change. The first
+has an exact total and the second a warning, and neither leaks. Without the fix, the first one's trigger reveals a home's change, and every moved load leaves a wrong total.

@@ -159,11 +159,15 @@ abstract class HomeRoutesFixture {
    * Checks the power and the setpoints of both days, in hours since the start of {@link #TODAY}.
    */
   void assertChargingHours(Integer... expectedHours) throws IOException {
+    assertChargingHours(List.of("/watts", "/setpoints/P_deferrable0"), expectedHours);
+  }
+
+  void assertChargingHours(List<String> pointers, Integer... expectedHours) throws IOException {
     var slots = new ArrayList<JsonNode>();
     for (DeliveryDay day : List.of(TODAY, TOMORROW)) {
       sendRequest("GET", "schedule?date=" + day.date(), "").get("slots").forEach(slots::add);
     }
-    for (String pointer : List.of("/watts", "/setpoints/P_deferrable0")) {
+    for (String pointer : pointers) {
       assertThat(
               IntStream.range(0, slots.size())
                   .filter(slot -> slots.get(slot).at(pointer).asInt() >= CAR_WATTS)

@@ -100,6 +100,9 @@ class LostDiskTest extends HomeRoutesFixture {
     putPlans(TOMORROW, 2, 19);
 
     assertThat(submitPlans(TODAY, "", createCarPlan(TODAY, 0, 24, 18))).isEqualTo(400);
+
+    // A backup has no setpoints.
+    assertChargingHours(List.of("/watts"), 26, 43);
   }
 
   @Test

@@ -93,6 +93,37 @@ class MovedLoadTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the sketch proves fewer homes than have changed",
+      withExceptions = AssertionError.class)
+  void aFirstRunCountsABatchInWhichBarelyMinMoversHomesChange() {
+    assertFirstRunCountsRevisedDefaults(33);
+  }
+
+  @Test
+  void aFirstRunCountsABatchInWhichAllHomesChange() {
+    assertFirstRunCountsRevisedDefaults(60);
+  }
+
+  /** 60 homes revise their default plans, and {@code changingCount} also lower their base load. */
+  private void assertFirstRunCountsRevisedDefaults(int changingCount) {
+    createDate(EVENING, NIGHT);
+    date.startRun(createPrices(NIGHT), 120);
+    date.waitUntilStopped();
+    date.submitPlans(
+        IntStream.range(0, 60),
+        agent -> {
+          int[] baseWatts = addLoad(new int[SLOT_COUNT], NOON, 4, agent < changingCount ? -100 : 0);
+          return SimulatedDate.createPlans(
+              addLoad(baseWatts, EVENING + 2, 4, 2300 + 2 * agent),
+              addLoad(baseWatts, NIGHT, 4, 2000 + agent));
+        });
+    date.waitUntil(date.cluster.getLatestRun()::isFinal);
+
+    assertThat(date.streamEstimatedAgents()).isEmpty();
+  }
+
+  @Test
   void movesAfterAFreshRunUndoNoBatch() {
     createDate(EVENING);
     date.executeRun(createPrices(NOON));

@@ -69,6 +69,31 @@ class RevisedShiftTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "fewer than 2.5 times min_movers revised shifts are not split",
+      withExceptions = AssertionError.class)
+  void anAmendmentCountsSomeOptOutsIfAllButOneOfFewHomesOptOut() {
+    int[] idleWatts = new int[SimulatedDate.SLOT_COUNT];
+    SimulatedDate date =
+        new SimulatedDate(
+            IntStream.range(0, 72)
+                .mapToObj(
+                    agent ->
+                        createPlans(
+                            SimulatedDate.addLoad(idleWatts, 72, 4, 2000 + agent),
+                            SimulatedDate.addLoad(idleWatts, 4, 4, 2000 + agent)))
+                .toList(),
+            0);
+    date.executeRun(PRICES);
+    date.submitPlans(
+        IntStream.range(1, 72), agent -> createPlans(date.getPlans(agent).getWatts(0)));
+
+    date.executeRun(PRICES);
+
+    assertThat(date.streamEstimatedAgents().count()).isLessThan(71);
+  }
+
+  @Test
   void anAmendmentOfAPeakResultCountsOptOuts() {
     SimulatedDate date = new SimulatedDate(WorkloadRun.generateHomes(400), 0);
     date.executeRun(PEAK);

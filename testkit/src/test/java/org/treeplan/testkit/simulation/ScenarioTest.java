@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.testkit.simulation.check.CheckedCluster;
 import org.treeplan.testkit.simulation.check.RunTruth;
@@ -80,6 +81,19 @@ class ScenarioTest {
   @Test
   void pricesAndAnEarlierRoundHideEachHome() {
     assertFinalRun(Name.RANDOM_ENROLLED, 920357);
+  }
+
+  @Test
+  @ExpectedToFail("a date's batches isolate one home, for an untraced reason")
+  void theBatchesOfADateHideEachHome() {
+    assertFinalRun(Name.RANDOM, 970136);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a working total and an earlier round differ in two homes, for an untraced reason")
+  void aWorkingTotalAndAnEarlierRunDifferInMinMoversHomes() {
+    assertFinalRun(Name.RANDOM_GRID, 980123);
   }
 
   private static void assertFinalRun(Name name, long seed) {
