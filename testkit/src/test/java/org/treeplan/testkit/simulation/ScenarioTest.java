@@ -84,9 +84,15 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("a date's batches isolate one home, for an untraced reason")
-  void theBatchesOfADateHideEachHome() {
+  @ExpectedToFail("all other homes of a batch repeat their revisions in the next one")
+  void repeatedRevisionsHideAnother() {
     assertFinalRun(Name.RANDOM, 970136);
+  }
+
+  @Test
+  @ExpectedToFail("a first plan counts as a change of energy even if it has its profile's")
+  void aFirstPlanWithTheEnergyOfItsProfileHidesNoOther() {
+    assertFinalRun(Name.RANDOM_GRID, 931233);
   }
 
   @Test
