@@ -247,6 +247,33 @@ class CarriedChangesTest extends TwoDayFixture {
     assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a load in the slots of a charge's lower last step hides the removal of the charge",
+      withExceptions = AssertionError.class)
+  void aCancelledChargeIsSwitchedOffIfAnotherLoadOverlapsItsLastStep() throws IOException {
+    assertStatus(
+        200, TODAY, planToday(0, 36).addLoad(DEVICE, 25, 27, 7200).addLoad(DEVICE, 27, 27.5, 1400));
+
+    assertStatus(200, TOMORROW, planTomorrow().addPower(3, 4, 2000));
+    finalizeNextDay(0);
+
+    assertThat(computeBaseWatts(fetchSlots(TOMORROW).get(8))).isEqualTo(BASE_WATTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "plans that precede the previous day's are assumed to include its default plan",
+      withExceptions = AssertionError.class)
+  void plansThatPrecedeANightChargeAgreeWithItsSetpoint() throws IOException {
+    assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 13, 14, CAR_WATTS));
+
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+    finalizeNextDay(0);
+
+    assertThat(computeBaseWatts(fetchSlots(TOMORROW).get(8))).isEqualTo(BASE_WATTS);
+  }
+
   private static PlanBuilder planCharge(String name, int hour) {
     return planToday(0, 36).addLoad(name, hour, hour + 1, CAR_WATTS);
   }

@@ -295,6 +295,49 @@ class RollingPlansTest extends TwoDayFixture {
     assertStatus(200, TODAY, planToday(16, 40).addPower(18, 19, 2000));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "steps of the forecast count as loads if a device's energy changes",
+      withExceptions = AssertionError.class)
+  void aLongerEveningChargeWithANewForecastIsNoMove() throws IOException {
+    finalizeNight(
+        planToday(0, 36)
+            .addLoad(DEVICE, 21, 23, CAR_WATTS)
+            .addPower(18, 20, 1500)
+            .addPower(31, 33, 1000),
+        planTomorrow().addPower(7, 9, 1000));
+
+    assertStatus(
+        200,
+        TODAY,
+        planToday(16, 36)
+            .addLoad(DEVICE, 21, 23.5, CAR_WATTS)
+            .addPower(18, 20, 1000)
+            .addPower(31, 33, 1400));
+
+    assertThat(fetchSlots(TODAY).at("/92/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a battery's move is not compared with the next day's instruction",
+      withExceptions = AssertionError.class)
+  void aBatteryChargeLeavesAFinalNightOnceThatDayHasRemovedIt() throws IOException {
+    finalizeNight(
+        planToday(0, 36).addBattery(26, 28, -3000), planTomorrow().addBattery(2, 4, -3000));
+    PlanBuilder revision = planToday(16, 36).addBattery(21, 23, -3000);
+
+    assertStatus(400, TODAY, revision);
+    assertStatus(200, TOMORROW, planTomorrow().addBattery(4, 6, -3000));
+    assertStatus(400, TODAY, revision);
+    assertStatus(200, TOMORROW, planTomorrow().addBattery(0, 24, 0));
+    assertStatus(200, TODAY, revision);
+
+    assertThat(fetchSlots(TODAY).at("/84/setpoints/P_batt").asInt()).isEqualTo(-3000);
+    assertThat(fetchSlots(TOMORROW).findValues("watts"))
+        .allMatch(watts -> watts.asInt() == PlanBuilder.BASE_WATTS);
+  }
+
   /** Returns the status of a revision at 16:48. */
   private int moveChargeToCurrentStep(int slotsPerStep) {
     submitPlans(TODAY, "", planToday(0, 24).addPower(21, 22, CAR_WATTS).toSchedule());
