@@ -168,8 +168,12 @@ public final class BatchPolicy {
         subtractionCount == 0
             && openedCount < MAX_UNSCHEDULED_COUNT
             && (!arrivals.expectsArrivals() || (isAwaited && openedCount == 0));
-    // An uncommitted offset that is revised again no longer counts toward a batch.
-    boolean awaitsRevisions = delay.isActive() && memberCounts.revisedDefaultCount() > 0;
+    // An uncommitted offset that is revised again no longer counts toward a batch, which only
+    // exposed sites do not need.
+    boolean awaitsRevisions =
+        delay.isActive()
+            && memberCounts.revisedDefaultCount() > 0
+            && memberCounts.exposedBatchSize() < memberCounts.batchSize();
     return memberCounts.batchSize() > 0
         && !awaitsRevisions
         && (isScheduled
@@ -178,6 +182,6 @@ public final class BatchPolicy {
             || (partialCount > 0 && partialCount < MAX_AWAITED_ATTEMPTS)
             || hasPartToRetry()
             || isUnscheduled
-            || (memberCounts.hasExposedBatch() && nowMillis <= exposedRetryMillis));
+            || (memberCounts.exposedBatchSize() > 0 && nowMillis <= exposedRetryMillis));
   }
 }

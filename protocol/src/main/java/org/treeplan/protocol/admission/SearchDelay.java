@@ -33,6 +33,9 @@ final class SearchDelay {
   private final int minMovers;
   private boolean isActive;
 
+  /** The maximum so far, because a batch of exposed sites resets the count during the delay. */
+  private int revisedCount;
+
   /** In milliseconds until the run closes. */
   private long lastArrivalMillis = Long.MAX_VALUE;
 
@@ -62,13 +65,12 @@ final class SearchDelay {
     if (counts.arrivalCount() > 0) {
       lastArrivalMillis = millisUntilClose;
     }
+    revisedCount = Math.max(revisedCount, counts.revisedDefaultCount());
     // Fewer homes can revise in bursts too, so each burst is followed by the initial wait again.
     boolean followsBurst =
-        counts.revisedDefaultCount() >= minMovers
-            && millisUntilClose > lastArrivalMillis - initialWaitMillis;
+        revisedCount >= minMovers && millisUntilClose > lastArrivalMillis - initialWaitMillis;
     boolean expectsRevisions =
-        (followsBurst
-                || counts.revisedDefaultCount() > COMMON_REVISION_SHARE * counts.joinedCount())
+        (followsBurst || revisedCount > COMMON_REVISION_SHARE * counts.joinedCount())
             && windowMillis - millisUntilClose < firstThirdMillis;
     isActive &=
         millisUntilClose > windowMillis / 2 && (expectsArrivals || expectsRevisions || !isSilent);

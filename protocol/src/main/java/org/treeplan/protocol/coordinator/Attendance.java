@@ -296,7 +296,10 @@ final class Attendance {
         arrivalCount,
         lateReplyCount,
         batches.stream().mapToInt(OfferTable::getSize).sum(),
-        batches.stream().anyMatch(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize()),
+        batches.stream()
+            .filter(batch -> batch.countTrait(Offer.IS_EXPOSED) == batch.getSize())
+            .mapToInt(OfferTable::getSize)
+            .sum(),
         changedCount,
         revisedCount,
         revisedDefaultCount,

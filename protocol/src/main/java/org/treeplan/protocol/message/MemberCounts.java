@@ -11,7 +11,7 @@ package org.treeplan.protocol.message;
  * @param arrivalCount members that have got an offset or a revised shift in this iteration
  * @param lateReplyCount summed replies that answer an earlier poll
  * @param batchSize after round 0, the offsets that could be opened now
- * @param hasExposedBatch whether those of one zone are all of sites that have accepted exposure
+ * @param exposedBatchSize those of the zones in which all are of sites that have accepted exposure
  * @param changedCount members that have reported other plans or a restart in this iteration
  * @param revisedCount active members whose working shift was none of their latest plans' before
  *     this iteration
@@ -28,13 +28,12 @@ public record MemberCounts(
     int arrivalCount,
     int lateReplyCount,
     int batchSize,
-    boolean hasExposedBatch,
+    int exposedBatchSize,
     int changedCount,
     int revisedCount,
     int revisedDefaultCount,
     int uncountedCount) {
-  public static final MemberCounts EMPTY =
-      new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
+  public static final MemberCounts EMPTY = new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** Returns whether the working total counts a connected member at none of its latest plans. */
   public boolean hasEstimates() {

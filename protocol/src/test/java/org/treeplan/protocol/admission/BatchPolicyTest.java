@@ -71,7 +71,7 @@ class BatchPolicyTest {
 
   private void recordCounts(long seconds, int arrivalCount, int batchSize) {
     policy.recordMemberCounts(
-        new MemberCounts(0, 0, 0, 0, 0, arrivalCount, 0, batchSize, false, 0, 0, 0, 0),
+        new MemberCounts(0, 0, 0, 0, 0, arrivalCount, 0, batchSize, 0, 0, 0, 0, 0),
         1000 * seconds,
         1000 * (windowSeconds - seconds));
   }

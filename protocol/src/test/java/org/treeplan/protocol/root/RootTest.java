@@ -27,11 +27,11 @@ class RootTest {
   private static final int AGENT_COUNT = TestSpecs.AGENT_COUNT;
   private static final long MILLIS_UNTIL_FINAL = 500_000;
   private static final MemberCounts ABSENT =
-      new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
+      new MemberCounts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   private static final MemberCounts READY =
-      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, false, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, 0, 0, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   private static final MemberCounts JOINED =
-      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, false, 0, 0, 0, 0);
+      new MemberCounts(AGENT_COUNT, AGENT_COUNT, AGENT_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   private final Root root = new Root(TestSpecs.createSpec(false), createBaseline(false));
 
@@ -83,7 +83,7 @@ class RootTest {
             0,
             0,
             AGENT_COUNT,
-            false,
+            0,
             0,
             0,
             0,

@@ -84,6 +84,8 @@ class RollingUpgradeIT {
         deployment.runAsOperator(
             "run --start-at PT20M --cutoff PT1H --min-movers 2 --date " + date);
     RoundView first = commitLowerPlans();
+    // This revision always arrives while the search is delayed, as later ones may after a restart.
+    commitLowerPlans();
     deployment.runCommand(0, "backup --config ~/ledger-0/config --output ~/backup.zip");
 
     List<String> remaining = new ArrayList<>(REPLICAS);
