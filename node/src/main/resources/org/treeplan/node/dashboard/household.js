@@ -156,8 +156,8 @@ async function pollHost() {
 
 /** Sends the requests for one day one after another, so that its last choice wins. */
 function setOptOut(isOptedOut) {
-  const { agentId, date } = session.overview;
-  const request = { agentId, date, isOptedOut };
+  // The overview is still that of the previous home until the chosen one's has arrived.
+  const request = { agentId: session.agentId ?? session.overview.agentId, date: session.overview.date, isOptedOut };
   const path = getOptOutPath(request);
   const requests = session.optOutRequests ??= {};
   const previous = requests[path];

@@ -129,12 +129,12 @@ function isChangedByAmendment(day) {
 
 function createAmendmentNotice(overview) {
   const { day, status } = overview;
-  const describeAdjustment = (instant) => `The cooperative made an adjustment ${formatMoment(instant, status)}`;
+  const describeAdjustment = (instant) => `Your host received an adjustment from the cooperative ${formatMoment(instant, status)}`;
   if (isChangedByAmendment(day)) {
     const { changed_at: changedAt, previous_values: previousValues } = day.last_change;
     // An amendment counts an opt-out as a move to the default plan, which stays after an undo.
     const summary = day.instruction.default
-      ? `Your plan changed back to your default plan, confirmed ${formatMoment(changedAt, status)}.`
+      ? `Your plan changed back to your default plan. Your host received the confirmation ${formatMoment(changedAt, status)}.`
       : `${describeAdjustment(changedAt)}, and your plan changed.`;
     return [
       createElement("strong", {}, summary),

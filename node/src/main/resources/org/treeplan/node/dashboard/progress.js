@@ -53,7 +53,7 @@ function describeProgress(overview) {
   }
   if (day?.instruction.final) {
     return day.instruction.source === "selection"
-      ? `Confirmed ${formatMoment(day.instruction.confirmed_at, status)}.`
+      ? `Confirmed. Your host received the result ${formatMoment(day.instruction.confirmed_at, status)}.`
       : "The cooperative has finished planning this day, and has not counted this plan.";
   }
   if (planning.final) return "The cooperative has finished planning this day.";

@@ -2,6 +2,7 @@ package org.treeplan.testkit.household;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Response;
 import com.microsoft.playwright.Route;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.cli.local.ExitCleanup;
+import org.treeplan.node.config.HostConfig;
 import org.treeplan.node.ledgerapi.OpenRunBody;
 import org.treeplan.testkit.fault.Polling;
 import org.treeplan.testkit.operator.TestBrowser;
@@ -176,6 +178,31 @@ class HouseholdWordingIT {
     browser.page.unrouteAll();
   }
 
+  @Test
+  void optOutRightAfterSwitchingHomesAppliesToTheChosenOne() throws Exception {
+    LocalDate date = cluster.today.plusDays(20);
+    var config = HostConfig.read(cluster.configDirectory);
+    String otherId = config.agents().get(1).id();
+    openPage(date);
+    signInAgain(config.apiToken());
+    try {
+      // Without responses to its polls, the page keeps the first home's content.
+      browser.page.route("**/status", route -> {});
+      browser.page.selectOption("#agent", otherId);
+
+      Response response =
+          browser.page.waitForResponse(
+              candidate -> candidate.request().method().equals("PUT"),
+              () -> browser.page.click("#opt-out"));
+
+      assertThat(response.url()).endsWith("/agents/" + otherId + "/opt-out/" + date);
+      assertThat(cluster.sendRequest("GET", "opt-out/" + date, null).get("opted_out").asBoolean()).isFalse();
+    } finally {
+      browser.page.unrouteAll();
+      signInAgain(cluster.agent.apiToken());
+    }
+  }
+
   /** Runs last, because it deletes the plans of every date. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -185,6 +212,8 @@ class HouseholdWordingIT {
     cluster.replaceHostDisk();
     waitUntilInstructed(date, id);
     openPage(date);
+    // The new disk knows only when it has fetched the result.
+    assertThat(getText("#progress")).startsWith("Confirmed. Your host received the result today at");
     browser.page.click("#opt-out");
     browser.assertText("#state", "opted out");
 
@@ -211,6 +240,12 @@ class HouseholdWordingIT {
     browser.page.navigate("about:blank");
     browser.page.navigate(cluster.host.url() + "/#" + date);
     browser.assertText("#subtitle", String.valueOf(date.getYear()));
+  }
+
+  private static void signInAgain(String token) {
+    browser.page.click("#sign-out");
+    browser.signIn(token);
+    browser.assertText("#connection", "connected");
   }
 
   private static String getText(String selector) {
