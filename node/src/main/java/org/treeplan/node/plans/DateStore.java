@@ -66,6 +66,7 @@ final class DateStore {
   private volatile @Nullable Map<Integer, List<VersionEntry>> entriesByAgent;
   private long lastSequence;
   private volatile boolean isRecentlyUsed;
+  private volatile boolean isDirectorySynced;
 
   DateStore(Path directory) {
     this.directory = directory;
@@ -77,8 +78,38 @@ final class DateStore {
     return entriesByAgent != null;
   }
 
-  synchronized void preloadVersions() {
-    loadVersions();
+  /** Like {@link #retainIfLoaded}, and also requires the sync of {@link #preloadVersions}. */
+  boolean retainIfPreloaded() {
+    return retainIfLoaded() && isDirectorySynced;
+  }
+
+  /** Loads the versions for a run, which may count only durable ones. */
+  void preloadVersions() {
+    try {
+      syncDirectoryOnce();
+    } catch (IOException e) {
+      reportDamage(directory, e.toString());
+      throw DiskErrors.createRefusal(directory, e);
+    }
+    damagedFiles.remove(directory);
+    synchronized (this) {
+      loadVersions();
+    }
+  }
+
+  /**
+   * An earlier process may have been killed between a rename and its directory sync. Readers skip
+   * this, so that a disk whose syncs fail or stall still serves the instruction.
+   */
+  private void syncDirectoryOnce() throws IOException {
+    if (!isDirectorySynced) {
+      try {
+        DurableFiles.syncDirectory(directory);
+      } catch (NoSuchFileException e) {
+        LOG.debug("{} has no files yet", directory, e);
+      }
+      isDirectorySynced = true;
+    }
   }
 
   /** Pins the agent's versions that have {@code plans}, unless {@link #canPin} is false. */
@@ -213,6 +244,7 @@ final class DateStore {
       deleteQuietly(file);
       throw e;
     }
+    isDirectorySynced = true;
     if (!isCurrent.getAsBoolean()) {
       Files.delete(file);
       DurableFiles.syncDirectory(directory);
@@ -287,6 +319,7 @@ final class DateStore {
   void setOptOutFile(int agent, boolean isOptedOut) throws IOException {
     Path file = getOptOutFile(agent);
     if (DiskErrors.isFile(file) == isOptedOut) {
+      syncDirectoryOnce();
       return;
     }
     try {
@@ -396,8 +429,6 @@ final class DateStore {
 
   private List<SegmentName> listSegments() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      // A writer may have been killed between its rename and its directory sync.
-      DurableFiles.syncDirectory(directory);
       return files
           .map(SegmentName::parseName)
           .flatMap(Optional::stream)

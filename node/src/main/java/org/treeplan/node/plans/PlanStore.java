@@ -90,7 +90,7 @@ public final class PlanStore implements PlanSource {
   @Override
   public CompletableFuture<?> loadDate(String date, Executor scheduler) {
     DateStore store = dates.get(date);
-    if (store == null || store.retainIfLoaded()) {
+    if (store == null || store.retainIfPreloaded()) {
       return CompletableFuture.completedFuture(date);
     }
     return runOnLoader(store::preloadVersions, scheduler);

@@ -24,6 +24,7 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.treeplan.core.plan.PlanSet;
 
@@ -147,22 +148,44 @@ class PlanStoreTest {
   }
 
   @Test
-  void aDayOfFiftyRoundsCostsThreeFsyncs(@TempDir Path recordingDirectory) throws IOException {
+  void aDayOfFiftyRoundsCostsThreeFsyncs(@TempDir Path recordingDirectory) throws Throwable {
+    Executable day =
+        () -> {
+          submitPlans(1, 5);
+          for (int round = 0; round < 50; round++) {
+            assertThat(readVersions(1)).containsExactly(5);
+          }
+        };
+
+    assertThat(countFsyncs(recordingDirectory, day)).isEqualTo(3);
+  }
+
+  @Test
+  void onlyARunWaitsForTheSyncOfAnEarlierProcessesFiles(@TempDir Path recordingDirectory)
+      throws Throwable {
+    submitPlans(1, 5);
+    openStore();
+    Executable loadForRun = () -> store.loadDate(DATE, Runnable::run).join();
+
+    assertThat(countFsyncs(recordingDirectory, () -> assertThat(readVersions(1)).containsExactly(5))).isZero();
+    assertThat(countFsyncs(recordingDirectory, loadForRun)).isOne();
+    store.unloadIdleDates();
+    store.unloadIdleDates();
+    assertThat(countFsyncs(recordingDirectory, loadForRun)).isZero();
+  }
+
+  private long countFsyncs(Path recordingDirectory, Executable action) throws Throwable {
     Path recordingFile = recordingDirectory.resolve("fsync.jfr");
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      submitPlans(1, 5);
-      for (int round = 0; round < 50; round++) {
-        assertThat(readVersions(1)).containsExactly(5);
-      }
+      action.execute();
       recording.stop();
       recording.dump(recordingFile);
     }
-    assertThat(RecordingFile.readAllEvents(recordingFile))
-        .filteredOn(
-            event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
-        .hasSize(3);
+    return RecordingFile.readAllEvents(recordingFile).stream()
+        .filter(event -> String.valueOf(event.getString("path")).startsWith(directory.toString()))
+        .count();
   }
 
   @Test
