@@ -249,15 +249,7 @@ record HomeSchedule(ClusterConfig cluster, HostQueries host, PlanStore store, Ro
     return findPreviousPlan(agent, day)
         .map(previous -> previous.createCarryOver(agent.powerLimitWatts(), mayRemoveLoads))
         .orElseGet(
-            () ->
-                new CarryOver(
-                    new int[0],
-                    new int[0],
-                    agent.powerLimitWatts(),
-                    false,
-                    new int[0],
-                    Optional.empty(),
-                    mayRemoveLoads));
+            () -> CarryOver.createWithoutInstruction(agent.powerLimitWatts(), mayRemoveLoads));
   }
 
   DeliveryDay createDay(LocalDate date) {

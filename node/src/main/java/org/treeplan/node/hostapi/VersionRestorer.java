@@ -67,8 +67,10 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
             .flatMap(changes -> changes);
     return Stream.concat(
             Stream.concat(
-                    streamPreviousCarryOvers(
-                        MAX_COMPARED_PLAN_COUNT / received.plans().getPlanCount()),
+                    Stream.concat(
+                        streamPreviousCarryOvers(
+                            MAX_COMPARED_PLAN_COUNT / received.plans().getPlanCount()),
+                        streamCarryOversWithoutInstruction()),
                     missingWatts.map(carryOver::withMissingWatts))
                 .map(PlanVersion.of(received)::withCarryOver)
                 .map(this::addCarryOver),
@@ -122,6 +124,15 @@ record VersionRestorer(HomeSchedule schedule, AgentConfig agent, DeliveryDay day
                     .map(
                         mayRemoveLoads ->
                             included.createCarryOver(agent.powerLimitWatts(), mayRemoveLoads)));
+  }
+
+  /** Returns the carry-overs of plans that preceded those of the previous day. */
+  private Stream<CarryOver> streamCarryOversWithoutInstruction() {
+    return Stream.of(false, true)
+        .filter(unused -> schedule.findPreviousPlan(agent, day).isPresent())
+        .map(
+            mayRemoveLoads ->
+                CarryOver.createWithoutInstruction(agent.powerLimitWatts(), mayRemoveLoads));
   }
 
   /** Returns the previous day's instruction minus each of its candidates, after midnight. */

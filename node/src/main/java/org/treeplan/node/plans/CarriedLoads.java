@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the deferrable loads after midnight of the previous day's instruction that a plan has
@@ -16,6 +18,9 @@ import java.util.stream.IntStream;
 public final class CarriedLoads {
   /** The share of a load that the power must lack. The rest allows for a new forecast. */
   static final double MIN_MISSING_SHARE = 0.75;
+
+  /** A forecast can hide a power below this share of a load's highest. */
+  private static final double MIN_VISIBLE_SHARE = 0.125;
 
   /**
    * Consecutive slots in which only the previous day's instruction runs the device {@code name}.
@@ -31,6 +36,13 @@ public final class CarriedLoads {
       List<Integer> adjacentSlots) {
     IntStream streamSlots() {
       return IntStream.range(startSlot, endSlot);
+    }
+  }
+
+  /** The {@code slots} of {@code load} that a plan's power lacks. */
+  private record Removal(Interval load, List<Integer> slots) {
+    boolean isPartial() {
+      return slots.size() < load.endSlot - load.startSlot;
     }
   }
 
@@ -60,24 +72,26 @@ public final class CarriedLoads {
     }
     var power = new UnnamedPower(intervals);
     List<Interval> kept = new ArrayList<>(intervals);
+    var removals = new ArrayList<Removal>();
     for (int count = 0; count < intervals.size(); count++) {
       // Of simultaneous loads, the one that best explains the missing power is removed first.
-      Optional<Interval> removed =
+      Optional<Removal> removal =
           kept.stream()
-              .filter(power::lacksOtherSlots)
-              .filter(load -> power.lacksRoom(load) || (mayRemoveLoads && power.hasFallen(load)))
-              .min(Comparator.comparingDouble(power::computeMismatchWatts));
-      if (removed.isEmpty()) {
+              .map(load -> new Removal(load, power.listMissingSlots(load, mayRemoveLoads)))
+              .filter(candidate -> !candidate.slots.isEmpty())
+              .min(
+                  Comparator.comparing(Removal::isPartial)
+                      .thenComparingDouble(power::computeMismatchWatts));
+      if (removal.isEmpty()) {
         break;
       }
-      kept.remove(removed.get());
-      power.addExpectedLoad(removed.get(), -1);
+      kept.remove(removal.get().load);
+      removals.add(removal.get());
+      power.subtractExpectedLoad(removal.get());
     }
-    intervals.removeAll(kept);
     return (name, slot) ->
-        intervals.stream()
-            .anyMatch(
-                load -> load.name.equals(name) && load.startSlot <= slot && slot < load.endSlot);
+        removals.stream()
+            .anyMatch(removal -> removal.load.name.equals(name) && removal.slots.contains(slot));
   }
 
   private List<Interval> listIntervals() {
@@ -177,50 +191,61 @@ public final class CarriedLoads {
     }
 
     UnnamedPower(List<Interval> loads) {
-      loads.forEach(load -> addExpectedLoad(load, 1));
+      for (Interval load : loads) {
+        load.streamSlots().forEach(slot -> expected[slot] += carried.getValue(load.name, slot));
+      }
     }
 
-    void addExpectedLoad(Interval load, int sign) {
-      load.streamSlots()
-          .forEach(slot -> expected[slot] += sign * carried.getValue(load.name, slot));
+    void subtractExpectedLoad(Removal removal) {
+      removal.slots.forEach(slot -> expected[slot] -= carried.getValue(removal.load.name, slot));
+    }
+
+    /** See {@link #findRemovedLoads} for {@code mayRemoveLoads}. */
+    List<Integer> listMissingSlots(Interval load, boolean mayRemoveLoads) {
+      double minWatts =
+          load.streamSlots()
+                  .mapToDouble(slot -> carried.getValue(load.name, slot))
+                  .max()
+                  .orElseThrow()
+              * MIN_VISIBLE_SHARE;
+      // A run of the device at another time is further evidence of a move.
+      double minShare = own.sumValues(load.name, slot -> true) == 0 ? MIN_MISSING_SHARE : 0.5;
+      if (load.mainSlots.stream().allMatch(slot -> lacksRoom(load, slot, minShare))
+          || (mayRemoveLoads && hasFallen(load))) {
+        IntPredicate isMissing = slot -> load.mainSlots.contains(slot) || lacksHalf(load, slot);
+        boolean isWhole =
+            load.streamSlots()
+                .filter(slot -> carried.getValue(load.name, slot) >= minWatts)
+                .allMatch(isMissing);
+        return load.streamSlots().filter(slot -> isWhole || isMissing.test(slot)).boxed().toList();
+      }
+      // A plan with longer steps has the power of a load's first and last slots in other slots.
+      boolean hasRise =
+          Stream.concat(load.streamSlots().boxed(), load.adjacentSlots.stream())
+              .anyMatch(slot -> actual[slot] - expected[slot] >= minWatts);
+      return load.streamSlots()
+          .filter(slot -> !hasRise && lacksRoom(load, slot, MIN_MISSING_SHARE))
+          .boxed()
+          .toList();
     }
 
     /** Solar power can cover any load, so there is always room near a slot that generates. */
-    boolean lacksRoom(Interval load) {
-      // A run of the device at another time is further evidence of a move.
-      double minShare = own.sumValues(load.name, slot -> true) == 0 ? MIN_MISSING_SHARE : 0.5;
-      return load.adjacentSlots.stream().allMatch(slot -> actual[slot] >= 0)
-          && load.mainSlots.stream()
-              .allMatch(
-                  slot ->
-                      expected[slot] - actual[slot] >= minShare * carried.getValue(load.name, slot)
-                          && previousBase[slot] >= 0
-                          && actual[slot] >= 0
-                          && expected[slot] - previousBase[slot] - actual[slot]
-                              > (1 - MIN_MISSING_SHARE) * carried.getValue(load.name, slot));
+    private boolean lacksRoom(Interval load, int slot, double minShare) {
+      double loadWatts = carried.getValue(load.name, slot);
+      return load.adjacentSlots.stream().allMatch(adjacent -> actual[adjacent] >= 0)
+          && expected[slot] - actual[slot] >= minShare * loadWatts
+          && previousBase[slot] >= 0
+          && actual[slot] >= 0
+          && expected[slot] - previousBase[slot] - actual[slot]
+              > (1 - MIN_MISSING_SHARE) * loadWatts;
     }
 
-    /**
-     * Returns whether each slot with an eighth of the load's highest power lacks half of its own.
-     */
-    boolean lacksOtherSlots(Interval load) {
-      double peakWatts =
-          load.streamSlots()
-              .mapToDouble(slot -> carried.getValue(load.name, slot))
-              .max()
-              .orElseThrow();
-      return load.streamSlots()
-          .filter(
-              slot ->
-                  !load.mainSlots.contains(slot)
-                      && carried.getValue(load.name, slot) >= peakWatts / 8)
-          .allMatch(
-              slot ->
-                  Math.max(expected[slot] - actual[slot], computeMissingWatts(load, slot))
-                      >= carried.getValue(load.name, slot) / 2);
+    private boolean lacksHalf(Interval load, int slot) {
+      return Math.max(expected[slot] - actual[slot], computeMissingWatts(load, slot))
+          >= carried.getValue(load.name, slot) / 2;
     }
 
-    boolean hasFallen(Interval load) {
+    private boolean hasFallen(Interval load) {
       return load.mainSlots.stream()
           .allMatch(
               slot ->
@@ -228,8 +253,9 @@ public final class CarriedLoads {
                       >= MIN_MISSING_SHARE * Math.abs(carried.getValue(load.name, slot)));
     }
 
-    double computeMismatchWatts(Interval load) {
-      return load.streamSlots()
+    double computeMismatchWatts(Removal removal) {
+      Interval load = removal.load;
+      return removal.slots.stream()
           .mapToDouble(
               slot -> Math.abs(computeMissingWatts(load, slot) - carried.getValue(load.name, slot)))
           .average()

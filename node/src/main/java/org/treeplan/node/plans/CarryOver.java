@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
  * @param repeatedChanges what single plans already have of {@code addedWatts}
  * @param precedesInstruction whether the plans are only assumed to include {@code includedWatts}.
  *     They cannot have removed its loads
+ * @param addsMissingLoads whether such a plan gets the power of each load that it lacks. False for
+ *     plans of release 25b67d8, which keep the digest that a run has counted
  */
 public record CarryOver(
     int[] includedWatts,
@@ -31,7 +33,8 @@ public record CarryOver(
     Optional<String> includedLoads,
     boolean mayRemoveLoads,
     Optional<RepeatedChanges> repeatedChanges,
-    boolean precedesInstruction) {
+    boolean precedesInstruction,
+    boolean addsMissingLoads) {
   public CarryOver(
       int[] includedWatts,
       int[] addedWatts,
@@ -49,7 +52,23 @@ public record CarryOver(
         includedLoads,
         mayRemoveLoads,
         Optional.empty(),
+        false,
         false);
+  }
+
+  /** Returns the carry-over of plans whose previous day has no instruction yet. */
+  public static CarryOver createWithoutInstruction(int powerLimitWatts, boolean mayRemoveLoads) {
+    return new CarryOver(
+        new int[0],
+        new int[0],
+        powerLimitWatts,
+        false,
+        new int[0],
+        Optional.empty(),
+        mayRemoveLoads,
+        Optional.empty(),
+        true,
+        true);
   }
 
   /** Returns whether the plans were submitted before the previous day had an instruction. */
@@ -78,7 +97,8 @@ public record CarryOver(
         defaultLoads,
         mayRemoveLoads,
         Optional.empty(),
-        true);
+        true,
+        addsMissingLoads);
   }
 
   /**
@@ -135,7 +155,9 @@ public record CarryOver(
       length--;
     }
     boolean hasSameWatts = Arrays.equals(addedWatts, 0, addedWatts.length, added, 0, length);
+    boolean mayLackLoads = addsMissingLoads && included.namesLoads() && repeatedChanges.isEmpty();
     if (hasSameWatts
+        && !mayLackLoads
         && (instructedLoads.isEmpty()
             || (includedLoads.isEmpty() && includedWatts.length > 0)
             || instructedLoads.equals(
@@ -153,7 +175,8 @@ public record CarryOver(
         Optional.of(
             new RepeatedChangeFinder(this, added, instructed, instructedWatts.length)
                 .findChanges(version, daySlotCount)),
-        precedesInstruction);
+        precedesInstruction,
+        addsMissingLoads);
   }
 
   /**
@@ -238,7 +261,11 @@ public record CarryOver(
 
   /** Adds the change to {@code plan} within the power limit, and returns {@code plan}. */
   int[] addTo(int[] plan, int planIndex) {
-    int[] added = getAddedWatts(planIndex);
+    return addWatts(plan, getAddedWatts(planIndex));
+  }
+
+  /** Like {@link #addTo}, for the power {@code added}. */
+  int[] addWatts(int[] plan, int[] added) {
     for (int slot = 0; slot < Math.min(plan.length, added.length); slot++) {
       long watts = (long) plan[slot] + added[slot];
       plan[slot] = (int) Math.max(-powerLimitWatts, Math.min(powerLimitWatts, watts));

@@ -35,7 +35,9 @@ record FinalNightCheck(
     }
     double wattHours = comparePlan(followed).computeMovedWattHours();
     if (wattHours == 0) {
-      return computeMovedSupply();
+      return followed.nextDay().filter(this::hasSameSupplyChange).isPresent()
+          ? 0
+          : computeMovedSupply();
     }
     return compareWithNextDay()
             .filter(
@@ -66,6 +68,18 @@ record FinalNightCheck(
           Math.max(Math.min(0, rise), Math.min(Math.max(0, rise), getWatts()[slot] - plan[slot]));
     }
     return followed.createMovedEnergy().computeNextDayWattHours(plan, LoadChanges.UNKNOWN);
+  }
+
+  /** Returns whether {@code next} and the plan change the supply equally in each night slot. */
+  private boolean hasSameSupplyChange(FollowedPlan.NextDay next) {
+    int daySlotCount = followed.day().getSlotCount();
+    Setpoints own = parseSetpoints();
+    Setpoints current = followed.parseSetpoints();
+    Setpoints nextSetpoints = next.setpoints().prependSlots(daySlotCount);
+    return IntStream.range(daySlotCount, Math.min(followed.watts().length, getWatts().length))
+        .allMatch(
+            slot ->
+                current.subtractSupply(own, slot) == current.subtractSupply(nextSetpoints, slot));
   }
 
   /** Omits the changes of the power that a battery or curtailment explains. */

@@ -7,6 +7,7 @@ import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.treeplan.core.plan.PlanSet;
 
 /**
  * Finds the {@link RepeatedChanges} of a day's plans, so that each plan's power changes only as its
@@ -60,9 +61,42 @@ record RepeatedChangeFinder(
   }
 
   RepeatedChanges findChanges(PlanVersion version, int daySlotCount) {
+    Submission submitted = version.getSubmitted();
+    PlanVersion complete = version.withOptOut(PlanVersion.OptOut.NONE);
+    IntFunction<Setpoints> readSetpoints = index -> complete.readSetpoints(index, daySlotCount);
+    if (!carryOver.addsMissingLoads()) {
+      return findChanges(submitted, readSetpoints, daySlotCount);
+    }
+    PlanSet plans = submitted.plans();
+    int[][] missingWatts = new int[plans.getPlanCount()][];
+    Arrays.setAll(
+        missingWatts,
+        index -> computeMissingWatts(readSetpoints.apply(index), plans.getWatts(index)));
+    PlanSet completed =
+        plans.withWatts(
+            index -> carryOver.addWatts(plans.getWatts(index).clone(), missingWatts[index]));
+    return findChanges(
+            new Submission(completed, submitted.annotations()), readSetpoints, daySlotCount)
+        .addMissingWatts(missingWatts);
+  }
+
+  /** Returns the power of the included loads that {@code plan} lacks. */
+  private int[] computeMissingWatts(Setpoints own, int[] plan) {
+    Setpoints included = Setpoints.parseSeries(carryOver.includedLoads());
+    BiPredicate<String, Integer> isMissing = carryOver.findRemovedLoads(own, plan);
+    int[] watts = new int[addedWatts.length];
+    for (String name : included.streamDeferrableLoads().toList()) {
+      IntStream.range(0, watts.length)
+          .filter(slot -> isMissing.test(name, slot))
+          .forEach(slot -> watts[slot] += (int) included.getValue(name, slot));
+    }
+    return watts;
+  }
+
+  private RepeatedChanges findChanges(
+      Submission submitted, IntFunction<Setpoints> readSetpoints, int daySlotCount) {
     Setpoints included = Setpoints.parseSeries(carryOver.includedLoads());
     int includedSlotCount = carryOver.includedWatts().length;
-    Submission submitted = version.getSubmitted();
     if (!instructed.namesLoads() || (!included.namesLoads() && includedSlotCount > 0)) {
       return findUnnamedChanges(submitted, daySlotCount, included);
     }
@@ -79,7 +113,6 @@ record RepeatedChangeFinder(
                             instructed.getWatts(name, instructedSlotCount), addedWatts.length)))
             .filter(change -> change.streamSlots().findAny().isPresent())
             .toList();
-    PlanVersion complete = version.withOptOut(PlanVersion.OptOut.NONE);
     return comparePlans(
         changes,
         submitted.plans().getPlanCount(),
@@ -87,8 +120,7 @@ record RepeatedChangeFinder(
             new PlanLoads(
                 submitted.parseSetpoints(index, daySlotCount),
                 carryOver.findRemovedLoads(
-                    complete.readSetpoints(index, daySlotCount),
-                    submitted.plans().getWatts(index))));
+                    readSetpoints.apply(index), submitted.plans().getWatts(index))));
   }
 
   /**
@@ -167,12 +199,7 @@ record RepeatedChangeFinder(
       }
     }
     return new RepeatedChanges(
-        instructed.formatLoads(),
-        movedLoads,
-        IntStream.range(0, watts.length)
-            .filter(index -> Arrays.stream(watts[index]).anyMatch(value -> value != 0))
-            .mapToObj(index -> new RepeatedChanges.RepeatedPower(index, watts[index]))
-            .toList());
+        instructed.formatLoads(), movedLoads, RepeatedChanges.listPowers(watts));
   }
 
   /** In a slot that only one instruction has, the carry-over may already omit the loads. */

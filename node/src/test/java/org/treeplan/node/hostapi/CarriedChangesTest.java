@@ -6,11 +6,16 @@ import static org.treeplan.node.hostapi.PlanBuilder.DEVICE;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.node.plans.CarryOver;
+import org.treeplan.node.plans.PlanVersion;
+import org.treeplan.node.plans.Submission;
 
 /** The next day's plans get only the part of a change after midnight that they lack. */
 class CarriedChangesTest extends TwoDayFixture {
@@ -180,9 +185,6 @@ class CarriedChangesTest extends TwoDayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "consecutive slots of a carried load are dropped only together",
-      withExceptions = AssertionError.class)
   void aPlanThatRemovesOnlyThePeakOfAChargeSwitchesItOff() throws IOException {
     aPlanThatRemovesOnlyThePeakOfAChargeKeepsTheRest();
 
@@ -248,9 +250,6 @@ class CarriedChangesTest extends TwoDayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a load in the slots of a charge's lower last step hides the removal of the charge",
-      withExceptions = AssertionError.class)
   void aCancelledChargeIsSwitchedOffIfAnotherLoadOverlapsItsLastStep() throws IOException {
     assertStatus(
         200, TODAY, planToday(0, 36).addLoad(DEVICE, 25, 27, 7200).addLoad(DEVICE, 27, 27.5, 1400));
@@ -262,9 +261,6 @@ class CarriedChangesTest extends TwoDayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "plans that precede the previous day's are assumed to include its default plan",
-      withExceptions = AssertionError.class)
   void plansThatPrecedeANightChargeAgreeWithItsSetpoint() throws IOException {
     assertStatus(200, TOMORROW, planTomorrow().addLoad(DEVICE, 13, 14, CAR_WATTS));
 
@@ -272,6 +268,94 @@ class CarriedChangesTest extends TwoDayFixture {
     finalizeNextDay(0);
 
     assertThat(computeBaseWatts(fetchSlots(TOMORROW).get(8))).isEqualTo(BASE_WATTS);
+  }
+
+  @Test
+  void eachPlanThatPrecedesANightChargeHasItOnceWhereverItMoves() throws IOException {
+    PlanBuilder[] nextPlans = {
+      planTomorrow(),
+      planTomorrow().addPower(2, 3, CAR_WATTS),
+      planTomorrow().addLoad(DEVICE, 2, 3, CAR_WATTS)
+    };
+    assertStatus(200, TOMORROW, nextPlans);
+    assertStatus(
+        200, TODAY, planCharge(DEVICE, 26), planCharge(DEVICE, 29), planCharge(DEVICE, 21));
+    restartHost();
+
+    int[] expectedHours = {26, 29, 21};
+    for (int index : new int[] {0, 1, 2, 0}) {
+      commitPlan(index);
+      for (int nextIndex = 0; nextIndex < nextPlans.length; nextIndex++) {
+        finalizeNextDay(nextIndex);
+        assertOnlyLoad(expectedHours[index]);
+        assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+      }
+    }
+  }
+
+  @Test
+  void plansThatPrecededANightChargeAreRestoredWithIt() throws IOException {
+    PlanBuilder[] nextPlans = {planTomorrow(), planTomorrow().addPower(2, 3, CAR_WATTS)};
+    assertStatus(200, TOMORROW, nextPlans);
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+    finalizeNextDay(0);
+
+    loseDisk();
+    storeRound(nextLedger.createRound(now, List.of()));
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+    assertStatus(200, TOMORROW, nextPlans);
+
+    assertOnlyLoad(26);
+    assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+  }
+
+  @Test
+  void plansOfTheReleaseThatPrecedeANightChargeKeepTheirPower() throws IOException {
+    var plans = new PlanSet(new int[1][96], new long[1], 0);
+    var carryOver =
+        new CarryOver(
+            new int[0],
+            new int[0],
+            AGENT.powerLimitWatts(),
+            false,
+            new int[0],
+            Optional.empty(),
+            false);
+    store.submitPlans(
+        0,
+        TOMORROW.date().toString(),
+        0,
+        latest ->
+            PlanVersion.of(new Submission(plans, List.of(Submission.Annotation.NONE)))
+                .withCarryOver(carryOver));
+    finalizeNextDay(0);
+
+    assertStatus(200, TODAY, planCharge(DEVICE, 26));
+
+    assertThat(getInstruction(TOMORROW).get("source").asText()).isEqualTo("selection");
+    assertThat(fetchSlots(TOMORROW).at("/8/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aPlanThatShortensAChargeKeepsOnlyTheRest(int keptHour) throws IOException {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 26, 29, CAR_WATTS));
+
+    assertStatus(200, TOMORROW, planTomorrow().addPower(keptHour, keptHour + 1, CAR_WATTS));
+
+    assertOnlyLoad(24 + keptHour);
+  }
+
+  @Test
+  void anHourlyPlanKeepsTheFirstSlotOfACharge() throws IOException {
+    assertStatus(200, TODAY, planToday(0, 36).addLoad(DEVICE, 26.75, 28, CAR_WATTS));
+
+    assertStatus(
+        200, TOMORROW, planTomorrow().addPower(2, 3, CAR_WATTS / 4).addPower(3, 4, CAR_WATTS));
+
+    assertThat(fetchSlots(TOMORROW).findValues(DEVICE))
+        .filteredOn(watts -> watts.asInt() > 0)
+        .hasSize(5);
   }
 
   private static PlanBuilder planCharge(String name, int hour) {

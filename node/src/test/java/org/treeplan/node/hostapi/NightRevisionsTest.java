@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.calendar.DeliveryDay;
 
 /**
@@ -68,9 +67,6 @@ class NightRevisionsTest extends TwoDayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without setpoints, a move within a final night can be refused beside a new forecast",
-      withExceptions = AssertionError.class)
   void anUnnamedMoveWithinAFinalNightIsAccepted() throws IOException {
     theCarChargesOnceAndThePowerAgreesWithTheSetpoints(13239);
   }

@@ -225,9 +225,12 @@ class RollingPlansTest extends TwoDayFixture {
     assertStatus(200, TODAY, planToday(16, 24).addPower(20, 20.25, 1500));
   }
 
-  @Test
-  void aRollingEmhassResultOfTwoDaysKeepsTheTimeOfItsSetpoints() throws IOException {
-    assertStatus(200, TODAY, planToday(0, 24));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollingEmhassResultOfTwoDaysKeepsTheTimeOfItsSetpoints(boolean isFirst) throws IOException {
+    if (!isFirst) {
+      assertStatus(200, TODAY, planToday(0, 24));
+    }
     setHour(14);
 
     assertThat(
@@ -235,7 +238,16 @@ class RollingPlansTest extends TwoDayFixture {
                 TODAY, "", planToday(14, 62).addLoad(DEVICE, 20, 21, CAR_WATTS).toEmhassResult(1)))
         .isEqualTo(200);
 
-    assertOnlyLoad(20);
+    assertChargingHours(20);
+    // Without an earlier instruction, the omitted slots have no power.
+    assertThat(fetchSlots(TODAY).valueStream().map(TwoDayFixture::computeBaseWatts))
+        .containsExactlyElementsOf(
+            IntStream.range(0, 96)
+                .mapToObj(slot -> isFirst && slot < 4 * 14 ? 0 : PlanBuilder.BASE_WATTS)
+                .toList());
+    assertThat(fetchSlots(TOMORROW))
+        .hasSize(96)
+        .allMatch(slot -> computeBaseWatts(slot) == PlanBuilder.BASE_WATTS);
   }
 
   @Test
@@ -296,9 +308,6 @@ class RollingPlansTest extends TwoDayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "steps of the forecast count as loads if a device's energy changes",
-      withExceptions = AssertionError.class)
   void aLongerEveningChargeWithANewForecastIsNoMove() throws IOException {
     finalizeNight(
         planToday(0, 36)
@@ -318,10 +327,25 @@ class RollingPlansTest extends TwoDayFixture {
     assertThat(fetchSlots(TODAY).at("/92/setpoints/" + DEVICE).asInt()).isEqualTo(CAR_WATTS);
   }
 
+  /** The forecast falls from 18:00 for two hours, and rises from 07:00. */
+  @ParameterizedTest
+  @CsvSource({"22,500,2,400,200", "22,2000,3,2000,200", "24,2000,2,1400,200", "24,2000,2,2000,400"})
+  void besideNamedLoadsOnlyAnEqualLoadCountsAsMoved(
+      int chargeEndHour, int fallWatts, int riseHourCount, int riseWatts, int expectedStatus) {
+    finalizeNight(
+        planToday(0, 36).addLoad(DEVICE, 21, 23, CAR_WATTS).addPower(18, 20, fallWatts),
+        planTomorrow());
+
+    assertStatus(
+        expectedStatus,
+        TODAY,
+        planToday(16, 36)
+            .addPower(16, 36, 150)
+            .addLoad(DEVICE, 21, chargeEndHour, CAR_WATTS)
+            .addPower(31, 31 + riseHourCount, riseWatts));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a battery's move is not compared with the next day's instruction",
-      withExceptions = AssertionError.class)
   void aBatteryChargeLeavesAFinalNightOnceThatDayHasRemovedIt() throws IOException {
     finalizeNight(
         planToday(0, 36).addBattery(26, 28, -3000), planTomorrow().addBattery(2, 4, -3000));

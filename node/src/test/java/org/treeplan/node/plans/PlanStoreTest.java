@@ -167,7 +167,9 @@ class PlanStoreTest {
     openStore();
     Executable loadForRun = () -> store.loadDate(DATE, Runnable::run).join();
 
-    assertThat(countFsyncs(recordingDirectory, () -> assertThat(readVersions(1)).containsExactly(5))).isZero();
+    assertThat(
+            countFsyncs(recordingDirectory, () -> assertThat(readVersions(1)).containsExactly(5)))
+        .isZero();
     assertThat(countFsyncs(recordingDirectory, loadForRun)).isOne();
     store.unloadIdleDates();
     store.unloadIdleDates();

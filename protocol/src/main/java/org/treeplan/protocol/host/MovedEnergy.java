@@ -1,5 +1,6 @@
 package org.treeplan.protocol.host;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,6 +35,24 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
 
   /** Appliances of less power, such as a dishwasher, finish within this time. */
   private static final int MAX_SMALL_LOAD_SECONDS = 3 * 3600 + 1800;
+
+  /** The share by which a new forecast may change the apparent power of a moved load. */
+  private static final double MAX_MOVED_POWER_ERROR = 0.1;
+
+  /** The slots [{@code start}, {@code end}). */
+  private record Interval(int start, int end) {
+    int getSlotCount() {
+      return end - start;
+    }
+
+    /** Returns the mean of {@code watts} above the adjacent slot that is nearer to 0. */
+    double computeRiseWatts(int[] watts) {
+      int before = start > 0 ? watts[start - 1] : 0;
+      int after = end < watts.length ? watts[end] : before;
+      return Arrays.stream(watts, start, end).average().orElseThrow()
+          - (Math.abs(before) < Math.abs(after) ? before : after);
+    }
+  }
 
   /**
    * Returns the watt-hours that {@code plan} moves into the elapsed slots, or 0 within the
@@ -83,7 +102,9 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     int[] changes = computeImportChanges(plan);
     if (sumWatts(changes, slot -> true) != 0) {
       changes =
-          selectSwitchedLoads(loads.isComplete() ? omitNamedLoads(changes, loads) : changes, 0);
+          loads.isComplete()
+              ? selectMovedLoads(omitNamedLoads(changes, loads))
+              : selectSwitchedLoads(changes, 0);
     }
     return findMovedWattHours(changes, loads, slot -> slot >= daySlotCount && slot < plan.length);
   }
@@ -111,7 +132,16 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
     }
     int[] plan = cropAtNoon(wholePlan);
     int[] changes = computeImportChanges(plan);
-    int baseRiseWatts = Math.max(0, Arrays.stream(changes).skip(daySlotCount).min().orElse(0));
+    // The slots that a load has left do not show the change of the base load.
+    int[] largeChanges = dropSmallChanges(changes);
+    int baseRiseWatts =
+        Math.max(
+            0,
+            IntStream.range(daySlotCount, changes.length)
+                .filter(slot -> largeChanges[slot] >= 0)
+                .map(slot -> changes[slot])
+                .min()
+                .orElse(0));
     Arrays.setAll(changes, slot -> changes[slot] - baseRiseWatts);
     return findSignificantWattHours(
         loads.isKnown()
@@ -137,24 +167,61 @@ public record MovedEnergy(FixedLoad followed, int daySlotCount, int slotSeconds)
    */
   private int[] selectSwitchedLoads(int[] changes, int minLongWatts) {
     int[] loads = dropSmallChanges(changes);
+    for (Interval load : listIntervals(loads)) {
+      int peakWatts = Arrays.stream(loads, load.start, load.end).map(Math::abs).max().orElseThrow();
+      boolean isSwitched =
+          IntStream.rangeClosed(Math.max(1, load.start), Math.min(load.end, loads.length - 1))
+              .anyMatch(slot -> Math.abs(changes[slot] - changes[slot - 1]) > peakWatts / 3);
+      boolean isBaseRise =
+          loads[load.start] > 0
+              && peakWatts < minLongWatts
+              && load.getSlotCount() * slotSeconds > MAX_SMALL_LOAD_SECONDS;
+      if (!isSwitched || isBaseRise) {
+        Arrays.fill(loads, load.start, load.end, 0);
+      }
+    }
+    return loads;
+  }
+
+  /**
+   * Returns the switched loads of {@code changes} that recur with the opposite sign, the same
+   * duration and about the same power. Beside named loads, any other change is a forecast.
+   */
+  private int[] selectMovedLoads(int[] changes) {
+    int[] loads = selectSwitchedLoads(changes, 0);
+    double minWattHours = FORECAST_TOLERANCE_FACTOR * computeToleranceWattHours();
+    List<Interval> intervals = listIntervals(loads);
+    for (Interval load : intervals) {
+      double watts = load.computeRiseWatts(changes);
+      boolean isMoved =
+          EnergyTolerance.toWattHours(Math.abs(watts) * load.getSlotCount(), slotSeconds)
+                  > minWattHours
+              && intervals.stream()
+                  .anyMatch(
+                      other ->
+                          other.getSlotCount() == load.getSlotCount()
+                              && Math.abs(watts + other.computeRiseWatts(changes))
+                                  <= MAX_MOVED_POWER_ERROR * Math.abs(watts));
+      if (!isMoved) {
+        Arrays.fill(loads, load.start, load.end, 0);
+      }
+    }
+    return loads;
+  }
+
+  /** Returns the longest intervals in which {@code watts} is not 0 and has one sign. */
+  private static List<Interval> listIntervals(int[] watts) {
+    var intervals = new ArrayList<Interval>();
     int start = 0;
-    for (int end = 1; end <= loads.length; end++) {
-      if (end == loads.length || Integer.signum(loads[end]) != Integer.signum(loads[start])) {
-        int peakWatts = Arrays.stream(loads, start, end).map(Math::abs).max().orElseThrow();
-        boolean isSwitched =
-            IntStream.rangeClosed(Math.max(1, start), Math.min(end, loads.length - 1))
-                .anyMatch(slot -> Math.abs(changes[slot] - changes[slot - 1]) > peakWatts / 3);
-        boolean isBaseRise =
-            loads[start] > 0
-                && peakWatts < minLongWatts
-                && (end - start) * slotSeconds > MAX_SMALL_LOAD_SECONDS;
-        if (!isSwitched || isBaseRise) {
-          Arrays.fill(loads, start, end, 0);
+    for (int end = 1; end <= watts.length; end++) {
+      if (end == watts.length || Integer.signum(watts[end]) != Integer.signum(watts[start])) {
+        if (watts[start] != 0) {
+          intervals.add(new Interval(start, end));
         }
         start = end;
       }
     }
-    return loads;
+    return intervals;
   }
 
   /** While each device keeps its energy, the rest of {@code changes} is a forecast. */

@@ -196,7 +196,8 @@ class HouseholdWordingIT {
               () -> browser.page.click("#opt-out"));
 
       assertThat(response.url()).endsWith("/agents/" + otherId + "/opt-out/" + date);
-      assertThat(cluster.sendRequest("GET", "opt-out/" + date, null).get("opted_out").asBoolean()).isFalse();
+      assertThat(cluster.sendRequest("GET", "opt-out/" + date, null).get("opted_out").asBoolean())
+          .isFalse();
     } finally {
       browser.page.unrouteAll();
       signInAgain(cluster.agent.apiToken());
@@ -213,7 +214,8 @@ class HouseholdWordingIT {
     waitUntilInstructed(date, id);
     openPage(date);
     // The new disk knows only when it has fetched the result.
-    assertThat(getText("#progress")).startsWith("Confirmed. Your host received the result today at");
+    assertThat(getText("#progress"))
+        .startsWith("Confirmed. Your host received the result today at");
     browser.page.click("#opt-out");
     browser.assertText("#state", "opted out");
 
