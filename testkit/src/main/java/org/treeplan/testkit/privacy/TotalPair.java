@@ -85,9 +85,15 @@ record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
                         .allMatch(
                             agent ->
                                 Arrays.equals(
-                                    later.loads()[agent].counted(),
-                                    base.getLatestSelection(agent).countedWatts())))
+                                    selectVisibleSlots(later.loads()[agent].counted()),
+                                    selectVisibleSlots(base.getLatestSelection(agent).countedWatts()))))
             .isPresent();
+  }
+
+  /** No signal has the frozen slots of a working total, and its tokens do not determine them. */
+  private int[] selectVisibleSlots(int[] watts) {
+    int start = later.isPublished() ? 0 : later.run().getRequest().getFrozenSlotCount();
+    return Arrays.copyOfRange(watts, start, watts.length);
   }
 
   private boolean isProtected(int agent) {

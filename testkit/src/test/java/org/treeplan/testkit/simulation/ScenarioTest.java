@@ -96,8 +96,6 @@ class ScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a working total and an earlier round differ in two homes, for an untraced reason")
   void aWorkingTotalAndAnEarlierRunDifferInMinMoversHomes() {
     assertFinalRun(Name.RANDOM_GRID, 980123);
   }
