@@ -3,6 +3,7 @@ package org.treeplan.core.search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.treeplan.core.optimize.ChoiceRule;
@@ -73,7 +74,9 @@ final class ResponseModel {
           outcome.proposals().stream().filter(proposal -> proposal.zone() == index).toList();
       int moverCount = proposals.stream().mapToInt(Proposal::moverCount).sum();
       if (moverCount > 0) {
-        List<double[]> deviations = computeDeviations(proposals, moverCount);
+        double[] sum =
+            Vectors.convertWatts(Aggregate.sum(proposals.stream().map(Proposal::delta).toList()));
+        List<double[]> deviations = computeDeviations(proposals, sum, moverCount);
         int count = Math.max(1, proposals.size() - 1);
         // The geometric mean ignores a pool that an earlier rejection has left behind.
         double logSquare =
@@ -82,8 +85,12 @@ final class ResponseModel {
                 .average()
                 .orElseThrow();
         double square = StrictMath.exp(logSquare) * proposals.size() * proposals.size() / count;
-        zones[zone] = zones[zone].recordMoves(Math.sqrt(square / moverCount), count);
-        samples.addAll(deviations);
+        double deviationWatts = Math.sqrt(square / moverCount);
+        double meanWatts = Math.sqrt(Vectors.computeDot(sum, sum)) / moverCount;
+        // Nearly equal moves have no deviation, which would predict that the total ignores prices.
+        zones[zone] = zones[zone].recordMoves(Math.max(deviationWatts, meanWatts), count);
+        samples.addAll(
+            meanWatts > deviationWatts ? Collections.nCopies(proposals.size(), sum) : deviations);
         independentCount += count;
       }
       double target = requiredZones.get(zone) ? zones[zone].computeMoverTarget(minMovers) : 0;
@@ -150,10 +157,9 @@ final class ResponseModel {
     return Math.max(zones[zone].moverCount(), zones[zone].computeMoverTarget(minMovers));
   }
 
-  /** Returns each proposal less its share of the sum; a sole proposal as it is. */
-  private static List<double[]> computeDeviations(List<Proposal> proposals, int moverCount) {
-    double[] sum =
-        Vectors.convertWatts(Aggregate.sum(proposals.stream().map(Proposal::delta).toList()));
+  /** Returns each proposal less its share of {@code sum}; a sole proposal as it is. */
+  private static List<double[]> computeDeviations(
+      List<Proposal> proposals, double[] sum, int moverCount) {
     List<double[]> deviations = new ArrayList<>();
     for (Proposal proposal : proposals) {
       double[] watts = Vectors.convertWatts(proposal.delta());

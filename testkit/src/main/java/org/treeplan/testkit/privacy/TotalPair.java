@@ -86,7 +86,8 @@ record TotalPair(TotalTruth earlier, TotalTruth later, int minMovers) {
                             agent ->
                                 Arrays.equals(
                                     selectVisibleSlots(later.loads()[agent].counted()),
-                                    selectVisibleSlots(base.getLatestSelection(agent).countedWatts()))))
+                                    selectVisibleSlots(
+                                        base.getLatestSelection(agent).countedWatts()))))
             .isPresent();
   }
 

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.cli.generate.HomeGenerator;
 import org.treeplan.core.cost.Limits;
@@ -49,6 +52,19 @@ class SearchQualityTest {
   void sixHundredHomesEndWithinOnePercent() {
     assertThat(LongStream.rangeClosed(1, 10).mapToObj(SearchQualityTest::computeGap))
         .allMatch(gap -> gap < 0.01);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 5000})
+  void halfOfTheHomesMoveIfAllHaveTheSameTwoPlans(int homeCount) {
+    int[][] watts = new int[2][SLOT_COUNT];
+    Arrays.fill(watts[0], 72, 80, 3000);
+    Arrays.fill(watts[1], 8, 16, 3000);
+    List<PlanSet> homes = Collections.nCopies(homeCount, new PlanSet(watts, new long[2], 0));
+
+    SearchModel model = solvePlans(homes, Limits.NONE, 1);
+
+    assertThat(Aggregate.getPeakWatts(model.getCommittedTotal())).isLessThan(1530L * homeCount);
   }
 
   private static double computeGap(long seed) {
