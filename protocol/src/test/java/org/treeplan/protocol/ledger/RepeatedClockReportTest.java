@@ -12,7 +12,8 @@ class RepeatedClockReportTest {
 
   @Test
   void keepsSelectionsWhileTheOnlyReplicaRestartsWithAFastClock() {
-    String id = ledger.completeFirstRun(ledger.createRequest(TestLedger.DATE), 9, 9, 9, 9).getSpec().id();
+    String id =
+        ledger.completeFirstRun(ledger.createRequest(TestLedger.DATE), 9, 9, 9, 9).getSpec().id();
     reportClock();
     ledger.advanceClock(Duration.ofDays(40));
 

@@ -21,7 +21,9 @@ class EmptyFirstRunTest {
     long[] expectedWatts = new long[24];
     for (int home = 0; home < HOME_COUNT; home++) {
       PlanSet plans = cluster.simulation.getPopulation().generatePlans(home, 0);
-      Arrays.setAll(expectedWatts, slot -> expectedWatts[slot] + plans.getWatts(plans.getDefaultIndex())[slot]);
+      Arrays.setAll(
+          expectedWatts,
+          slot -> expectedWatts[slot] + plans.getWatts(plans.getDefaultIndex())[slot]);
     }
 
     RunStatus fresh = cluster.completeRun(cluster.createFreshRequest(1));

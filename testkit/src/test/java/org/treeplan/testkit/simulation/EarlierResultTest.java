@@ -1,0 +1,83 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.plan.PlanSet;
+import org.treeplan.protocol.run.TreeSettings;
+
+/**
+ * An amendment returns to earlier prices, under which the total would differ from that earlier
+ * result in only a few homes. Hiding those takes {@code min_movers} homes that keep their plans.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class EarlierResultTest {
+  private static final int NIGHT = 8;
+  private static final int EVENING = 76;
+  private static final int CHARGE_SLOT_COUNT = 12;
+  private static final PlanSet CAR_PLANS =
+      SimulatedDate.createPlans(
+          IntStream.of(40, NIGHT, EVENING)
+              .mapToObj(slot -> addLoad(new int[SLOT_COUNT], slot, CHARGE_SLOT_COUNT, 7400))
+              .toArray(int[][]::new));
+
+  @Test
+  @ExpectedToFail(
+      value = "a pool below 2.5 times min_movers is not split",
+      withExceptions = AssertionError.class)
+  void someOfFewHomesReturnBesideAnOfflineOne() {
+    var date = new SimulatedDate(Collections.nCopies(66, CAR_PLANS), 0);
+    Objective rising = Objective.of("price", LongStream.range(0, SLOT_COUNT).toArray());
+    date.executeRun(rising);
+    date.executeRun(
+        Objective.of("price", LongStream.range(0, SLOT_COUNT).map(slot -> 100 - slot).toArray()));
+
+    date.simulation.getAgentFaults().crashAgent(0, AgentFaultTable.PERMANENT_NANOS);
+    date.executeRun(rising);
+
+    assertThat(countCharges(date, 66, NIGHT))
+        .isGreaterThanOrEqualTo(TreeSettings.DEFAULT_MIN_MOVERS);
+  }
+
+  /** About 116 homes move, so {@code min_movers} random ones include about 11 of the 40 cars. */
+  @Test
+  @ExpectedToFail(
+      value = "a few homes with tied plans do not return, and far more stay behind to hide them",
+      withExceptions = AssertionError.class)
+  void mostHomesFollowAlternatingPrices() {
+    List<PlanSet> homes = new ArrayList<>(WorkloadRun.generateHomes(150));
+    Collections.fill(homes.subList(0, 40), CAR_PLANS);
+    var date = new SimulatedDate(homes, 0);
+
+    for (int freeSlot : new int[] {NIGHT, EVENING, NIGHT, EVENING}) {
+      date.executeRun(createPrices(freeSlot));
+      assertThat(countCharges(date, 40, freeSlot)).isGreaterThanOrEqualTo(26);
+    }
+  }
+
+  /** Counts those of the first {@code homeCount} homes that charge in {@code slot}. */
+  private static long countCharges(SimulatedDate date, int homeCount, int slot) {
+    return IntStream.range(0, homeCount)
+        .filter(agent -> date.getCountedWatts(agent)[slot] > 0)
+        .count();
+  }
+
+  private static Objective createPrices(int freeSlot) {
+    return Objective.of(
+        "price",
+        LongStream.range(0, SLOT_COUNT)
+            .map(slot -> slot >= freeSlot && slot < freeSlot + CHARGE_SLOT_COUNT ? 0 : 1)
+            .toArray());
+  }
+}

@@ -1,0 +1,101 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.EnrolledCluster.HOME_COUNT;
+
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.cost.Objective;
+import org.treeplan.core.optimize.SearchSettings;
+import org.treeplan.protocol.member.ServedPlan;
+import org.treeplan.protocol.run.RunRequest;
+import org.treeplan.protocol.run.RunStatus;
+
+/** At noon, the homes have been served another plan than the ledger knows. */
+class ServedPlanCountTest {
+  private static final int LOAD_WATTS = 3000;
+  private static final int FROZEN_SLOT_COUNT = 13;
+
+  private final EnrolledCluster cluster = new EnrolledCluster();
+
+  @Test
+  void anAmendmentCountsAMissedLoadWithoutNewPlans() {
+    submitPlans(18, 7);
+    RunStatus first = cluster.completeRun(createPricedRequest(0));
+    assertThat(first.latestRound().orElseThrow().total()[7]).isEqualTo(LOAD_WATTS * HOME_COUNT);
+    servePlan(18);
+
+    RunStatus run =
+        cluster.completeRun(createPricedRequest(0).withFrozenSlotCount(FROZEN_SLOT_COUNT));
+
+    assertThat(run.latestRound().orElseThrow().total()[18]).isEqualTo(LOAD_WATTS * HOME_COUNT);
+    assertThat(run.epoch()).as("epoch after one root per run").isEqualTo(first.epoch() + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a home joins at its default plan if only the served one changes the lookahead",
+      withExceptions = AssertionError.class)
+  void aFirstRunCountsALoadThatALostRunHasMovedPastMidnight() {
+    submitPlans(7, 26);
+    servePlan(26);
+
+    RunStatus run =
+        cluster.completeRun(createPricedRequest(12).withFrozenSlotCount(FROZEN_SLOT_COUNT));
+
+    assertThat(run.latestRound().orElseThrow().total()[26]).isEqualTo(LOAD_WATTS * HOME_COUNT);
+  }
+
+  /** The price rises with the slot. */
+  private RunRequest createPricedRequest(int lookaheadSlotCount) {
+    RunRequest request = cluster.createRequest(0);
+    return request
+        .withSearch(SearchSettings.create(createPrices(24)), request.startAtMillis())
+        .withLookahead(lookaheadSlotCount, createPrices(24 + lookaheadSlotCount));
+  }
+
+  private static Objective createPrices(int slotCount) {
+    return Objective.of("price", LongStream.rangeClosed(1, slotCount).toArray());
+  }
+
+  private void submitPlans(int defaultSlot, int otherSlot) {
+    for (int home = 0; home < HOME_COUNT; home++) {
+      cluster.simulation.submitPlans(
+          home,
+          cluster.createRequest(0).date(),
+          SimulatedDate.createPlans(createWatts(defaultSlot), createWatts(otherSlot)));
+    }
+  }
+
+  private void servePlan(int loadSlot) {
+    for (int home = 0; home < HOME_COUNT; home++) {
+      cluster
+          .simulation
+          .getHosts()
+          .get(home)
+          .getDisk()
+          .storeServedPlan(
+              cluster.createRequest(0).date(),
+              new ServedPlan(
+                  home,
+                  createWatts(loadSlot),
+                  Optional.empty(),
+                  12,
+                  0,
+                  0,
+                  0,
+                  Optional.empty(),
+                  false));
+    }
+  }
+
+  /** The next morning repeats a load at 07:00, so a plan with that one changes no lookahead. */
+  private static int[] createWatts(int loadSlot) {
+    int[] watts = new int[36];
+    watts[loadSlot] = LOAD_WATTS;
+    watts[24 + 7] = LOAD_WATTS;
+    return watts;
+  }
+}

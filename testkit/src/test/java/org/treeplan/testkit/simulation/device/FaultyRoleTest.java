@@ -1,0 +1,119 @@
+package org.treeplan.testkit.simulation.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.treeplan.core.optimize.Certificate;
+import org.treeplan.core.plan.Aggregate;
+import org.treeplan.protocol.message.Message;
+import org.treeplan.protocol.message.RoleResult;
+import org.treeplan.protocol.message.RoleTask;
+import org.treeplan.protocol.run.Round;
+import org.treeplan.protocol.run.RunStatus;
+import org.treeplan.testkit.simulation.DeviceFaultTable;
+import org.treeplan.testkit.simulation.EventQueue;
+import org.treeplan.testkit.simulation.scenario.StepObserver;
+
+/** Devices whose output in a role is wrong, but passes the coordinator's checks. */
+@Execution(ExecutionMode.CONCURRENT)
+class FaultyRoleTest {
+  private static final int COHORT = 1;
+
+  private final HomeCluster homes = new HomeCluster();
+  private final DeviceFaultTable faults = homes.simulation.getDeviceFaults();
+  private final StepObserver steps = new StepObserver();
+
+  @Test
+  @ExpectedToFail(
+      value = "a second accusation of a role's work convicts the accused",
+      withExceptions = AssertionError.class)
+  void twoFaultyCollectorsDoNotConvictAHolder() {
+    int[] holder = {-1};
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.ReleaseMasks.class && step.cohort() == COHORT,
+        step -> {
+          holder[0] = step.agent();
+          // Otherwise the containment checker would end the run with its own exception.
+          faults.markFaulty(holder[0]);
+        });
+    for (int collector = 0; collector < 2; collector++) {
+      steps.addTrigger(
+          1,
+          step ->
+              step.type() == RoleTask.Collect.class
+                  && step.cohort() == COHORT
+                  && holder[0] >= 0
+                  && !faults.isFaulty(step.agent()),
+          step -> faults.damageOutput(step.agent(), message -> addAccusation(message, holder[0])));
+    }
+
+    startRun();
+    homes.cluster.awaitFinalRuns();
+
+    RunStatus run =
+        homes
+            .simulation
+            .getReplicas()
+            .get(0)
+            .getLedger()
+            .getLocalState()
+            .getRun(homes.cluster.getLatestRun().getId());
+    assertThat(run.health().faultyAgents()).doesNotContain(holder[0]);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody checks the value of the root's bound",
+      withExceptions = AssertionError.class)
+  void aDamagedBoundDoesNotExceedTheCommittedPeak() {
+    steps.addTrigger(
+        1,
+        step -> step.type() == RoleTask.Decide.class,
+        step -> faults.damageOutput(step.agent(), FaultyRoleTest::flipBoundBit));
+
+    startRun();
+    // At the final entry, the claim checker would end the run with its own exception.
+    homes.simulation.getEvents().runUntil(this::hasBound, 10 * EventQueue.SECOND);
+
+    Round round = homes.cluster.getLatestRun().getLatestRound();
+
+    assertThat(round.certificate().map(Certificate::lowerBoundWatts).orElse(0L))
+        .isLessThanOrEqualTo(Aggregate.getPeakWatts(round.total()));
+  }
+
+  private void startRun() {
+    homes.simulation.addObserver(steps);
+    homes.simulation.startMachines();
+  }
+
+  private boolean hasBound() {
+    return homes.cluster.getRounds().getRuns().stream()
+        .flatMap(run -> run.getRounds().stream())
+        .anyMatch(committed -> committed.round().certificate().isPresent());
+  }
+
+  private static Message addAccusation(Message message, int accused) {
+    return DeviceOutputs.findResponse(message).isPresent()
+        ? (Message) RecordField.replaceField(message, ".call.faultyAgents", new int[] {accused})
+        : message;
+  }
+
+  private static Message flipBoundBit(Message message) {
+    return DeviceOutputs.findResult(message, RoleResult.RevealedRound.class)
+        .flatMap(revealed -> revealed.round().certificate())
+        .map(
+            bound ->
+                new Certificate(bound.lowerBoundWatts() ^ (1L << 24), bound.coveredAgentCount()))
+        .map(
+            bound ->
+                (Message)
+                    RecordField.replaceField(
+                        message, ".call.result.round.certificate", Optional.of(bound)))
+        .orElse(message);
+  }
+}
