@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.treeplan.cli.local.ClusterManifest.ProcessEntry;
 import org.treeplan.cli.local.ClusterManifest.Role;
 import org.treeplan.node.ledgerapi.OpenRunBody;
@@ -69,8 +70,10 @@ record OffsetScenarios(FaultCluster cluster, FaultRun run, Random random) {
     cluster.setOfflineAgents(Set.copyOf(lateIds));
     run.openRun(OpenRunBody.Finalization.CUTOFF, JOIN_SECONDS, CUTOFF_SECONDS);
     run.waitForRound(1);
-    cluster.setOfflineAgents(Set.of());
+    // A batch can be counted before offset_count shows it, so too few agents for one return first.
+    cluster.setOfflineAgents(lateIds.stream().skip(UNOPENED_COUNT).collect(Collectors.toSet()));
     run.waitForStatus("has offsets", status -> status.offsetCount() > 0);
+    cluster.setOfflineAgents(Set.of());
   }
 
   private void restartOnEmptyDisk(ProcessEntry host) throws IOException, InterruptedException {

@@ -61,9 +61,16 @@ class LookaheadPrivacyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "31, 31", "32, 0"})
+  @CsvSource({
+    "1, 1, false",
+    "31, 31, false",
+    "32, 0, false",
+    "1, 1, true",
+    "31, 31, true",
+    "32, 0, true"
+  })
   void lateLongPlansAreOpenedOnlyTogetherAndKeepNoOtherHomeOut(
-      int lateLongCount, int firstOpenedAgent) {
+      int lateLongCount, int firstOpenedAgent, boolean followsFirstMove) {
     int lateCount = 70;
     RunRequest request = openRun(Objective.of("peak"), 0);
     submitPlans(request, IntStream.range(lateCount, AGENT_COUNT), 2 * lateCount);
@@ -71,7 +78,10 @@ class LookaheadPrivacyTest {
         .forEach(
             agent ->
                 scheduleExport(
-                    request, agent, agent < lateLongCount ? 2 * DAY_SLOT_COUNT : DAY_SLOT_COUNT));
+                    request,
+                    agent,
+                    agent < lateLongCount ? 2 * DAY_SLOT_COUNT : DAY_SLOT_COUNT,
+                    followsFirstMove));
 
     List<OpenedSum> sums = executeRuns();
 
@@ -137,15 +147,19 @@ class LookaheadPrivacyTest {
   }
 
   /** Submits one late plan, which lowers the cost. */
-  private void scheduleExport(RunRequest request, int agent, int slotCount) {
+  private void scheduleExport(
+      RunRequest request, int agent, int slotCount, boolean followsFirstMove) {
     int[][] watts = {IntStream.range(0, slotCount).map(slot -> -1_000 - slot).toArray()};
-    StepObserver.scheduleAfterMove(
-        cluster.getSimulation(),
-        START_NANOS / 5,
+    Runnable submit =
         () ->
             cluster
                 .getSimulation()
-                .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0)));
+                .submitPlans(agent, request.date(), new PlanSet(watts, new long[1], 0));
+    if (followsFirstMove) {
+      StepObserver.scheduleAfterMove(cluster.getSimulation(), START_NANOS / 5, submit);
+    } else {
+      cluster.getSimulation().getEvents().schedule(START_NANOS * 5 / 4, submit);
+    }
   }
 
   private List<OpenedSum> executeRuns() {

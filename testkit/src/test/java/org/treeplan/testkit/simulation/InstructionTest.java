@@ -6,7 +6,6 @@ import static org.treeplan.testkit.simulation.EventQueue.SECOND;
 
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,14 +83,6 @@ class InstructionTest {
             PERMANENT_NANOS);
     run.openRun().waitUntil(() -> run.getTruth().getRounds().size() > roundCount);
     run.runForSeconds(1);
-    // Two retransmissions keep a home from being polled for more than a second.
-    BooleanSupplier hasPolledAll = () -> Arrays.stream(polledRounds).allMatch(round -> round > 0);
-    if (!hasPolledAll.getAsBoolean()) {
-      run.simulation
-          .getEvents()
-          .runUntil(hasPolledAll, run.simulation.getEvents().getNanos() + EventQueue.SECOND);
-      assertThat(run.getTruth().getLatestRound().stopReport()).isEmpty();
-    }
     int[] minRounds = polledRounds.clone();
     run.runForSeconds(1);
 

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.treeplan.core.cost.Objective;
 import org.treeplan.core.optimize.SearchSettings;
 import org.treeplan.core.plan.PlanSet;
@@ -42,11 +43,24 @@ class LateAdmissionTest {
 
   @Test
   void countsASmallRemainderThatReturnsLastByItsShifts() {
+    assertRemainderIsCountedByItsShifts(40, 55);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the resumed search does not undercut the committed round, so no round has them",
+      withExceptions = AssertionError.class)
+  void countsASmallRemainderWhateverTheResumedSearchFinds() {
+    assertRemainderIsCountedByItsShifts(30, 45);
+  }
+
+  private void assertRemainderIsCountedByItsShifts(int plansSeconds, int returnSeconds) {
     IntStream.range(0, 20)
-        .forEach(
-            agent ->
-                simulation.getAgentFaults().crashAgent(agent, SEARCH_DELAY_NANOS + 45 * SECOND));
-    startRun(() -> cluster.submitPlans(request, IntStream.range(0, LATE_COUNT), 0));
+        .forEach(agent -> simulation.getAgentFaults().crashAgent(agent, returnSeconds * SECOND));
+    startRun(
+        agent -> agent < LATE_COUNT,
+        plansSeconds * SECOND,
+        () -> cluster.submitPlans(request, IntStream.range(0, LATE_COUNT), 0));
 
     cluster.awaitFinalRuns();
     cluster.checkFinalState();
@@ -184,8 +198,12 @@ class LateAdmissionTest {
   }
 
   private void startRun(IntPredicate isLate, Runnable submitLatePlans) {
+    startRun(isLate, SEARCH_DELAY_NANOS + 30 * SECOND, submitLatePlans);
+  }
+
+  private void startRun(IntPredicate isLate, long plansNanos, Runnable submitLatePlans) {
     cluster.submitPlans(request, IntStream.range(0, AGENT_COUNT).filter(isLate.negate()), 0);
-    simulation.getEvents().schedule(SEARCH_DELAY_NANOS + 30 * SECOND, submitLatePlans);
+    simulation.getEvents().schedule(plansNanos, submitLatePlans);
     cluster.openRun(request, 0);
     simulation.startMachines();
   }

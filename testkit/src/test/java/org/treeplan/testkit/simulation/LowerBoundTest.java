@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.treeplan.core.optimize.Certificate;
 import org.treeplan.core.plan.Aggregate;
 import org.treeplan.core.plan.PlanSet;
@@ -22,9 +24,6 @@ class LowerBoundTest {
   private static final int SITE_COUNT = 10;
   private static final int SITE_FACTOR = 300;
 
-  /** An eighth of the window, for which the search waits after round 0. */
-  private static final long SEARCH_DELAY_NANOS = 13 * SECOND;
-
   private final WorkloadRun run = new WorkloadRun(createHomes(), 8, agent -> 1);
   private final AgentFaultTable faults = run.simulation.getAgentFaults();
 
@@ -37,23 +36,24 @@ class LowerBoundTest {
     assertValidBounds(truth, 0);
   }
 
-  @Test
-  void aBoundLeavesOutSitesOnlyWhileTheyAreDown() {
+  /** The longer delay is an eighth of the window, for which the search waits after round 0. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 13 * SECOND})
+  void aBoundLeavesOutSitesOnlyWhileTheyAreDown(long delayNanos) {
     run.simulation.addObserver(
         new Observer() {
           @Override
           public void onCommit(Command command, Reply reply, byte[] entry) {
             if (command instanceof Command.CommitJoins) {
               IntStream.range(0, SITE_COUNT)
-                  .forEach(site -> faults.crashAgent(site, SEARCH_DELAY_NANOS + 15 * SECOND));
+                  .forEach(site -> faults.crashAgent(site, delayNanos + 15 * SECOND));
             }
           }
         });
 
     RunTruth truth = run.executeRun(0);
 
-    assertValidBounds(
-        truth, truth.getRounds().get(0).commitNanos() + SEARCH_DELAY_NANOS + 20 * SECOND);
+    assertValidBounds(truth, truth.getRounds().get(0).commitNanos() + delayNanos + 20 * SECOND);
   }
 
   /** Requires that each bound is true or states its omissions, and omits nobody after a time. */
