@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -68,17 +69,28 @@ public record CsvDocument(char delimiter, int columnCount, List<CsvRow> rows) {
 
   /** Returns the text of the rows above {@code firstTableRow}. */
   String joinTitle(CsvRow firstTableRow) {
-    String title =
-        rows.stream()
-            .takeWhile(row -> !row.equals(firstTableRow))
-            .flatMap(row -> row.cells().stream())
-            .collect(Collectors.joining(" ; "));
-    if (title.length() > MAX_TITLE_LENGTH) {
+    return joinText(
+        "the title above " + firstTableRow.describeLine(),
+        rows.stream().takeWhile(row -> !row.equals(firstTableRow)));
+  }
+
+  /** Returns the text of {@code skippedRows}, and of the comments below {@code firstTableRow}. */
+  String joinFootnotes(CsvRow firstTableRow, List<CsvRow> skippedRows) {
+    return joinText(
+        "the text of the footnotes",
+        Stream.concat(
+            skippedRows.stream(),
+            rows.stream().dropWhile(row -> !row.equals(firstTableRow)).filter(CsvRow::isComment)));
+  }
+
+  private static String joinText(String description, Stream<CsvRow> textRows) {
+    String text = textRows.flatMap(row -> row.cells().stream()).collect(Collectors.joining(" ; "));
+    if (text.length() > MAX_TITLE_LENGTH) {
       throw InputErrors.createError(
-          "the title above %s has %s characters, expected at most %s"
-              .formatted(firstTableRow.describeLine(), title.length(), MAX_TITLE_LENGTH));
+          "%s has %s characters, expected at most %s"
+              .formatted(description, text.length(), MAX_TITLE_LENGTH));
     }
-    return title;
+    return text;
   }
 
   private static List<String> stripCells(CSVRecord record) {

@@ -98,6 +98,7 @@ public final class Curve {
    * time after their last row. So has a wall-clock curve on a day that skips an hour.
    */
   public double[] alignToHorizon(DeliveryDay day) {
+    StatedDates.checkDate(table, column.column(), day.date());
     if (followsWallClock(day)) {
       return selectWallClockValues(day, Horizon.streamWallClockSlots(day));
     }

@@ -19,6 +19,7 @@ import org.treeplan.node.series.TimeColumns.Period;
  * A CSV table of time series: plans, prices, targets or limits.
  *
  * @param title the text above the header
+ * @param footnotes the skipped text below the header, which may state a zone or a unit
  * @param timeHeaders the headers of the time columns, or of the index
  * @param columns all but the time columns
  * @param rows one per step
@@ -29,6 +30,7 @@ public record SeriesTable(
     char delimiter,
     Notation notation,
     String title,
+    String footnotes,
     String timeHeaders,
     List<Column> columns,
     List<CsvRow> rows,
@@ -71,20 +73,26 @@ public record SeriesTable(
     Optional<SeriesUnit> stated = column.findHeaderUnit();
     if (stated.isPresent()) {
       stated.get().checkAgreement("the header", requested);
-      return stated;
+      return stated.map(unit -> unit.applyStatedPeriod(column.header()));
     }
     Optional<SeriesUnit> unit = requested.or(() -> defaultUnit);
-    Optional<SeriesUnit> mentioned = Column.findUnit(RATING_OR_RATE.matcher(title).replaceAll(""));
+    checkMentionedUnit("the title", title, requested, unit);
+    checkMentionedUnit("a footnote", footnotes, requested, unit);
+    return unit.map(resolved -> resolved.applyStatedPeriod(joinNotes()));
+  }
+
+  private static void checkMentionedUnit(
+      String source, String text, Optional<SeriesUnit> requested, Optional<SeriesUnit> unit) {
+    Optional<SeriesUnit> mentioned = Column.findUnit(RATING_OR_RATE.matcher(text).replaceAll(""));
     if (mentioned.isPresent()
         && requested.isEmpty()
         && unit.isPresent()
         && !mentioned.equals(unit)) {
       throw InputErrors.createError(
-          "the unit %s in the title contradicts the default unit %s; state the unit with the parameter unit or the option --cost-unit"
-              .formatted(mentioned.get(), unit.get()));
+          "the unit %s in %s contradicts the default unit %s; state the unit with the parameter unit or the option --cost-unit"
+              .formatted(mentioned.get(), source, unit.get()));
     }
-    mentioned.ifPresent(titleUnit -> titleUnit.checkAgreement("the title", requested));
-    return unit;
+    mentioned.ifPresent(found -> found.checkAgreement(source, requested));
   }
 
   /**
@@ -130,7 +138,7 @@ public record SeriesTable(
     String context =
         periods.isEmpty()
             ? ""
-            : Stream.concat(Stream.of(title), labels).collect(Collectors.joining("\n"));
+            : Stream.concat(Stream.of(joinNotes()), labels).collect(Collectors.joining("\n"));
     String statements =
         ZONE_STATEMENT
             .matcher(context)
@@ -159,7 +167,7 @@ public record SeriesTable(
 
   public SeriesTable withTitle(String newTitle) {
     return new SeriesTable(
-        delimiter, notation, newTitle, timeHeaders, columns, rows, periods, costRow);
+        delimiter, notation, newTitle, footnotes, timeHeaders, columns, rows, periods, costRow);
   }
 
   SeriesTable filterRows(Predicate<CsvRow> isSelected) {
@@ -167,6 +175,7 @@ public record SeriesTable(
         delimiter,
         notation,
         title,
+        footnotes,
         timeHeaders,
         columns,
         rows.stream().filter(isSelected).toList(),
@@ -235,8 +244,12 @@ public record SeriesTable(
     return periods.stream().map(Period::getFirstTimestamp);
   }
 
+  private String joinNotes() {
+    return footnotes.isEmpty() ? title : title + "\n" + footnotes;
+  }
+
   private boolean mentionsUtc() {
-    return Stream.concat(Stream.of(title), rows.get(0).cells().stream())
+    return Stream.concat(Stream.of(joinNotes()), rows.get(0).cells().stream())
         .anyMatch(UTC_MENTION.asPredicate());
   }
 }

@@ -2,10 +2,20 @@ package org.treeplan.node.series;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The unit of a time series: {@code watts} of mean power, or as many watt-hours per step. */
 public record SeriesUnit(double watts, boolean isEnergy) {
   private static final double SECONDS_PER_HOUR = 3600;
+  private static final double MINUTES_PER_HOUR = 60;
+
+  /** Excludes a rating in a name, as in "7 kWh per hour". */
+  private static final Pattern STATED_PERIOD =
+      Pattern.compile(
+          "(?i)(?<![\\p{L}\\d]|\\d )[km]?wh[)\\]]?[ _]p(?:er|ro)[ _](?:(?<minutes>[1-9]\\d?)[ _-]?min"
+              + "|(?<quarter>quarter|kwartier|viertelstunde)|(?<half>half[ _-]?(?:hour|uur)|halbe stunde)"
+              + "|(?:h|hr|hour|uur|stunde)(?!\\p{L}))");
 
   public static SeriesUnit parse(String symbol) {
     boolean isEnergy = symbol.endsWith("h") || symbol.endsWith("H");
@@ -21,6 +31,24 @@ public record SeriesUnit(double watts, boolean isEnergy) {
 
   public double convertToWatts(double value, double stepSeconds) {
     return value * watts * (isEnergy ? SECONDS_PER_HOUR / stepSeconds : 1);
+  }
+
+  /** Returns mean power if {@code text} gives this energy a period, as "kWh per hour" does. */
+  SeriesUnit applyStatedPeriod(String text) {
+    Matcher period = STATED_PERIOD.matcher(text);
+    return isEnergy && period.find()
+        ? new SeriesUnit(watts * MINUTES_PER_HOUR / getMinutes(period), false)
+        : this;
+  }
+
+  private static double getMinutes(Matcher period) {
+    if (period.group("minutes") != null) {
+      return Integer.parseInt(period.group("minutes"));
+    }
+    if (period.group("quarter") != null) {
+      return MINUTES_PER_HOUR / 4;
+    }
+    return period.group("half") != null ? MINUTES_PER_HOUR / 2 : MINUTES_PER_HOUR;
   }
 
   /** Refuses a {@code requested} unit that differs from this one, which {@code source} states. */

@@ -97,6 +97,7 @@ public final class TimedTableParser {
   private SeriesTable createTable(String title, Optional<CsvRow> header, List<CsvRow> body) {
     List<Column> columns = Column.listColumns(header, body);
     var dataRows = new ArrayList<CsvRow>();
+    var skippedRows = new ArrayList<CsvRow>();
     Optional<CsvRow> costRow = Optional.empty();
     for (CsvRow row : body) {
       row.checkCellCount(columns.size());
@@ -112,6 +113,8 @@ public final class TimedTableParser {
       } else if (row.findColumn(CsvRow.SUM_LABEL) < 0 && row.findColumn(CELL_WITH_DIGIT) >= 0) {
         // Neither a sum nor a footnote, so its invalid timestamp must be reported.
         dataRows.add(row);
+      } else if (row.findColumn(CsvRow.SUM_LABEL) < 0) {
+        skippedRows.add(row);
       }
     }
     CsvRow firstRow =
@@ -124,6 +127,7 @@ public final class TimedTableParser {
         document.delimiter(),
         notation,
         title,
+        document.joinFootnotes(firstRow, skippedRows),
         timeColumns.joinHeaders(),
         UnitCells.applyUnitColumn(
             columns.stream().filter(column -> !timeColumns.containsColumn(column)).toList(),

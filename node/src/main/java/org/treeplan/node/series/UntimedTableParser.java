@@ -2,11 +2,17 @@ package org.treeplan.node.series;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Parses CSV without timestamps: one line of values, or one row per step below optional titles. */
 final class UntimedTableParser {
+  private static final Pattern HOUR_RANGE =
+      Pattern.compile("(\\d\\d?)[ab]? ?[-\\u2013] ?(\\d\\d?)[ab]?");
+  private static final int MIN_HOURS_PER_DAY = 23;
+
   private UntimedTableParser() {}
 
   /** The table's rows include blank ones. */
@@ -38,6 +44,7 @@ final class UntimedTableParser {
     if (columns.size() > 1) {
       for (Column column : columns) {
         checkPositionColumn(column, filledRows);
+        checkHourRanges(column, filledRows);
       }
     }
     if (columns.stream().anyMatch(column -> column.isIndex() || column.isUnnamedIndex(filledRows))
@@ -50,6 +57,7 @@ final class UntimedTableParser {
         delimiter,
         notation,
         document.joinTitle(filledRows.get(0)),
+        document.joinFootnotes(filledRows.get(0), List.of()),
         columns.stream()
             .filter(column -> column.findIndexViolation(filledRows).isEmpty())
             .map(Column::header)
@@ -147,6 +155,23 @@ final class UntimedTableParser {
         .mapToObj(row::getCell)
         .map(cell -> new CsvRow(row.lineNumber(), cell.isEmpty() ? List.of() : List.of(cell)))
         .toList();
+  }
+
+  /** Ranges such as "06 - 07" must ascend from midnight, because rows are read by position. */
+  private static void checkHourRanges(Column column, List<CsvRow> rows) {
+    List<Integer> startHours =
+        rows.stream()
+            .map(row -> HOUR_RANGE.matcher(row.getCell(column.index())))
+            .filter(Matcher::matches)
+            .map(range -> Integer.parseInt(range.group(1)) % 24)
+            .toList();
+    if (startHours.size() == rows.size()
+        && startHours.stream().distinct().count() >= MIN_HOURS_PER_DAY
+        && (startHours.get(0) != 0 || !startHours.equals(startHours.stream().sorted().toList()))) {
+      throw InputErrors.createError(
+          "the hours in the column %s do not ascend from midnight; sort the rows, or write times such as 06:00 - 07:00"
+              .formatted(InputErrors.quoteText(column.header())));
+    }
   }
 
   /** Rows are read by position, so a column that states another order or a date is refused. */
