@@ -74,9 +74,21 @@ public record KnownRound(
    * @param roundsByRow each token's round, or -1 if none is known; empty if all are of {@code
    *     round}
    * @param isOpen whether the run had yet to close, so that the host has not backed the tokens up
+   * @param prefersCountedLoad whether revised plans follow a candidate with the counted load. False
+   *     if a release up to wire version 4 stored this, which served the nearest shift instead
    */
   public record Confirmation(
-      int round, boolean isFinal, long timeMillis, int[] roundsByRow, boolean isOpen) {
+      int round,
+      boolean isFinal,
+      long timeMillis,
+      int[] roundsByRow,
+      boolean isOpen,
+      boolean prefersCountedLoad) {
+    public Confirmation(
+        int round, boolean isFinal, long timeMillis, int[] roundsByRow, boolean isOpen) {
+      this(round, isFinal, timeMillis, roundsByRow, isOpen, true);
+    }
+
     public Confirmation(int round, boolean isFinal, long timeMillis) {
       this(round, isFinal, timeMillis, new int[0], false);
     }
