@@ -219,12 +219,12 @@ final class OffsetChecker implements Observer {
    * Returns the latest default plan minus the anchor, in the unfrozen slots of the delivery day.
    */
   private long[] computeOffset(RunTruth run, int agent) {
-    int[] anchor = run.resolveToken(agent, run.getToken(agent).withoutShift()).countedWatts();
+    Selection anchor = run.resolveToken(agent, run.getToken(agent).withoutShift());
     PlanSet latest = getLatestPlans(run, agent);
     int[] defaultWatts = latest.getWatts(latest.getDefaultIndex());
-    long[] offset = new long[Aggregate.getWidth(anchor.length)];
+    long[] offset = new long[Aggregate.getWidth(anchor.countedWatts().length)];
     IntStream.range(run.getRequest().getFrozenSlotCount(), run.getRequest().getDaySlotCount())
-        .forEach(slot -> offset[slot] = (long) defaultWatts[slot] - anchor[slot]);
+        .forEach(slot -> offset[slot] = (long) defaultWatts[slot] - anchor.watts()[slot]);
     return offset;
   }
 
