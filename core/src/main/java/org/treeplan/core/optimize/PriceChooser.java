@@ -157,7 +157,7 @@ final class PriceChooser implements MemberChooser {
         // A mover with unchanged watts would count toward min_movers without hiding any other.
         if (distance > 0
             && !(refusesHigherLocalCost && localCosts[plan] > localCosts[workingIndex])
-            && !hasSameWatts(plan, inheritedIndex)
+            && (rule.permitsReturn() || !hasSameWatts(plan, inheritedIndex))
             && (score < bestScore || (score == bestScore && plan == plans.getDefaultIndex()))) {
           bestScore = score;
           bestIndex = plan;

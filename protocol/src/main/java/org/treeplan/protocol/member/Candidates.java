@@ -11,8 +11,7 @@ import org.treeplan.core.plan.PlanSet;
  * Chooses among the plans of a set that agree with what a home does in the frozen slots. Arguments
  * and results are indexes into the whole set. Not thread-safe.
  *
- * <p>A home that has left its inherited load never returns to it. The homes that differ between an
- * amendment and its base therefore include all movers of an opened sum.
+ * <p>A home that has left its inherited load returns to it only if the signal's rule permits that.
  */
 final class Candidates {
   /** The plans at the ascending {@code indexes}, without the frozen slots. */

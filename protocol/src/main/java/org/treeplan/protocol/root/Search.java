@@ -25,6 +25,7 @@ import org.treeplan.protocol.message.RoundNotice;
 import org.treeplan.protocol.message.RoundProposal;
 import org.treeplan.protocol.message.SealedContent;
 import org.treeplan.protocol.privacy.DifferenceLayout;
+import org.treeplan.protocol.privacy.SelectionSketch;
 import org.treeplan.protocol.run.RunRequest;
 import org.treeplan.protocol.run.RunSpec;
 import org.treeplan.protocol.run.RunState;
@@ -201,7 +202,9 @@ final class Search {
   }
 
   List<ZoneSignal> createZoneSignals() {
-    return mapRules(rule -> rule.withAbstention(abstention.getProbability()));
+    // After a return, only the sketches prove that enough homes differ from the inherited result.
+    boolean canProveDistance = request.tree().minMovers() <= SelectionSketch.MAX_DISTANCE;
+    return mapRules(rule -> rule.withAbstention(abstention.getProbability()).withReturn(rule.permitsReturn() && canProveDistance));
   }
 
   private List<ZoneSignal> mapRules(UnaryOperator<ChoiceRule> mapping) {

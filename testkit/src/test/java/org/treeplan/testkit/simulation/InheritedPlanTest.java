@@ -1,0 +1,50 @@
+package org.treeplan.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.treeplan.testkit.simulation.SimulatedDate.PEAK;
+import static org.treeplan.testkit.simulation.SimulatedDate.SLOT_COUNT;
+import static org.treeplan.testkit.simulation.SimulatedDate.addLoad;
+import static org.treeplan.testkit.simulation.SimulatedDate.createPlans;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.treeplan.core.cost.Limits;
+import org.treeplan.core.plan.PlanSet;
+
+/** Amendments in which homes must return to their inherited plans. */
+class InheritedPlanTest {
+  private static final int HOME_COUNT = 150;
+  private static final int BASE_WATTS = 300;
+  private static final int CAPPED_SLOT_COUNT = 60;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void anAmendmentMeetsACapThatTheDefaultsOfHomesWithTwoPlansMeet(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedDate date =
+        SimulatedDate.createEnrolled(
+            Stream.generate(() -> createHome(random)).limit(HOME_COUNT).toList());
+    date.executeRun(PEAK);
+    long[] upperWatts = new long[SLOT_COUNT];
+    Arrays.fill(upperWatts, 10_000L * HOME_COUNT);
+    Arrays.fill(upperWatts, 0, CAPPED_SLOT_COUNT, 3L * BASE_WATTS * HOME_COUNT / 2);
+    Limits limits = new Limits(new long[0], upperWatts);
+
+    date.executeRun(PEAK.withLimits(limits));
+
+    assertThat(limits.findViolations(date.getLatestRound().total())).isEmpty();
+    date.cluster.checkFinalState();
+  }
+
+  /** The default plan has a load in the evening, and the other one in the capped slots. */
+  private static PlanSet createHome(SplittableRandom random) {
+    int[] baseWatts = addLoad(new int[SLOT_COUNT], 0, SLOT_COUNT, BASE_WATTS);
+    int loadWatts = random.nextInt(1500, 7000);
+    return createPlans(
+        addLoad(baseWatts, random.nextInt(68, 76), 8, loadWatts),
+        addLoad(baseWatts, random.nextInt(4, 50), 8, loadWatts));
+  }
+}
